@@ -1,0 +1,156 @@
+//! The contract between an evaluator and the engine that runs one application.
+
+use crate::{Application, Handle, Hash, Object, Outcome, Tree, Usage};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+/// Limits enter no hash, so a procedure must not observe them: exceeding one aborts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub memory_bytes: u64,
+    pub fuel: u64,
+    /// Applies separately to the result and to temporary files.
+    pub output_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_bytes: 2 << 30, fuel: 2_000_000_000_000, output_bytes: 2 << 30 }
+    }
+}
+
+impl Limits {
+    pub fn combine_maximum(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.max(other.memory_bytes),
+            fuel: self.fuel.max(other.fuel),
+            output_bytes: self.output_bytes.max(other.output_bytes),
+        }
+    }
+}
+
+/// An exceeded limit, with its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    MemoryBytes(u64),
+    Fuel(u64),
+    OutputBytes(u64),
+    StackBytes(u64),
+    /// The number of thunks that one job may evaluate at run time.
+    ThunkCount(u64),
+    /// The nesting of awaited thunks.
+    AwaitDepth(u64),
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (name, value) = match self {
+            Self::MemoryBytes(value) => ("memory_bytes", value),
+            Self::Fuel(value) => ("fuel", value),
+            Self::OutputBytes(value) => ("output_bytes", value),
+            Self::StackBytes(value) => ("stack_bytes", value),
+            Self::ThunkCount(value) => ("thunk_count", value),
+            Self::AwaitDepth(value) => ("await_depth", value),
+        };
+        write!(formatter, "exceeded the limit {name} = {value}")
+    }
+}
+
+/// Ends an execution without an outcome. It is never recorded or shown to the procedure.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Abort {
+    #[error("{0}")]
+    Limit(Limit),
+    /// The host has no verified copy of the object.
+    #[error("object {} is unavailable", .0.hash)]
+    MissingObject(Handle),
+    /// The host discards the instance at an await, and replays it when the values exist.
+    #[error("the execution is suspended")]
+    Suspended,
+    #[error("the execution was cancelled")]
+    Cancelled,
+    /// A failure of the machine, such as exhausted memory. The execution is retried.
+    #[error("{0}")]
+    Transient(String),
+}
+
+/// An argument after its demand, if any, was replaced by the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    Object(Handle),
+    Reference(Handle),
+    Thunk(Hash),
+}
+
+/// The source of everything that an execution reads. All bytes that it returns are verified.
+///
+/// A method may block the calling thread.
+pub trait Host {
+    /// Returns bytes of `blob` that start at `offset`, which is less than its size: at least one
+    /// byte, and as many more as is convenient. `length_hint` is the caller's buffer size.
+    fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort>;
+
+    fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort>;
+
+    /// Takes an object that the execution built. Entries and arguments precede their parents.
+    fn store_object(&mut self, object: Object) -> Result<(), Abort>;
+
+    /// Evaluates thunks that are lazy arguments or were passed to `store_object`, and returns
+    /// their outcomes in the same order. `references` lists every blob and tree that the
+    /// execution placed in a thunk.
+    fn await_thunks(
+        &mut self,
+        thunks: &[Hash],
+        references: &[Handle],
+    ) -> Result<Vec<Outcome>, Abort>;
+}
+
+pub struct Request<'a> {
+    pub application: &'a Application,
+    /// The module, then one value for each of `application.paths`.
+    pub arguments: &'a [Value],
+    pub limits: Limits,
+    /// Names the execution for [`Engine::cancel`]. Several executions may share a value.
+    pub cancellation_group: u64,
+    /// Selects the second compiler back end, if it supports the module.
+    pub use_alternate_backend: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Outcome(Outcome),
+    /// The application's outcome is that of `thunk`. `references` is as in [`Host::await_thunks`].
+    TailCall {
+        thunk: Hash,
+        references: Vec<Handle>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Execution {
+    pub result: Result<Completion, Abort>,
+    pub usage: Usage,
+    /// After a failure or an abort: the end of standard error, or why the module is invalid.
+    pub diagnostic: String,
+}
+
+/// Runs procedures. Methods block, and are called from many threads at once.
+pub trait Engine: Send + Sync {
+    /// Whether `execute` can start `module` without compiling it.
+    fn is_prepared(&self, module: &Hash) -> bool;
+
+    /// Compiles `module`, or loads it from the cache. An invalid module is prepared too: executing
+    /// it yields `Failure::InvalidModule`.
+    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort>;
+
+    /// Prepares the module if necessary, and runs it.
+    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution;
+
+    /// Aborts the group's running executions with `Abort::Cancelled`.
+    fn cancel(&self, cancellation_group: u64);
+
+    /// The engine's name, version and CPU class, for the evidence of a determinism fault.
+    fn get_description(&self) -> String;
+}

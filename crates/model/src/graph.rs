@@ -1,0 +1,175 @@
+//! A job's description: thunks in topological order, with shared operations and labels.
+
+use crate::{Argument, EncodingError, Hash, Limits, Operation, Thunk, wire};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+/// Steps share operations, so a short description could otherwise demand hours of hashing.
+const MAX_EXPANDED_BYTES: u64 = 16 << 30;
+
+pub type StepIndex = u32;
+
+/// An argument whose target is an index: of an earlier step for a thunk, else of an object.
+pub type Edge = Argument<u32>;
+
+/// A line of the graph file that describes a step. Several labels may name one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub name: String,
+    pub step: StepIndex,
+    pub is_output: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub operation: u32,
+    pub limits: u32,
+    /// The end of the step's range in `Graph::edges`, which starts at the previous step's end.
+    pub edge_end: u32,
+}
+
+/// Built by [`crate::GraphBuilder`] or [`Graph::decode`], so every index is valid.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Graph {
+    pub(crate) objects: Vec<Hash>,
+    pub(crate) literals: Vec<Bytes>,
+    pub(crate) operations: Vec<Operation>,
+    pub(crate) limits: Vec<Limits>,
+    pub(crate) steps: Vec<Step>,
+    pub(crate) edges: Vec<Edge>,
+    pub(crate) labels: Vec<Label>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GraphError {
+    #[error(transparent)]
+    Malformed(#[from] wire::DecodeError),
+    #[error(transparent)]
+    InvalidOperation(#[from] EncodingError),
+    #[error("the graph contains an index that is out of range")]
+    IndexOutOfRange,
+    #[error("the steps' descriptions exceed {MAX_EXPANDED_BYTES} bytes in total")]
+    TooLarge,
+}
+
+impl Graph {
+    pub fn step_count(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// The objects that edges name, literals included.
+    pub fn objects(&self) -> &[Hash] {
+        &self.objects
+    }
+
+    /// Blobs that the description itself contains.
+    pub fn literals(&self) -> &[Bytes] {
+        &self.literals
+    }
+
+    pub fn operations(&self) -> &[Operation] {
+        &self.operations
+    }
+
+    pub fn labels(&self) -> &[Label] {
+        &self.labels
+    }
+
+    pub fn get_operation_index(&self, step: StepIndex) -> u32 {
+        self.steps[step as usize].operation
+    }
+
+    pub fn get_operation(&self, step: StepIndex) -> &Operation {
+        &self.operations[self.get_operation_index(step) as usize]
+    }
+
+    pub fn get_limits(&self, step: StepIndex) -> Limits {
+        self.limits[self.steps[step as usize].limits as usize]
+    }
+
+    pub fn get_edges(&self, step: StepIndex) -> &[Edge] {
+        let start = step.checked_sub(1).map_or(0, |index| self.steps[index as usize].edge_end);
+        &self.edges[start as usize..self.steps[step as usize].edge_end as usize]
+    }
+
+    /// The steps whose values `step` needs. A step is repeated if it is passed twice.
+    pub fn iterate_demands(&self, step: StepIndex) -> impl Iterator<Item = StepIndex> + '_ {
+        self.get_edges(step).iter().filter_map(|edge| edge.get_demand())
+    }
+
+    /// `hashes` holds the computation hashes of at least the steps before `step`.
+    pub fn get_thunk(&self, step: StepIndex, hashes: &[Hash]) -> Thunk {
+        let arguments = self.resolve_edges(self.get_edges(step), hashes).collect();
+        Thunk { operation: self.get_operation(step).clone(), arguments }
+    }
+
+    pub(crate) fn resolve_edges<'a>(
+        &'a self,
+        edges: &'a [Edge],
+        hashes: &'a [Hash],
+    ) -> impl ExactSizeIterator<Item = Argument> + 'a {
+        edges.iter().map(move |edge| {
+            let table = if edge.is_thunk() { hashes } else { &self.objects };
+            edge.with_target(table[edge.get_target() as usize])
+        })
+    }
+
+    /// The computation hash of every step.
+    pub fn compute_hashes(&self) -> Vec<Hash> {
+        let mut hashes = Vec::with_capacity(self.steps.len());
+        let mut buffer = Vec::new();
+        for step in 0..self.steps.len() as StepIndex {
+            let arguments = self.resolve_edges(self.get_edges(step), &hashes);
+            let hash = self.get_operation(step).compute_hash(arguments, &mut buffer);
+            hashes.push(hash);
+        }
+        hashes
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(FORMAT_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {
+        let graph: Self = wire::decode_versioned(FORMAT_VERSION, bytes)?;
+        graph.validate()?;
+        Ok(graph)
+    }
+
+    fn validate(&self) -> Result<(), GraphError> {
+        let mut buffer = Vec::new();
+        let mut operation_sizes = Vec::with_capacity(self.operations.len());
+        for operation in &self.operations {
+            operation.validate_fields()?;
+            buffer.clear();
+            operation.encode_into(&mut buffer);
+            operation_sizes.push(buffer.len() as u64);
+        }
+        let (mut edge_start, mut expanded_bytes) = (0, 0);
+        for (index, step) in self.steps.iter().enumerate() {
+            let edges = self.edges.get(edge_start..step.edge_end as usize);
+            let (Some(edges), Some(operation), Some(_)) = (
+                edges,
+                self.operations.get(step.operation as usize),
+                self.limits.get(step.limits as usize),
+            ) else {
+                return Err(GraphError::IndexOutOfRange);
+            };
+            let get_bound = |edge: &Edge| if edge.is_thunk() { index } else { self.objects.len() };
+            if edges.iter().any(|edge| edge.get_target() as usize >= get_bound(edge)) {
+                return Err(GraphError::IndexOutOfRange);
+            }
+            operation.validate_arguments(edges)?;
+            edge_start = step.edge_end as usize;
+            expanded_bytes += operation_sizes[step.operation as usize];
+        }
+        if self.labels.iter().any(|label| label.step as usize >= self.steps.len()) {
+            return Err(GraphError::IndexOutOfRange);
+        }
+        if expanded_bytes > MAX_EXPANDED_BYTES {
+            return Err(GraphError::TooLarge);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! The data model: content-addressed objects, thunks, graphs, outcomes and evaluation rules.
+//!
+//! This crate performs no I/O and reads no clock. `docs/encoding.md` specifies every hashed byte.
+
+mod canonical;
+mod execution;
+mod graph;
+mod graph_builder;
+mod hash;
+mod identifiers;
+mod object;
+mod outcome;
+mod record;
+pub mod rules;
+mod thunk;
+mod tree;
+mod view;
+pub mod wire;
+
+pub use canonical::EncodingError;
+pub use execution::{Abort, Completion, Engine, Execution, Host, Limit, Limits, Request, Value};
+pub use graph::{Edge, Graph, GraphError, Label, StepIndex};
+pub use graph_builder::GraphBuilder;
+pub use hash::{Hash, ParseHashError};
+pub use identifiers::{JobId, NodeIndex, TenantId};
+pub use object::{Handle, Kind, Object};
+pub use outcome::{Failure, Outcome, TrapKind, Usage};
+pub use record::{Evidence, Origin, StepRecord};
+pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Thunk};
+pub use tree::{Tree, TreeEntry, validate_entry_name};
+pub use view::{ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT};
+
+/// A map whose iteration order depends only on its history, so that simulations repeat.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// The set counterpart of [`Map`].
+pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

@@ -1,0 +1,83 @@
+//! Stored objects and the handles that name them.
+
+use crate::{EncodingError, Hash, Thunk, Tree};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const TREE_DOMAIN: &[u8; 32] = b"hashfold/tree/1.................";
+const THUNK_DOMAIN: &[u8; 32] = b"hashfold/thunk/1................";
+
+/// Each kind has its own hash domain, so a hash alone determines the kind and the size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Blob,
+    Tree,
+    /// The description of a computation. Its hash is the computation hash.
+    Thunk,
+}
+
+impl Kind {
+    pub fn hash_bytes(self, bytes: &[u8]) -> Hash {
+        match self {
+            Self::Blob => blake3::hash(bytes),
+            Self::Tree => blake3::keyed_hash(TREE_DOMAIN, bytes),
+            Self::Thunk => blake3::keyed_hash(THUNK_DOMAIN, bytes),
+        }
+        .into()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle {
+    pub kind: Kind,
+    /// The length of a blob, the total of a tree's blobs, or 0 for a thunk.
+    pub size: u64,
+    pub hash: Hash,
+}
+
+/// Bytes with their handle. The constructors hash the bytes, so the two always match.
+///
+/// There is deliberately no `Deserialize`: bytes from a peer pass through [`Object::new`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    handle: Handle,
+    bytes: Bytes,
+}
+
+impl Object {
+    /// Hashes `bytes`, and checks the encoding of a tree or thunk.
+    pub fn new(kind: Kind, bytes: Bytes) -> Result<Self, EncodingError> {
+        let size = match kind {
+            Kind::Blob => bytes.len() as u64,
+            Kind::Tree => Tree::decode(&bytes)?.get_size(),
+            Kind::Thunk => Thunk::decode(&bytes).map(|_| 0)?,
+        };
+        Ok(Self::from_valid_bytes(kind, size, bytes))
+    }
+
+    pub fn from_blob(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self::from_valid_bytes(Kind::Blob, bytes.len() as u64, bytes)
+    }
+
+    pub fn from_tree(tree: &Tree) -> Self {
+        Self::from_valid_bytes(Kind::Tree, tree.get_size(), tree.encode().into())
+    }
+
+    pub fn from_thunk(thunk: &Thunk) -> Self {
+        Self::from_valid_bytes(Kind::Thunk, 0, thunk.encode().into())
+    }
+
+    fn from_valid_bytes(kind: Kind, size: u64, bytes: Bytes) -> Self {
+        Self { handle: Handle { kind, size, hash: kind.hash_bytes(&bytes) }, bytes }
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}

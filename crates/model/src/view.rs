@@ -1,0 +1,153 @@
+//! A snapshot of the cluster's members, and the preference order that places records and objects.
+
+use crate::NodeIndex;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub const REPLICA_COUNT: usize = 3;
+/// Bounds the number of peers with which a node shares keys, and the imbalance to about 12%.
+const POSITIONS_PER_NODE: u64 = 64;
+
+/// A point on the placement ring: the prefix of a record's key, or an object's placement key.
+pub type Position = u64;
+pub type NodeList = SmallVec<[NodeIndex; 4]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberRole {
+    /// Restores the log and its predecessor's data. It is no replica and does not vote.
+    Learner,
+    Voter,
+    /// Still votes and serves reads, but receives no new replicas or steps.
+    Draining,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub index: NodeIndex,
+    /// Increases whenever the node at `index` loses its disk.
+    pub incarnation: u32,
+    /// `host:port` for other nodes.
+    pub address: String,
+    /// The URL of the HTTP API.
+    pub endpoint: String,
+    pub slot_count: u32,
+    /// Nodes with the same non-empty value may fail together.
+    pub failure_domain: String,
+    pub role: MemberRole,
+    pub is_up: bool,
+    /// The node disagreed with two others, and executes nothing.
+    pub is_suspect: bool,
+}
+
+impl Member {
+    pub fn can_hold_replicas(&self) -> bool {
+        self.is_up && self.role == MemberRole::Voter
+    }
+
+    pub fn can_execute(&self) -> bool {
+        self.can_hold_replicas() && !self.is_suspect && self.slot_count > 0
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ClusterView {
+    version: u64,
+    /// Sorted by index.
+    members: Vec<Member>,
+    /// Sorted positions, each with an index into `members`.
+    ring: Vec<(Position, u32)>,
+    has_failure_domains: bool,
+}
+
+/// The `ordinal`-th ring position of `node`, from the SplitMix64 finalizer.
+fn compute_position(node: NodeIndex, ordinal: u64) -> Position {
+    let mut value = (u64::from(node) << 32 | ordinal).wrapping_add(1);
+    value = value.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+impl ClusterView {
+    /// `version` is the log index of the last change to `members`.
+    pub fn new(version: u64, mut members: Vec<Member>) -> Self {
+        members.sort_by_key(|member| member.index);
+        let mut ring = Vec::with_capacity(members.len() * POSITIONS_PER_NODE as usize);
+        for (offset, member) in members.iter().enumerate() {
+            let ordinals = 0..POSITIONS_PER_NODE;
+            ring.extend(ordinals.map(|n| (compute_position(member.index, n), offset as u32)));
+        }
+        ring.sort_unstable();
+        let has_failure_domains = members.iter().any(|member| !member.failure_domain.is_empty());
+        Self { version, members, ring, has_failure_domains }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn find_member(&self, node: NodeIndex) -> Option<&Member> {
+        let offset = self.members.binary_search_by_key(&node, |member| member.index).ok()?;
+        Some(&self.members[offset])
+    }
+
+    pub fn is_up(&self, node: NodeIndex) -> bool {
+        self.find_member(node).is_some_and(|member| member.is_up)
+    }
+
+    /// Positions in the same segment have the same preference order.
+    pub fn find_segment(&self, position: Position) -> usize {
+        let segment = self.ring.partition_point(|(point, _)| *point < position);
+        if segment == self.ring.len() { 0 } else { segment }
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.ring.len()
+    }
+
+    /// A position whose preference order starts with `node`. `seed` varies the other holders.
+    pub fn find_owned_position(node: NodeIndex, seed: u64) -> Position {
+        compute_position(node, seed % POSITIONS_PER_NODE)
+    }
+
+    /// The first `count` members in the preference order of `position` that satisfy `predicate`.
+    /// A member that repeats a failure domain is passed over while other members remain.
+    pub fn select_nodes(
+        &self,
+        position: Position,
+        count: usize,
+        predicate: impl Fn(&Member) -> bool,
+    ) -> NodeList {
+        let (before, after) = self.ring.split_at(self.find_segment(position));
+        let count = count.min(self.members.len());
+        let mut selected: SmallVec<[&Member; 4]> = SmallVec::new();
+        for requires_new_domain in [self.has_failure_domains, false] {
+            for (_, offset) in after.iter().chain(before) {
+                if selected.len() == count {
+                    break;
+                }
+                let member = &self.members[*offset as usize];
+                let is_conflict = |other: &&Member| {
+                    other.index == member.index
+                        || requires_new_domain
+                            && !member.failure_domain.is_empty()
+                            && other.failure_domain == member.failure_domain
+                };
+                if !selected.iter().any(is_conflict) && predicate(member) {
+                    selected.push(member);
+                }
+            }
+        }
+        selected.iter().map(|member| member.index).collect()
+    }
+
+    /// The nodes that should hold the replicas for `position` now.
+    pub fn select_holders(&self, position: Position) -> NodeList {
+        self.select_nodes(position, REPLICA_COUNT, Member::can_hold_replicas)
+    }
+}
