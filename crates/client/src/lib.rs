@@ -1,0 +1,1 @@
+//! The client library: API types, graph files, uploads and verified downloads.

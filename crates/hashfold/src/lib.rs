@@ -1,0 +1,33 @@
+//! The `hashfold` command as a library, so that the Python package can ship it too.
+
+mod arguments;
+mod exit_status;
+
+use arguments::{Arguments, Command};
+use clap::Parser;
+pub use exit_status::ExitStatus;
+use std::ffi::OsString;
+
+/// Runs the command line `arguments`, whose first item is the program name, and returns the exit
+/// status. It must not be called from an async runtime.
+pub fn run_cli(arguments: impl IntoIterator<Item = OsString>) -> u8 {
+    let arguments = match Arguments::try_parse_from(arguments) {
+        Ok(arguments) => arguments,
+        Err(error) => {
+            // Nothing can be reported if the standard streams are closed.
+            let _ = error.print();
+            return error.exit_code() as u8;
+        }
+    };
+    let status = run_command(arguments).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitStatus::from_error(&error)
+    });
+    status as u8
+}
+
+fn run_command(Arguments { global: _global, command }: Arguments) -> anyhow::Result<ExitStatus> {
+    match command {
+        Command::Completions { shell } => arguments::print_completions(shell),
+    }
+}
