@@ -37,6 +37,15 @@ impl Value {
     }
 }
 
+/// The argument that names `hash`, the target's value, in place of a demand.
+pub fn resolve_argument<T>(argument: Argument<T>, hash: Hash) -> Argument {
+    match argument {
+        Argument::Object(_) | Argument::Strict(_) => Argument::Object(hash),
+        Argument::Reference(_) | Argument::Shallow(_) => Argument::Reference(hash),
+        Argument::Lazy(_) => Argument::Lazy(hash),
+    }
+}
+
 /// The resolved key is the computation hash of the thunk with values in place of its demands.
 /// For a thunk without demands, the two keys are equal.
 pub fn compute_resolved_key(operation: &Operation, values: &[Value], buffer: &mut Vec<u8>) -> Hash {

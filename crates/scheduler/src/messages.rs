@@ -1,0 +1,185 @@
+//! What coordinators and workers tell each other. Every message is safe to repeat.
+
+use crate::Charge;
+use bytes::Bytes;
+use hashfold_model::{
+    Edge, Handle, Hash, JobId, Limits, NodeIndex, NodeList, Operation, Outcome, StepIndex, TenantId,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId {
+    pub coordinator: NodeIndex,
+    /// Starts at a random value in each process, so a restarted coordinator reuses none.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunContext {
+    pub job: JobId,
+    pub tenant: TenantId,
+    /// 0 for a job's description, and one more for each enclosing await.
+    pub depth: u32,
+    pub executes_twice: bool,
+    /// The number of thunks that one node may evaluate at run time for the job.
+    pub thunk_limit: u64,
+    /// Nodes that cache the descriptions of lazy arguments.
+    pub thunk_holders: NodeList,
+}
+
+/// An input of a step, by its index in the run's graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ValueId {
+    Object(u32),
+    Step(StepIndex),
+}
+
+impl ValueId {
+    /// `None` for a lazy edge, which needs no value.
+    pub fn from_edge(edge: Edge) -> Option<Self> {
+        match edge {
+            Edge::Object(index) | Edge::Reference(index) => Some(Self::Object(index)),
+            Edge::Strict(step) | Edge::Shallow(step) => Some(Self::Step(step)),
+            Edge::Lazy(_) => None,
+        }
+    }
+}
+
+/// A value with the nodes that probably hold its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub handle: Handle,
+    pub holders: NodeList,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownValue {
+    pub id: ValueId,
+    pub placement: Placement,
+    /// Many steps read the value, so it is fetched early and never streamed.
+    pub is_shared: bool,
+    /// The prefix of the resolved key that yielded the value, if the producer sent it.
+    pub key_prefix: Option<u64>,
+    /// The bytes of a small blob.
+    pub bytes: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExecutionMode {
+    /// The outcome is unknown. The memo table may answer, and the job pays for an execution.
+    First,
+    /// The outcome is known but its bytes are lost. If `is_deep`, awaited thunks are executed too.
+    Recompute { is_deep: bool },
+    /// The outcome is known, and is compared with a new execution.
+    Check { is_background: bool, uses_alternate_backend: bool },
+}
+
+impl ExecutionMode {
+    pub fn is_background(self) -> bool {
+        matches!(self, Self::Check { is_background: true, .. })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssignedStep {
+    pub step: StepIndex,
+    /// The position in depth-first order. A lower rank runs first.
+    pub rank: u32,
+    /// Indexes `Assignment::operations`.
+    pub operation: u32,
+    /// Indexes `Assignment::limits`.
+    pub limits: u32,
+    pub edges: SmallVec<[Edge; 5]>,
+    /// `None` for a step without demands, whose computation hash is its resolved key.
+    pub computation: Option<Hash>,
+    /// The other nodes that wait for the value.
+    pub consumers: NodeList,
+    /// Whether one of `consumers` reads the bytes.
+    pub pushes_bytes: bool,
+    pub mode: ExecutionMode,
+}
+
+/// Additions to a worker's part of a run. An empty assignment asks for the worker's status.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Steps to drop unless they have started. Applied before `steps`.
+    pub revoked: Vec<StepIndex>,
+    pub operations: Vec<Arc<Operation>>,
+    pub limits: Vec<Limits>,
+    pub values: Vec<KnownValue>,
+    /// The computation hashes of the targets of lazy edges.
+    pub lazy_thunks: Vec<(StepIndex, Hash)>,
+    pub steps: Vec<AssignedStep>,
+}
+
+/// A step whose outcome is acknowledged under its resolved key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishedStep {
+    /// Lets the coordinator confirm that the step used the recorded values of its arguments.
+    pub key_prefix: u64,
+    pub outcome: Outcome,
+    pub holders: NodeList,
+    /// The node that executed the step, which is not the reporter after a memo hit.
+    pub executor: NodeIndex,
+    pub was_executed: bool,
+    pub charges: SmallVec<[Charge; 1]>,
+    pub diagnostic: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingInput {
+    /// The object that no node supplied: an input, or something that an input reaches.
+    pub object: Hash,
+    /// The inputs that may reach `object`, with the holders that were tried.
+    pub inputs: Vec<(ValueId, NodeList)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StepResult {
+    Finished(FinishedStep),
+    /// The step exceeded a limit of its job, or an awaited thunk has no outcome.
+    Aborted(String),
+    /// A thunk that the step awaited or tail-called has a determinism fault.
+    Faulted,
+    Missing(MissingInput),
+    /// The machine failed to execute the step. Another one should.
+    Unable,
+    /// The worker received this value from the step's producer, and then another one.
+    Disagreement {
+        key_prefix: u64,
+        placement: Placement,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepReport {
+    pub step: StepIndex,
+    pub result: StepResult,
+}
+
+/// A worker's state for one run. Totals are cumulative within a session.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Changes when the worker forgets the run, such as after a restart.
+    pub session: u64,
+    pub sequence: u64,
+    /// Steps with known arguments that have not started.
+    pub queued_count: u32,
+    /// Steps that execute, or whose report is not yet acknowledged.
+    pub active_count: u32,
+    /// Steps that await thunks.
+    pub suspended_count: u32,
+    pub execution_count: u64,
+    pub executing_us: u64,
+    /// Slot time that was unused while a step waited for data.
+    pub waiting_us: u64,
+    pub transferred_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub steps: Vec<StepReport>,
+    pub status: WorkerStatus,
+}

@@ -1,0 +1,284 @@
+//! Chooses a node for each step, trading bytes moved against load.
+//!
+//! Costs are in bytes of input that a slot could process in the same time. Load is balanced within
+//! each level of the graph, because steps of different levels may not be able to run together.
+
+use crate::{Placement, Topology, ValueId};
+use hashfold_model::{Graph, Map, NodeIndex, NodeList, Operation, StepIndex};
+use smallvec::SmallVec;
+
+const STEP_OVERHEAD_COST: u64 = 256 << 10;
+/// Moving a byte between nodes costs this many times as much as processing it.
+const TRANSFER_COST_FACTOR: u64 = 8;
+/// The least weight of an input: the latency of a message.
+const MINIMUM_WEIGHT: u64 = 16 << 10;
+/// Deeper levels share the last one's load table.
+const LEVEL_COUNT: usize = 32;
+/// A node keeps receiving consecutive steps until it leads by this fraction of its share.
+const STICKINESS_DIVISOR: u64 = 24;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PlacementPolicy {
+    #[default]
+    Planned,
+    /// Ignores data locations. It gains nothing, and exists to measure the planner
+    /// (journal/scheduling.md).
+    Random,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WorkerCapacity {
+    pub node: NodeIndex,
+    pub slot_count: u32,
+}
+
+/// What the planner knows about a run.
+pub(crate) trait PlanningState {
+    /// The size and holders of a value that exists.
+    fn find_placement(&self, value: ValueId) -> Option<&Placement>;
+    /// The node that will produce a value that does not exist yet.
+    fn find_producer(&self, step: StepIndex) -> Option<NodeIndex>;
+    fn is_excluded(&self, step: StepIndex, node: NodeIndex) -> bool;
+}
+
+pub(crate) struct Choice {
+    pub node: NodeIndex,
+    /// The input that has the most influence on the step's placement.
+    pub anchor: Option<ValueId>,
+    pub anchor_bytes: u64,
+}
+
+struct Level {
+    cost_per_slot: u64,
+    /// Indexed like `Planner::workers`.
+    loads: Vec<u64>,
+    previous: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    output_bytes: u64,
+    level: u8,
+    node: Option<NodeIndex>,
+}
+
+pub(crate) struct Planner<'a, S> {
+    pub graph: &'a Graph,
+    pub topology: &'a Topology,
+    pub state: &'a S,
+    /// Sorted by node, and not empty.
+    pub workers: &'a [WorkerCapacity],
+    pub local_node: NodeIndex,
+    pub policy: PlacementPolicy,
+    pub seed: u64,
+}
+
+impl<S: PlanningState> Planner<'_, S> {
+    /// `steps` is in topological order. Returns a choice for each.
+    pub fn place_steps(&self, steps: &[StepIndex]) -> Vec<Choice> {
+        let unplanned = Estimate { output_bytes: MINIMUM_WEIGHT, level: 0, node: None };
+        let mut estimates = vec![unplanned; self.graph.step_count()];
+        let mut level_costs = [0u64; LEVEL_COUNT];
+        let costs: Vec<u64> = (steps.iter())
+            .map(|step| {
+                let (estimate, cost) = self.estimate_step(*step, &estimates);
+                estimates[*step as usize] = estimate;
+                let total = &mut level_costs[usize::from(estimate.level) - 1];
+                *total = total.saturating_add(cost);
+                cost
+            })
+            .collect();
+
+        let slot_count: u64 = self.workers.iter().map(|worker| u64::from(worker.slot_count)).sum();
+        let mut cursor = (self.seed % self.workers.len() as u64) as usize;
+        let first = self.find_worker(self.local_node).unwrap_or(cursor);
+        let mut levels: Vec<Level> = (level_costs.iter().take_while(|cost| **cost > 0))
+            .map(|cost| Level {
+                cost_per_slot: cost / slot_count,
+                loads: vec![0; self.workers.len()],
+                previous: first,
+            })
+            .collect();
+
+        let mut affinities = Affinities::default();
+        let mut choices = Vec::with_capacity(steps.len());
+        for (step, cost) in steps.iter().zip(costs) {
+            let anchor = self.collect_affinities(*step, &estimates, &mut affinities);
+            let level = &mut levels[usize::from(estimates[*step as usize].level) - 1];
+            let worker = self.choose_worker(*step, level, &affinities, &mut cursor);
+            level.loads[worker] = level.loads[worker].saturating_add(cost);
+            level.previous = worker;
+            let node = self.workers[worker].node;
+            estimates[*step as usize].node = Some(node);
+            let anchor_bytes = anchor.map_or(0, |(_, weight)| weight);
+            choices.push(Choice { node, anchor: anchor.map(|(value, _)| value), anchor_bytes });
+        }
+        choices
+    }
+
+    fn find_worker(&self, node: NodeIndex) -> Option<usize> {
+        match self.workers.get(node as usize) {
+            Some(worker) if worker.node == node => Some(node as usize),
+            _ => self.workers.binary_search_by_key(&node, |worker| worker.node).ok(),
+        }
+    }
+
+    /// The inputs of `step`, each with the bytes that running it elsewhere would move. An input
+    /// with many consumers counts for little, or it would attract them all to its holders.
+    fn iterate_weights<'b>(
+        &'b self,
+        step: StepIndex,
+        estimates: &'b [Estimate],
+    ) -> impl Iterator<Item = (ValueId, u64)> + 'b {
+        let operation = self.graph.get_operation(step);
+        self.graph.get_edges(step).iter().filter_map(move |edge| {
+            let value = ValueId::from_edge(*edge)?;
+            let size = match (self.state.find_placement(value), value) {
+                (Some(placement), _) => placement.handle.size,
+                (None, ValueId::Step(input)) => estimates[input as usize].output_bytes,
+                (None, ValueId::Object(_)) => 0,
+            };
+            let consumer_count = u64::from(self.topology.count_consumers(value));
+            let weight = match operation {
+                Operation::SelectRange { length, .. } => size.min(*length),
+                Operation::SelectPath(_) => (size / consumer_count).max(STEP_OVERHEAD_COST),
+                _ if !edge.is_readable() => 0,
+                _ if self.topology.is_shared(value) => return Some((value, size / consumer_count)),
+                _ => size,
+            };
+            Some((value, weight.clamp(MINIMUM_WEIGHT, 1 << 40)))
+        })
+    }
+
+    /// Levels start at 1, so that 0 marks a step that is not being planned.
+    fn estimate_step(&self, step: StepIndex, estimates: &[Estimate]) -> (Estimate, u64) {
+        let (mut total, mut largest, mut level) = (0, 0, 0);
+        for (value, weight) in self.iterate_weights(step, estimates) {
+            total += weight;
+            largest = largest.max(weight);
+            if let ValueId::Step(input) = value {
+                level = level.max(estimates[input as usize].level);
+            }
+        }
+        let level = (level + 1).min(LEVEL_COUNT as u8);
+        let (output_bytes, cost) = match self.graph.get_operation(step) {
+            Operation::Apply(_) => (largest / 4 * 3, STEP_OVERHEAD_COST + total),
+            _ => (largest, MINIMUM_WEIGHT),
+        };
+        (Estimate { output_bytes, level, node: None }, cost)
+    }
+
+    fn collect_affinities(
+        &self,
+        step: StepIndex,
+        estimates: &[Estimate],
+        affinities: &mut Affinities,
+    ) -> Option<(ValueId, u64)> {
+        affinities.clear();
+        let mut anchor: Option<(ValueId, u64)> = None;
+        for (value, weight) in self.iterate_weights(step, estimates) {
+            if weight < MINIMUM_WEIGHT {
+                continue;
+            }
+            let producer: NodeList;
+            let holders = match (self.state.find_placement(value), value) {
+                (Some(placement), _) => &placement.holders,
+                (None, ValueId::Step(input)) => {
+                    let planned = estimates[input as usize].node;
+                    producer =
+                        planned.or_else(|| self.state.find_producer(input)).into_iter().collect();
+                    &producer
+                }
+                (None, ValueId::Object(_)) => continue,
+            };
+            for worker in holders.iter().filter_map(|node| self.find_worker(*node)) {
+                affinities.add_bytes(worker, weight);
+            }
+            if anchor.is_none_or(|(_, heaviest)| weight > heaviest) {
+                anchor = Some((value, weight));
+            }
+        }
+        anchor
+    }
+
+    fn choose_worker(
+        &self,
+        step: StepIndex,
+        level: &Level,
+        affinities: &Affinities,
+        cursor: &mut usize,
+    ) -> usize {
+        let count = self.workers.len();
+        let is_allowed = |worker: &usize| !self.state.is_excluded(step, self.workers[*worker].node);
+        let start = match self.policy {
+            PlacementPolicy::Planned => *cursor,
+            PlacementPolicy::Random => {
+                ((self.seed ^ u64::from(step)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33) as usize
+            }
+        };
+        // If every worker is excluded, any worker is better than none.
+        let mut rotation = (0..count).map(|offset| (start + offset) % count).filter(is_allowed);
+        let fallback = rotation.next().unwrap_or(start % count);
+        if self.policy == PlacementPolicy::Random {
+            return fallback;
+        }
+        let most_local_bytes = affinities.entries.iter().map(|entry| entry.1).max().unwrap_or(0);
+        let compute_score = |worker: usize, local_bytes: u64| {
+            let slot_count = u64::from(self.workers[worker].slot_count);
+            let (load, share) = (level.loads[worker], level.cost_per_slot * slot_count);
+            let excess = load.saturating_sub(share + share / 16);
+            let bonus = if worker == level.previous { share / STICKINESS_DIVISOR + 1 } else { 0 };
+            let transfer_cost = (most_local_bytes - local_bytes) * TRANSFER_COST_FACTOR;
+            (transfer_cost + excess, (load / slot_count) as i64 - bonus.div_ceil(slot_count) as i64)
+        };
+        let others =
+            [level.previous, fallback].map(|worker| (worker, affinities.get_bytes(worker)));
+        let candidates = affinities.entries.iter().copied().chain(others);
+        let best = (candidates.filter(|(worker, _)| is_allowed(worker)))
+            .min_by_key(|(worker, local_bytes)| compute_score(*worker, *local_bytes))
+            .map_or(fallback, |(worker, _)| worker);
+        if level.loads[fallback] >= level.loads[best] {
+            *cursor = fallback + 1;
+        }
+        best
+    }
+}
+
+/// The input bytes of one step that each worker holds.
+#[derive(Default)]
+struct Affinities {
+    entries: SmallVec<[(usize, u64); 16]>,
+    /// Positions in `entries`, used only by steps whose inputs are on many workers.
+    positions: Map<usize, usize>,
+}
+
+impl Affinities {
+    const SCAN_LIMIT: usize = 16;
+
+    fn clear(&mut self) {
+        self.entries.clear();
+        if !self.positions.is_empty() {
+            self.positions.clear();
+        }
+    }
+
+    fn find_position(&self, worker: usize) -> Option<usize> {
+        let scanned = self.entries.iter().take(Self::SCAN_LIMIT).position(|(w, _)| *w == worker);
+        scanned.or_else(|| self.positions.get(&worker).copied())
+    }
+
+    fn get_bytes(&self, worker: usize) -> u64 {
+        self.find_position(worker).map_or(0, |position| self.entries[position].1)
+    }
+
+    fn add_bytes(&mut self, worker: usize, bytes: u64) {
+        if let Some(position) = self.find_position(worker) {
+            self.entries[position].1 += bytes;
+            return;
+        }
+        if self.entries.len() >= Self::SCAN_LIMIT {
+            self.positions.insert(worker, self.entries.len());
+        }
+        self.entries.push((worker, bytes));
+    }
+}

@@ -1,0 +1,368 @@
+//! A coordinator's knowledge of one run. It is soft state: a successor rebuilds it from records.
+//!
+//! A step is *reported* when a worker has recorded its outcome under its resolved key. It is
+//! *settled* when all its demands are settled and it used exactly their values, or when its
+//! computation hash was in the memo table. Only settled outcomes are recorded under computation
+//! hashes (I7) or published (I4).
+
+mod outcomes;
+mod replanning;
+mod shipping;
+mod stealing;
+
+use crate::WorkerStatus;
+use crate::planner::PlanningState;
+use crate::{Ledger, Placement, PlacementPolicy, RunContext, Topology, ValueId, WorkerCapacity};
+use bytes::Bytes;
+use hashfold_model::{
+    Failure, Graph, Hash, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex, StepRecord,
+    Usage,
+};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+/// Why a step has no value that may be returned.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StepError {
+    Failure { failure: Failure, diagnostic: String },
+    Aborted(String),
+    DeterminismFault,
+}
+
+pub enum Verdict<'a> {
+    Pending,
+    /// The step's own outcome, which may be a failure.
+    Settled(Outcome),
+    /// The step has no outcome because of `cause`: itself, or a step that it depends on.
+    Error {
+        cause: StepIndex,
+        error: &'a StepError,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckPurpose {
+    /// A client waits for the comparison.
+    Requested,
+    /// Runs in idle slots.
+    Sampled,
+}
+
+#[derive(Clone, Default)]
+struct StepState {
+    /// The value, once reported. Its holders are empty if they are unknown.
+    value: Option<Placement>,
+    /// The failure, once reported.
+    failure: Option<Failure>,
+    key_prefix: u64,
+    executor: Option<NodeIndex>,
+    worker: Option<NodeIndex>,
+    anchor: Option<ValueId>,
+    anchor_bytes: u64,
+    /// The step whose entry in `Progress::errors` prevents this one from having an outcome.
+    cause: Option<StepIndex>,
+    /// Demands without an available value. Valid while `worker` is set.
+    unknown_input_count: u32,
+    unsettled_input_count: u32,
+    /// How often the step's value, or a value that it awaited, was found missing.
+    loss_count: u8,
+    move_count: u8,
+    is_output: bool,
+    is_settled: bool,
+    is_published: bool,
+    /// The bytes of `value` are believed to be gone.
+    is_lost: bool,
+    is_persisted: bool,
+    is_charged: bool,
+    is_shipped: bool,
+    /// The step's producers may not know its worker, so the coordinator forwards their values.
+    needs_forwarding: bool,
+    has_origin: bool,
+    check: Option<CheckPurpose>,
+}
+
+impl StepState {
+    fn get_outcome(&self) -> Option<Outcome> {
+        let value = self.value.as_ref().map(|placement| Outcome::Value(placement.handle));
+        value.or(self.failure.map(Outcome::Failure))
+    }
+
+    fn find_available_value(&self) -> Option<&Placement> {
+        self.value.as_ref().filter(|_| !self.is_lost)
+    }
+}
+
+#[derive(Default)]
+struct WorkerState {
+    /// Steps that were assigned here, in rank order within each plan. Some have left since.
+    steps: Vec<StepIndex>,
+    assigned_count: u32,
+    /// Assigned steps whose demands are all available.
+    ready_count: u32,
+    unshipped: VecDeque<StepIndex>,
+    forwarded: Vec<StepIndex>,
+    revoked: Vec<StepIndex>,
+    is_call_in_flight: bool,
+    status: Option<WorkerStatus>,
+    /// The totals of sessions that ended.
+    earlier_totals: WorkerStatus,
+    last_contact: Duration,
+    /// When a step last finished here, or the worker last went from idle to having work.
+    last_progress: Duration,
+}
+
+pub struct Progress {
+    graph: Arc<Graph>,
+    hashes: Arc<Vec<Hash>>,
+    topology: Arc<Topology>,
+    context: RunContext,
+    local_node: NodeIndex,
+    policy: PlacementPolicy,
+    seed: u64,
+    now: Duration,
+
+    steps: Vec<StepState>,
+    outputs: Vec<StepIndex>,
+    /// `None` until the object is located, and again after it is found missing.
+    objects: Vec<Option<Placement>>,
+    literals: Map<u32, Bytes>,
+    errors: BTreeMap<StepIndex, StepError>,
+    diagnostics: Map<StepIndex, String>,
+    /// The usage of charged steps that are not settled, for their computation records.
+    usages: Map<StepIndex, Usage>,
+    exclusions: Map<StepIndex, NodeList>,
+    check_outcomes: BTreeMap<StepIndex, (NodeIndex, Outcome)>,
+
+    capacities: Vec<WorkerCapacity>,
+    workers: BTreeMap<NodeIndex, WorkerState>,
+    /// Workers that failed, with the time from which they may be used again.
+    quarantine: BTreeMap<NodeIndex, Duration>,
+    workers_to_contact: BTreeSet<NodeIndex>,
+    needs_replanning: bool,
+    plan_count: u32,
+
+    /// Outputs before this position in `outputs` are complete.
+    output_cursor: usize,
+    pending_check_count: usize,
+    settled_count: u64,
+    new_records: Vec<(Hash, StepRecord)>,
+    unpersisted_outputs: Vec<StepIndex>,
+    unlocated_objects: BTreeSet<u32>,
+    missing_objects: BTreeSet<Hash>,
+    ledger: Ledger,
+    buffer: Vec<u8>,
+}
+
+impl Progress {
+    /// Call the `apply_*` methods and `set_object` with what is known, then `update_plan`.
+    pub fn new(
+        graph: Arc<Graph>,
+        hashes: Arc<Vec<Hash>>,
+        outputs: Vec<StepIndex>,
+        context: RunContext,
+        (local_node, policy, seed): (NodeIndex, PlacementPolicy, u64),
+    ) -> Self {
+        let topology = Arc::new(Topology::new(&graph, &outputs));
+        let mut steps: Vec<StepState> = (0..graph.step_count() as StepIndex)
+            .map(|step| StepState {
+                unsettled_input_count: graph.iterate_demands(step).count() as u32,
+                ..StepState::default()
+            })
+            .collect();
+        outputs.iter().for_each(|output| steps[*output as usize].is_output = true);
+        Self {
+            objects: vec![None; graph.objects().len()],
+            ledger: Ledger::new(context.depth > 0),
+            graph,
+            hashes,
+            topology,
+            context,
+            local_node,
+            policy,
+            seed,
+            now: Duration::ZERO,
+            steps,
+            outputs,
+            literals: Map::default(),
+            errors: BTreeMap::new(),
+            diagnostics: Map::default(),
+            usages: Map::default(),
+            exclusions: Map::default(),
+            check_outcomes: BTreeMap::new(),
+            capacities: Vec::new(),
+            workers: BTreeMap::new(),
+            quarantine: BTreeMap::new(),
+            workers_to_contact: BTreeSet::new(),
+            needs_replanning: true,
+            plan_count: 0,
+            output_cursor: 0,
+            pending_check_count: 0,
+            settled_count: 0,
+            new_records: Vec::new(),
+            unpersisted_outputs: Vec::new(),
+            unlocated_objects: BTreeSet::new(),
+            missing_objects: BTreeSet::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn graph(&self) -> &Arc<Graph> {
+        &self.graph
+    }
+
+    pub fn hashes(&self) -> &[Hash] {
+        &self.hashes
+    }
+
+    pub fn context(&self) -> &RunContext {
+        &self.context
+    }
+
+    pub fn outputs(&self) -> &[StepIndex] {
+        &self.outputs
+    }
+
+    /// The steps that the outputs demand, in topological order.
+    pub fn demanded_steps(&self) -> &[StepIndex] {
+        self.topology.order()
+    }
+
+    pub fn ledger(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    pub fn settled_count(&self) -> u64 {
+        self.settled_count
+    }
+
+    /// `now` is the time since the run began, and never decreases.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub fn set_object(&mut self, index: u32, placement: Placement) {
+        self.objects[index as usize] = Some(placement);
+        self.needs_replanning |= self.unlocated_objects.remove(&index);
+    }
+
+    /// Sends a small object with every assignment that names it.
+    pub fn set_literal(&mut self, index: u32, bytes: Bytes) {
+        self.literals.insert(index, bytes);
+    }
+
+    /// Objects that steps wait for. Pass each to `set_object` once it is available.
+    pub fn unlocated_objects(&self) -> &BTreeSet<u32> {
+        &self.unlocated_objects
+    }
+
+    /// The hashes that workers could not fetch. Some are intermediates, which are recomputed.
+    pub fn take_missing_objects(&mut self) -> BTreeSet<Hash> {
+        std::mem::take(&mut self.missing_objects)
+    }
+
+    pub fn get_verdict(&self, step: StepIndex) -> Verdict<'_> {
+        let state = &self.steps[step as usize];
+        match (state.cause, state.get_outcome()) {
+            (Some(cause), _) if cause == step || !state.is_published => {
+                Verdict::Error { cause, error: &self.errors[&cause] }
+            }
+            (_, Some(outcome)) if state.is_settled => Verdict::Settled(outcome),
+            _ => Verdict::Pending,
+        }
+    }
+
+    pub fn find_value(&self, step: StepIndex) -> Option<&Placement> {
+        self.steps[step as usize].value.as_ref()
+    }
+
+    pub fn get_diagnostic(&self, step: StepIndex) -> &str {
+        self.diagnostics.get(&step).map_or("", String::as_str)
+    }
+
+    pub fn is_published(&self, step: StepIndex) -> bool {
+        self.steps[step as usize].is_published
+    }
+
+    pub fn is_charged(&self, step: StepIndex) -> bool {
+        self.steps[step as usize].is_charged
+    }
+
+    /// The node and outcome of the step's latest check.
+    pub fn find_check_outcome(&self, step: StepIndex) -> Option<(NodeIndex, Outcome)> {
+        self.check_outcomes.get(&step).copied()
+    }
+
+    /// Whether the output has an error, a settled failure, or a settled value that is ready.
+    pub fn is_output_complete(&self, step: StepIndex) -> bool {
+        match self.get_verdict(step) {
+            Verdict::Pending => false,
+            Verdict::Settled(Outcome::Value(_)) => self.steps[step as usize].is_persisted,
+            Verdict::Settled(Outcome::Failure(_)) | Verdict::Error { .. } => true,
+        }
+    }
+
+    /// Whether every output is complete and every check has finished.
+    pub fn is_finished(&mut self) -> bool {
+        while self.outputs.get(self.output_cursor).is_some_and(|s| self.is_output_complete(*s)) {
+            self.output_cursor += 1;
+        }
+        self.output_cursor == self.outputs.len() && self.pending_check_count == 0
+    }
+
+    /// An error other than a deterministic failure, if any step has one.
+    pub fn find_abort(&self) -> Option<&StepError> {
+        self.errors.values().find(|error| !matches!(error, StepError::Failure { .. }))
+    }
+
+    /// The applications that the outputs demand and that the memo table answered or pruned.
+    pub fn count_memo_hits(&self) -> u64 {
+        let is_hit = |step: &&StepIndex| {
+            let state = &self.steps[**step as usize];
+            matches!(self.graph.get_operation(**step), Operation::Apply(_))
+                && !state.is_charged
+                && (state.is_settled || !state.is_shipped && state.cause.is_none())
+                && (state.is_settled || state.worker.is_none())
+        };
+        self.topology.order().iter().filter(is_hit).count() as u64
+    }
+
+    /// Each worker's totals over all its sessions.
+    pub fn iterate_worker_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
+        self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+    }
+
+    pub fn has_workers(&self) -> bool {
+        !self.capacities.is_empty()
+    }
+}
+
+impl WorkerState {
+    fn get_totals(&self) -> WorkerStatus {
+        let (current, earlier) = (self.status.unwrap_or_default(), self.earlier_totals);
+        WorkerStatus {
+            execution_count: current.execution_count + earlier.execution_count,
+            executing_us: current.executing_us + earlier.executing_us,
+            waiting_us: current.waiting_us + earlier.waiting_us,
+            transferred_bytes: current.transferred_bytes + earlier.transferred_bytes,
+            ..current
+        }
+    }
+}
+
+impl PlanningState for Progress {
+    fn find_placement(&self, value: ValueId) -> Option<&Placement> {
+        match value {
+            ValueId::Object(index) => self.objects[index as usize].as_ref(),
+            ValueId::Step(step) => self.steps[step as usize].find_available_value(),
+        }
+    }
+
+    fn find_producer(&self, step: StepIndex) -> Option<NodeIndex> {
+        self.steps[step as usize].worker
+    }
+
+    fn is_excluded(&self, step: StepIndex, node: NodeIndex) -> bool {
+        !self.exclusions.is_empty()
+            && self.exclusions.get(&step).is_some_and(|nodes| nodes.contains(&node))
+    }
+}

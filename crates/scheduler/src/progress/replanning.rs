@@ -1,0 +1,231 @@
+//! Decides which steps must run, and reassigns them when workers or values are lost.
+
+use super::Progress;
+use crate::planner::Planner;
+use crate::{MissingInput, ValueId, WorkerCapacity};
+use hashfold_model::{NodeIndex, StepIndex};
+use std::time::Duration;
+
+/// How long a worker that failed a call receives no steps, if there are others.
+const QUARANTINE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Demand {
+    None,
+    Outcome,
+    Bytes,
+}
+
+impl Progress {
+    /// `capacities` lists the nodes that can execute, sorted by node.
+    pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) {
+        if capacities == self.capacities {
+            return;
+        }
+        self.capacities = capacities;
+        self.needs_replanning = true;
+        let nodes: Vec<NodeIndex> = self.workers.keys().copied().collect();
+        for node in nodes {
+            if self.find_capacity(node).is_none() {
+                self.reset_worker(node);
+            }
+        }
+    }
+
+    pub(super) fn find_capacity(&self, node: NodeIndex) -> Option<WorkerCapacity> {
+        let position = self.capacities.binary_search_by_key(&node, |worker| worker.node).ok()?;
+        Some(self.capacities[position])
+    }
+
+    /// Recomputes the intermediates that only unreachable nodes hold, without first waiting for
+    /// each of their consumers to fail. An output may be durable, so its loss is not assumed.
+    pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+        let is_nested = self.context.depth > 0;
+        for state in &mut self.steps {
+            if let Some(value) = state.find_available_value()
+                && (is_nested || !state.is_output)
+                && !value.holders.is_empty()
+                && !value.holders.iter().any(|node| is_reachable(*node))
+            {
+                state.is_lost = true;
+                self.needs_replanning = true;
+            }
+        }
+    }
+
+    pub(super) fn quarantine_worker(&mut self, node: NodeIndex) {
+        self.quarantine.insert(node, self.now + QUARANTINE);
+        self.reset_worker(node);
+    }
+
+    pub(super) fn list_usable_workers(&self) -> Vec<WorkerCapacity> {
+        let is_usable = |worker: &&WorkerCapacity| {
+            self.quarantine.get(&worker.node).is_none_or(|end| *end <= self.now)
+        };
+        self.capacities.iter().filter(is_usable).copied().collect()
+    }
+
+    /// Takes back every step of a worker that has forgotten them or cannot be reached.
+    pub(super) fn reset_worker(&mut self, node: NodeIndex) {
+        let Some(worker) = self.workers.get_mut(&node) else { return };
+        worker.unshipped.clear();
+        worker.forwarded.clear();
+        for step in std::mem::take(&mut worker.steps) {
+            if self.steps[step as usize].worker == Some(node) {
+                self.unassign_step(step, Some(node));
+                self.needs_replanning = true;
+            }
+        }
+    }
+
+    pub(super) fn handle_missing_input(
+        &mut self,
+        node: NodeIndex,
+        step: StepIndex,
+        missing: MissingInput,
+    ) {
+        self.unassign_step(step, Some(node));
+        self.needs_replanning = true;
+        self.missing_objects.insert(missing.object);
+        let is_recomputation = self.steps[step as usize].is_lost;
+        let mut is_explained = false;
+        for (value, tried_holders) in missing.inputs {
+            match value {
+                ValueId::Object(index) => {
+                    let Some(hash) = self.graph.objects().get(index as usize) else { continue };
+                    is_explained |= *hash == missing.object;
+                    self.objects[index as usize] = None;
+                }
+                ValueId::Step(input) => {
+                    let state = self.steps.get(input as usize);
+                    let value = state.and_then(|state| state.find_available_value());
+                    is_explained |= value.is_none_or(|value| value.handle.hash == missing.object);
+                    // Different holders mean that the value was recomputed in the meantime.
+                    if value.is_some_and(|value| value.holders == tried_holders) {
+                        self.mark_value_lost(input, is_recomputation);
+                    }
+                }
+            }
+        }
+        if !is_explained {
+            let state = &mut self.steps[step as usize];
+            state.loss_count = state.loss_count.saturating_add(1);
+        }
+    }
+
+    /// A value may consist of objects that its step received by reference, so those count as lost
+    /// too. With `includes_ancestors`, so does every ancestor on the same holders: finding them
+    /// missing one by one would take a round trip for each level.
+    pub(super) fn mark_value_lost(&mut self, first: StepIndex, includes_ancestors: bool) {
+        self.needs_replanning = true;
+        let holders = self.find_value(first).map(|value| value.holders.clone());
+        let mut stack = vec![first];
+        while let Some(step) = stack.pop() {
+            let state = &mut self.steps[step as usize];
+            if state.find_available_value().is_none() {
+                continue;
+            }
+            state.is_lost = true;
+            state.loss_count = state.loss_count.saturating_add(1);
+            let is_repeated = state.loss_count > 1;
+            for edge in self.graph.get_edges(step) {
+                let Some(input) = edge.get_demand() else { continue };
+                let input_holders = self.find_value(input).map(|value| &value.holders);
+                let has_same_holders = input_holders == holders.as_ref();
+                if !edge.is_readable() && (is_repeated || has_same_holders)
+                    || includes_ancestors && has_same_holders
+                {
+                    stack.push(input);
+                }
+            }
+        }
+    }
+
+    pub fn needs_replanning(&self) -> bool {
+        self.needs_replanning
+    }
+
+    /// Assigns every step that must run and has no worker. It takes time linear in the graph.
+    pub fn update_plan(&mut self) {
+        let workers = self.list_usable_workers();
+        let unassigned = self.find_unassigned_steps();
+        self.count_ready_steps();
+        self.needs_replanning = workers.is_empty() && !unassigned.is_empty();
+        if workers.is_empty() || unassigned.is_empty() {
+            return;
+        }
+        let planner = Planner {
+            graph: &self.graph,
+            topology: &self.topology,
+            state: &*self,
+            workers: &workers,
+            local_node: self.local_node,
+            policy: self.policy,
+            seed: self.seed.wrapping_add(u64::from(self.plan_count)),
+        };
+        let choices = planner.place_steps(&unassigned);
+        for (step, choice) in unassigned.into_iter().zip(choices) {
+            let state = &mut self.steps[step as usize];
+            (state.anchor, state.anchor_bytes) = (choice.anchor, choice.anchor_bytes);
+            self.assign_step(step, choice.node, self.plan_count > 0);
+        }
+        self.plan_count += 1;
+    }
+
+    /// Walks from the outputs to the steps whose outcomes or bytes they still need.
+    fn find_unassigned_steps(&mut self) -> Vec<StepIndex> {
+        let mut demands = vec![Demand::None; self.steps.len()];
+        let mut unassigned = Vec::new();
+        self.unlocated_objects.clear();
+        for step in self.topology.order().iter().rev().copied() {
+            let state = &self.steps[step as usize];
+            let is_returned = state.is_output && !state.is_persisted;
+            let demand = if is_returned { Demand::Bytes } else { demands[step as usize] };
+            // A published output stays valid after a fault of an ancestor, but cannot be recomputed.
+            if state.cause.is_some() || demand == Demand::None && state.check.is_none() {
+                continue;
+            }
+            let must_run = state.check.is_some()
+                || state.get_outcome().is_none()
+                || state.is_lost && demand == Demand::Bytes;
+            if !must_run && state.is_settled {
+                continue;
+            }
+            let input_demand = if must_run { Demand::Bytes } else { Demand::Outcome };
+            let mut is_blocked = false;
+            for edge in self.graph.get_edges(step) {
+                match ValueId::from_edge(*edge) {
+                    Some(ValueId::Step(input)) => {
+                        demands[input as usize] = demands[input as usize].max(input_demand);
+                    }
+                    Some(ValueId::Object(index))
+                        if must_run && self.objects[index as usize].is_none() =>
+                    {
+                        self.unlocated_objects.insert(index);
+                        is_blocked = true;
+                    }
+                    _ => {}
+                }
+            }
+            if must_run && !is_blocked && state.worker.is_none() {
+                unassigned.push(step);
+            }
+        }
+        unassigned.reverse();
+        unassigned
+    }
+
+    /// Recounts after values were lost, which the incremental counts do not follow.
+    fn count_ready_steps(&mut self) {
+        self.workers.values_mut().for_each(|worker| worker.ready_count = 0);
+        if self.workers.is_empty() {
+            return;
+        }
+        for step in 0..self.steps.len() as StepIndex {
+            let Some(node) = self.steps[step as usize].worker else { continue };
+            let count = self.count_unknown_inputs(step);
+            self.steps[step as usize].unknown_input_count = count;
+            self.get_worker(node).ready_count += u32::from(count == 0);
+        }
+    }
+}
