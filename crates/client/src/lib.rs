@@ -1,1 +1,3 @@
 //! The client library: API types, graph files, uploads and verified downloads.
+
+pub mod graph_file;

@@ -21,15 +21,29 @@ pub struct Label {
     pub is_output: bool,
 }
 
+/// A step, as indexes into the tables of its graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Step {
+pub struct Step {
     pub operation: u32,
     pub limits: u32,
     /// The end of the step's range in `Graph::edges`, which starts at the previous step's end.
     pub edge_end: u32,
 }
 
-/// Built by [`crate::GraphBuilder`] or [`Graph::decode`], so every index is valid.
+/// The unvalidated contents of a [`Graph`], for a producer that builds the tables in bulk and
+/// merges identical entries itself.
+#[derive(Default)]
+pub struct GraphTables {
+    pub objects: Vec<Hash>,
+    pub literals: Vec<Bytes>,
+    pub operations: Vec<Operation>,
+    pub limits: Vec<Limits>,
+    pub steps: Vec<Step>,
+    pub edges: Vec<Edge>,
+    pub labels: Vec<Label>,
+}
+
+/// Every constructor ensures that every index is valid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graph {
     pub(crate) objects: Vec<Hash>,
@@ -54,6 +68,13 @@ pub enum GraphError {
 }
 
 impl Graph {
+    pub fn from_tables(tables: GraphTables) -> Result<Self, GraphError> {
+        let GraphTables { objects, literals, operations, limits, steps, edges, labels } = tables;
+        let graph = Self { objects, literals, operations, limits, steps, edges, labels };
+        graph.validate()?;
+        Ok(graph)
+    }
+
     pub fn step_count(&self) -> usize {
         self.steps.len()
     }

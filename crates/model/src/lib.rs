@@ -19,7 +19,7 @@ pub mod wire;
 
 pub use canonical::EncodingError;
 pub use execution::{Abort, Completion, Engine, Execution, Host, Limit, Limits, Request, Value};
-pub use graph::{Edge, Graph, GraphError, Label, StepIndex};
+pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};

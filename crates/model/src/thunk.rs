@@ -100,7 +100,8 @@ impl Operation {
         self.validate_arguments(arguments)
     }
 
-    pub(crate) fn validate_fields(&self) -> Result<(), EncodingError> {
+    /// Checks that the operation is canonical.
+    pub fn validate_fields(&self) -> Result<(), EncodingError> {
         match self {
             Self::Apply(application) => application.validate_fields(),
             Self::SelectPath(path) => path.split('/').try_for_each(validate_entry_name),

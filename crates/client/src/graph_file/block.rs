@@ -1,0 +1,216 @@
+//! Parses a run of consecutive lines, independently of the rest of the file.
+
+use super::syntax::{Entries, Fields, Text};
+use hashfold_model::{Application, Argument, Hash, Limits, Operation, validate_entry_name};
+use std::{borrow::Cow, collections::HashMap};
+
+pub enum Definition<'a> {
+    File(Cow<'a, str>),
+    Hash(Hash),
+    Text(Cow<'a, str>),
+    /// `operation` is an index into the block's operations. `None` means the default limits.
+    Step {
+        operation: u32,
+        limits: Option<Box<Limits>>,
+    },
+}
+
+pub struct Line<'a> {
+    pub name: Cow<'a, str>,
+    pub definition: Definition<'a>,
+    /// The end of the line's range in `Block::dependencies`.
+    pub dependency_end: u32,
+    pub is_marked_output: bool,
+}
+
+/// What a step may do with an argument.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Bytes,
+    Reference,
+    Lazy,
+}
+
+pub struct Dependency<'a> {
+    pub name: Cow<'a, str>,
+    pub access: Access,
+}
+
+#[derive(Default)]
+pub struct Block<'a> {
+    pub lines: Vec<Line<'a>>,
+    /// The arguments of all lines, each line's in the order that its operation expects.
+    pub dependencies: Vec<Dependency<'a>>,
+    /// Distinct within the block.
+    pub operations: Vec<Operation>,
+    pub has_files: bool,
+}
+
+pub struct BlockParser<'a> {
+    block: Block<'a>,
+    operation_indexes: HashMap<Operation, u32, foldhash::fast::RandomState>,
+    /// Scratch space for one line's paths and their arguments.
+    bindings: Vec<(String, Dependency<'a>)>,
+}
+
+impl<'a> BlockParser<'a> {
+    pub fn new(line_count: usize) -> Self {
+        let block = Block { lines: Vec::with_capacity(line_count), ..Block::default() };
+        Self { block, operation_indexes: HashMap::default(), bindings: Vec::new() }
+    }
+
+    pub fn finish(mut self) -> Block<'a> {
+        let mut operations: Vec<_> = self.operation_indexes.into_iter().collect();
+        operations.sort_unstable_by_key(|(_, index)| *index);
+        self.block.operations = operations.into_iter().map(|(operation, _)| operation).collect();
+        self.block
+    }
+
+    /// After an error, the parser must be discarded.
+    pub fn parse_line(&mut self, text: &'a [u8]) -> Result<(), String> {
+        let mut fields = Fields::parse(text)?;
+        if fields.name.0.is_empty() {
+            return Err(r#"the key "name" is empty"#.into());
+        }
+        let definition = self
+            .parse_definition(&mut fields)
+            .map_err(|message| format!("{:?}: {message}", fields.name.0))?;
+        self.block.lines.push(Line {
+            name: fields.name.0,
+            definition,
+            dependency_end: self.block.dependencies.len() as u32,
+            is_marked_output: fields.output == Some(true),
+        });
+        Ok(())
+    }
+
+    fn parse_definition(&mut self, fields: &mut Fields<'a>) -> Result<Definition<'a>, String> {
+        fields.validate_keys()?;
+        if let Some(hash) = fields.hash {
+            return Ok(Definition::Hash(hash));
+        }
+        if let Some(Text(text)) = fields.text.take() {
+            return Ok(Definition::Text(text));
+        }
+        if let Some(Text(path)) = fields.file.take() {
+            if path.is_empty() {
+                return Err(r#"the key "file" is empty"#.into());
+            }
+            self.block.has_files = true;
+            return Ok(Definition::File(path));
+        }
+        let operation = if let Some(Text(name)) = fields.procedure.take() {
+            self.block.dependencies.push(Dependency { name, access: Access::Bytes });
+            Operation::Apply(self.parse_application(fields)?)
+        } else {
+            let Text(name) = fields.select.take().expect("one key defines the line");
+            self.block.dependencies.push(Dependency { name, access: Access::Reference });
+            match (fields.path.take(), fields.offset, fields.length) {
+                (Some(path), None, None) => Operation::SelectPath(path),
+                (None, Some(offset), Some(length)) => Operation::SelectRange { offset, length },
+                _ => return Err(r#""select" needs either "path", or "offset" and "length""#.into()),
+            }
+        };
+        let operation = self.intern_operation(operation)?;
+        Ok(Definition::Step { operation, limits: fields.limits.map(Box::new) })
+    }
+
+    fn intern_operation(&mut self, operation: Operation) -> Result<u32, String> {
+        use std::collections::hash_map::Entry;
+        let next_index = self.operation_indexes.len() as u32;
+        match self.operation_indexes.entry(operation) {
+            Entry::Occupied(entry) => Ok(*entry.get()),
+            Entry::Vacant(entry) => {
+                entry.key().validate_fields().map_err(|error| error.0)?;
+                Ok(*entry.insert(next_index))
+            }
+        }
+    }
+
+    fn parse_application(&mut self, fields: &mut Fields<'a>) -> Result<Application, String> {
+        self.bind_inputs("inputs", fields.inputs.take(), Access::Bytes)?;
+        self.bind_inputs("references", fields.references.take(), Access::Reference)?;
+        self.bind_inputs("thunks", fields.thunks.take(), Access::Lazy)?;
+        for (Text(path), Text(name)) in require_map("mounts", fields.mounts.take())? {
+            let path = path.strip_suffix('/').filter(|path| !path.is_empty()).unwrap_or(&path);
+            self.bindings.push((path.into(), Dependency { name, access: Access::Bytes }));
+        }
+        if let Some(path) = sort_and_find_duplicate(&mut self.bindings) {
+            return Err(format!("duplicate key: the path {path:?} is bound twice"));
+        }
+        let mut paths = Vec::with_capacity(self.bindings.len());
+        for (path, dependency) in self.bindings.drain(..) {
+            paths.push(path);
+            self.block.dependencies.push(dependency);
+        }
+        let env = require_map("env", fields.env.take())?.into_iter();
+        let mut env: Vec<_> = env.map(|(name, value)| (name.0.into(), value.0.into())).collect();
+        if let Some(name) = sort_and_find_duplicate(&mut env) {
+            return Err(format!(r#"duplicate key {name:?} in "env""#));
+        }
+        Ok(Application {
+            args: fields.args.take().unwrap_or_default(),
+            env,
+            paths,
+            salt: fields.salt.take().unwrap_or_default(),
+            result: fields.result.unwrap_or_default(),
+        })
+    }
+
+    /// Binds each of `entries` at `/in/KEY`. `field` is their key in the line.
+    fn bind_inputs(
+        &mut self,
+        field: &str,
+        entries: Option<Entries<'a>>,
+        access: Access,
+    ) -> Result<(), String> {
+        let mut bind_input = |key: &str, Text(name)| {
+            self.bindings.push((["/in/", key].concat(), Dependency { name, access }));
+        };
+        match entries {
+            None => {}
+            Some(Entries::List(names)) => {
+                for (index, name) in names.into_iter().enumerate() {
+                    bind_input(itoa::Buffer::new().format(index), name);
+                }
+            }
+            Some(Entries::Map(entries)) => {
+                for (Text(key), name) in entries {
+                    validate_entry_name(&key).map_err(|error| format!("in {field:?}: {error}"))?;
+                    bind_input(&key, name);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn require_map<'a>(
+    field: &str,
+    entries: Option<Entries<'a>>,
+) -> Result<Vec<(Text<'a>, Text<'a>)>, String> {
+    match entries {
+        None => Ok(Vec::new()),
+        Some(Entries::Map(entries)) => Ok(entries),
+        Some(Entries::List(_)) => Err(format!("the key {field:?} must be a map, not a list")),
+    }
+}
+
+fn sort_and_find_duplicate<T>(entries: &mut [(String, T)]) -> Option<&str> {
+    entries.sort_unstable_by(|first, second| first.0.cmp(&second.0));
+    entries.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| &*pair[0].0)
+}
+
+impl Access {
+    /// The argument for the line `target`, or `None` if a stored object is passed lazily.
+    pub fn create_argument(self, target: u32, is_step: bool) -> Option<Argument<u32>> {
+        match (self, is_step) {
+            (Self::Bytes, false) => Some(Argument::Object(target)),
+            (Self::Bytes, true) => Some(Argument::Strict(target)),
+            (Self::Reference, false) => Some(Argument::Reference(target)),
+            (Self::Reference, true) => Some(Argument::Shallow(target)),
+            (Self::Lazy, true) => Some(Argument::Lazy(target)),
+            (Self::Lazy, false) => None,
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Graph files: JSON Lines that describe a [`hashfold_model::Graph`]. See `docs/graph-files.md`.
+//!
+//! Parsing is on the critical path of every job, so blocks of lines are parsed in parallel, strings
+//! are borrowed, and no computation hash is computed. Nothing recurses on the graph's depth.
+
+mod block;
+mod build;
+mod order;
+mod parallel;
+mod syntax;
+
+use block::{Block, BlockParser, Definition, Line};
+use hashfold_model::{Argument, Hash};
+use parallel::{BLOCK_LENGTH, KeyIndex, map_blocks};
+use rayon::prelude::*;
+use std::io::{self, Read, Write};
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
+
+pub const MAX_FILE_BYTES: usize = 2 << 30;
+pub const MAX_LINE_BYTES: usize = 64 << 20;
+pub const MAX_LINE_COUNT: usize = 20_000_000;
+const SCAN_BLOCK_BYTES: usize = 1 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GraphFileError {
+    #[error("line {line_number}: {message}")]
+    Line { line_number: usize, message: String },
+    #[error("{0}")]
+    File(String),
+}
+
+/// Which steps a job returns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retention {
+    /// The steps marked `output`, or else those that nothing consumes.
+    #[default]
+    Outputs,
+    All,
+}
+
+/// The position of a line among the non-blank lines.
+pub type LineIndex = u32;
+
+/// A `file` line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileInput<'a> {
+    pub line: LineIndex,
+    pub path: &'a str,
+    /// The first step, in execution order, that names the file.
+    pub consumer: Option<LineIndex>,
+}
+
+/// A valid graph file: its names are unique and defined, and it has no cycle.
+pub struct GraphFile<'a> {
+    source: Source<'a>,
+    /// Every block except the last has `BLOCK_LENGTH` lines.
+    blocks: Vec<Block<'a>>,
+    /// For each block, its dependencies with line indexes as targets.
+    arguments: Vec<Vec<Argument<LineIndex>>>,
+    is_output: Vec<bool>,
+    /// The step lines, each after its arguments.
+    step_order: Vec<LineIndex>,
+}
+
+/// The file's bytes, and the offset of each non-blank line.
+struct Source<'a> {
+    bytes: &'a [u8],
+    line_offsets: Vec<u32>,
+}
+
+impl<'a> Source<'a> {
+    fn new(bytes: &'a [u8]) -> Result<Self, GraphFileError> {
+        if bytes.len() > MAX_FILE_BYTES {
+            return Err(GraphFileError::File(describe_size_limit()));
+        }
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = bytes {
+            return Err(GraphFileError::File("the file is UTF-16; save it as UTF-8".into()));
+        }
+        let find_content = |line_start: usize| {
+            let line = &bytes[line_start..];
+            let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
+            let index = line.iter().position(|byte| !matches!(byte, b' ' | b'\t' | b'\r'))?;
+            (line[index] != b'\n').then(|| (bytes.len() - line.len() + index) as u32)
+        };
+        let blocks: Vec<Vec<u32>> = map_blocks(bytes.len(), SCAN_BLOCK_BYTES, |range| {
+            let first_start = (range.start == 0).then_some(0);
+            let newlines = memchr::memchr_iter(b'\n', &bytes[range.clone()]);
+            let starts = first_start.into_iter().chain(newlines.map(|end| range.start + end + 1));
+            starts.filter_map(find_content).collect()
+        });
+        let line_count: usize = blocks.iter().map(Vec::len).sum();
+        if line_count > MAX_LINE_COUNT {
+            let message = format!("the file has {line_count} lines; the limit is {MAX_LINE_COUNT}");
+            return Err(GraphFileError::File(message));
+        }
+        Ok(Self { bytes, line_offsets: blocks.concat() })
+    }
+
+    fn get_text(&self, line: usize) -> &'a [u8] {
+        let rest = &self.bytes[self.line_offsets[line] as usize..];
+        rest[..memchr::memchr(b'\n', rest).unwrap_or(rest.len())].trim_ascii_end()
+    }
+
+    /// Takes time in proportion to the file's size, so it is called only for errors.
+    fn compute_line_number(&self, line: usize) -> usize {
+        1 + memchr::memchr_iter(b'\n', &self.bytes[..self.line_offsets[line] as usize]).count()
+    }
+
+    fn create_error(&self, (line, message): (usize, String)) -> GraphFileError {
+        GraphFileError::Line { line_number: self.compute_line_number(line), message }
+    }
+
+    fn parse_blocks(&self) -> Result<Vec<Block<'a>>, GraphFileError> {
+        let blocks = map_blocks(self.line_offsets.len(), BLOCK_LENGTH, |lines| {
+            let mut parser = BlockParser::new(lines.len());
+            for line in lines {
+                let text = self.get_text(line);
+                if text.len() > MAX_LINE_BYTES {
+                    let size = text.len();
+                    return Err((line, format!("{size} bytes exceed the limit {MAX_LINE_BYTES}")));
+                }
+                parser.parse_line(text).map_err(|message| (line, message))?;
+            }
+            Ok(parser.finish())
+        });
+        blocks.into_iter().collect::<Result<_, _>>().map_err(|error| self.create_error(error))
+    }
+}
+
+fn describe_size_limit() -> String {
+    format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes")
+}
+
+/// Reads a graph file, in parallel if it is large. `path` may be a pipe.
+pub fn read_graph_file(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    let size = file.metadata()?.len() as usize;
+    if size > MAX_FILE_BYTES {
+        return Err(io::Error::other(describe_size_limit()));
+    }
+    if size <= SCAN_BLOCK_BYTES {
+        let mut bytes = Vec::with_capacity(size);
+        file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        return Ok(bytes);
+    }
+    let mut bytes = vec![0; size];
+    bytes.par_chunks_mut(SCAN_BLOCK_BYTES).enumerate().try_for_each(|(index, block)| {
+        file.read_exact_at(block, (index * SCAN_BLOCK_BYTES) as u64)
+    })?;
+    Ok(bytes)
+}
+
+impl<'a> GraphFile<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, GraphFileError> {
+        let source = Source::new(bytes)?;
+        let blocks = source.parse_blocks()?;
+        let (arguments, is_output, step_order) = Default::default();
+        let mut file = Self { source, blocks, arguments, is_output, step_order };
+        file.arguments = file.resolve_names().map_err(|error| file.source.create_error(error))?;
+        file.is_output = file.find_outputs();
+        file.step_order = file.order_steps()?;
+        Ok(file)
+    }
+
+    /// The number of `procedure` and `select` lines.
+    pub fn step_count(&self) -> usize {
+        self.step_order.len()
+    }
+
+    fn line_count(&self) -> usize {
+        self.source.line_offsets.len()
+    }
+
+    fn get_line(&self, line: usize) -> &Line<'a> {
+        &self.blocks[line / BLOCK_LENGTH].lines[line % BLOCK_LENGTH]
+    }
+
+    fn iterate_lines(&self) -> impl Iterator<Item = &Line<'a>> {
+        self.blocks.iter().flat_map(|block| &block.lines)
+    }
+
+    fn is_step(&self, line: usize) -> bool {
+        matches!(self.get_line(line).definition, Definition::Step { .. })
+    }
+
+    fn get_arguments(&self, line: usize) -> &[Argument<LineIndex>] {
+        let is_first = line.is_multiple_of(BLOCK_LENGTH);
+        let start = if is_first { 0 } else { self.get_line(line - 1).dependency_end };
+        let end = self.get_line(line).dependency_end;
+        &self.arguments[line / BLOCK_LENGTH][start as usize..end as usize]
+    }
+
+    fn resolve_names(&self) -> Result<Vec<Vec<Argument<LineIndex>>>, (usize, String)> {
+        let names = KeyIndex::new(self.line_count(), |line| &*self.get_line(line).name);
+        if let Some(&(line, first_line)) = names.duplicates.iter().min() {
+            let name = &self.get_line(line as usize).name;
+            let line_number = self.source.compute_line_number(first_line as usize);
+            let message = format!("duplicate name {name:?}, first defined on line {line_number}");
+            return Err((line as usize, message));
+        }
+        let blocks = map_blocks(self.line_count(), BLOCK_LENGTH, |lines| {
+            let dependencies = &self.blocks[lines.start / BLOCK_LENGTH].dependencies;
+            let mut arguments = Vec::with_capacity(dependencies.len());
+            for line in lines {
+                let Line { name: step_name, dependency_end, .. } = self.get_line(line);
+                for dependency in &dependencies[arguments.len()..*dependency_end as usize] {
+                    let name = &*dependency.name;
+                    let target = names
+                        .find_key(name)
+                        .ok_or_else(|| (line, format!("{step_name:?}: unknown name {name:?}")))?;
+                    let is_step = self.is_step(target as usize);
+                    let argument = dependency.access.create_argument(target, is_step);
+                    arguments.push(argument.ok_or_else(|| {
+                        (line, format!(r#"{step_name:?}: {name:?} in "thunks" is not a step"#))
+                    })?);
+                }
+            }
+            Ok(arguments)
+        });
+        blocks.into_iter().collect()
+    }
+
+    /// An error about `line`, with its number and name.
+    pub fn create_error(&self, line: LineIndex, message: &str) -> GraphFileError {
+        let name = &self.get_line(line as usize).name;
+        self.source.create_error((line as usize, format!("{name:?}: {message}")))
+    }
+
+    /// The first `hash` line that names `hash`.
+    pub fn find_hash_line(&self, hash: Hash) -> Option<LineIndex> {
+        let is_match =
+            |line: &Line| matches!(line.definition, Definition::Hash(own) if own == hash);
+        self.iterate_lines().position(is_match).map(|line| line as LineIndex)
+    }
+
+    /// The objects of the `hash` lines that a step names, in execution order, with repetitions.
+    pub fn list_consumed_hashes(&self) -> Vec<Hash> {
+        let arguments = self.step_order.iter().flat_map(|step| self.get_arguments(*step as usize));
+        let lines = arguments.map(|argument| self.get_line(argument.get_target() as usize));
+        let get_hash = |line: &Line| match line.definition {
+            Definition::Hash(hash) => Some(hash),
+            _ => None,
+        };
+        lines.filter_map(get_hash).collect()
+    }
+
+    /// The `file` lines, ordered by first consumer, then those that no step names.
+    pub fn list_files(&self) -> Vec<FileInput<'_>> {
+        if self.blocks.iter().all(|block| !block.has_files) {
+            return Vec::new();
+        }
+        let consumed_lines = self.step_order.iter().flat_map(|step| {
+            let arguments = self.get_arguments(*step as usize).iter();
+            arguments.map(|argument| (argument.get_target(), Some(*step)))
+        });
+        let all_lines = (0..self.line_count() as LineIndex).map(|line| (line, None));
+        let mut is_listed = vec![false; self.line_count()];
+        let mut files = Vec::new();
+        for (line, consumer) in consumed_lines.chain(all_lines) {
+            if let Definition::File(path) = &self.get_line(line as usize).definition
+                && !std::mem::replace(&mut is_listed[line as usize], true)
+            {
+                files.push(FileInput { line, path, consumer });
+            }
+        }
+        files
+    }
+
+    /// Replaces the `file` line `line` by a `hash` line.
+    pub fn resolve_file(&mut self, line: LineIndex, hash: Hash) {
+        let line = line as usize;
+        let line = &mut self.blocks[line / BLOCK_LENGTH].lines[line % BLOCK_LENGTH];
+        assert!(matches!(line.definition, Definition::File(_)), "{} is no file line", line.name);
+        line.definition = Definition::Hash(hash);
+    }
+
+    /// Writes the non-blank lines, with a `hash` line in place of each resolved `file` line.
+    pub fn write_lines(&self, output: &mut impl Write) -> io::Result<()> {
+        for (index, line) in self.iterate_lines().enumerate() {
+            if let Definition::Hash(hash) = line.definition {
+                output.write_all(br#"{"name": "#)?;
+                serde_json::to_writer(&mut *output, &line.name)?;
+                writeln!(output, r#", "hash": "{hash}"}}"#)?;
+            } else {
+                output.write_all(self.source.get_text(index))?;
+                output.write_all(b"\n")?;
+            }
+        }
+        Ok(())
+    }
+}
