@@ -1,3 +1,21 @@
 //! The client library: API types, graph files, uploads and verified downloads.
 
+mod administration;
+pub mod api;
+mod client;
+mod connection;
+mod download;
+mod error;
 pub mod graph_file;
+mod jobs;
+mod local_object;
+mod placement;
+mod staging;
+mod upload;
+
+pub use administration::validate_tenant_name;
+pub use client::{Client, ClientOptions, Progress};
+pub use error::{ClientError, Result};
+pub use local_object::{HashedPath, LocalObject, Source, hash_paths};
+pub use staging::validate_output_names;
+pub use upload::resolve_files;

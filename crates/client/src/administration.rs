@@ -1,0 +1,51 @@
+//! Cluster status, tenants and tokens.
+
+use crate::api::{ClusterStatus, Quotas, TenantRecord, TokenRecord, TokenRequest};
+use crate::connection::Request;
+use crate::{Client, ClientError, Result};
+use hashfold_model::Hash;
+use hyper::Method;
+
+/// Checks that `name` is safe in a URL, a terminal and a spreadsheet.
+pub fn validate_tenant_name(name: &str) -> Result<()> {
+    let is_allowed =
+        |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+    let is_valid = name.len() <= 64
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.chars().all(is_allowed);
+    is_valid.then_some(()).ok_or_else(|| {
+        ClientError::InvalidInput(format!(
+            "invalid tenant name {:?}: expected a letter or digit, then up to 63 letters, digits, \
+             '.', '_' and '-'",
+            name.chars().take(80).collect::<String>()
+        ))
+    })
+}
+
+impl Client {
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        self.get_json("/v1/cluster").await
+    }
+
+    /// A retry may leave behind a token whose secret nobody knows.
+    pub async fn create_token(&self, request: &TokenRequest) -> Result<TokenRecord> {
+        self.send_json(Method::POST, "/v1/tokens", request).await
+    }
+
+    pub async fn revoke_token(&self, id: Hash) -> Result<TokenRecord> {
+        self.call(&Request::new_json(Method::DELETE, format!("/v1/tokens/{id}"))).await
+    }
+
+    pub async fn list_tokens(&self) -> Result<Vec<TokenRecord>> {
+        self.get_json("/v1/tokens").await
+    }
+
+    pub async fn list_tenants(&self) -> Result<Vec<TenantRecord>> {
+        self.get_json("/v1/tenants").await
+    }
+
+    pub async fn set_quotas(&self, tenant: &str, quotas: &Quotas) -> Result<TenantRecord> {
+        validate_tenant_name(tenant)?;
+        self.send_json(Method::PUT, &format!("/v1/tenants/{tenant}/quotas"), quotas).await
+    }
+}

@@ -1,0 +1,79 @@
+//! Bodies of the cluster, tenant and token routes.
+
+use hashfold_model::{Hash, Member, NodeIndex};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The node that answered.
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    #[schema(value_type = Option<u32>)]
+    pub leader: Option<NodeIndex>,
+    #[schema(value_type = Vec<Object>)]
+    pub members: Vec<Member>,
+    /// The answering node's replication counters. Empty unless the token is the operator's.
+    pub health: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A submitter that also manages its tenant's tokens.
+    Admin,
+    Submitter,
+    /// Reads and verifies, and changes nothing.
+    Auditor,
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Admin => "admin",
+            Self::Submitter => "submitter",
+            Self::Auditor => "auditor",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    /// The caller's tenant by default. The operator may name any, which is created if necessary.
+    pub tenant: Option<String>,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenRecord {
+    /// The secret. It is returned only once, by the request that creates it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    /// The BLAKE3 hash of the secret.
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub tenant: String,
+    pub role: Role,
+    pub created_at_ms: u64,
+    pub is_revoked: bool,
+}
+
+/// An absent quota is unlimited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quotas {
+    pub storage_bytes: Option<u64>,
+    pub unfinished_job_count: Option<u32>,
+    pub queued_step_count: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantRecord {
+    pub name: String,
+    pub quotas: Quotas,
+    pub job_count: u64,
+    /// The total over finished jobs, in credits.
+    pub price: u64,
+}

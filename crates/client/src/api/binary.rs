@@ -1,0 +1,56 @@
+//! The binary bodies of bulk requests.
+
+use bytes::Bytes;
+use hashfold_model::{Hash, wire};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Selects a binary request body in `Content-Type`, and a binary response body in `Accept`.
+pub const MEDIA_TYPE: &str = "application/vnd.hashfold.binary";
+/// The most hashes in one lookup or object query.
+pub const MAX_HASH_COUNT: usize = 100_000;
+const FORMAT_VERSION: u8 = 1;
+
+pub fn encode_value<T: Serialize>(value: &T) -> Bytes {
+    wire::encode_versioned(FORMAT_VERSION, value).into()
+}
+
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    wire::decode_versioned(FORMAT_VERSION, bytes).map_err(|error| error.to_string())
+}
+
+/// Concatenates the hashes' bytes.
+pub fn encode_hashes(hashes: &[Hash]) -> Bytes {
+    hashes.iter().map(|hash| hash.0).collect::<Vec<_>>().into_flattened().into()
+}
+
+pub fn decode_hashes(bytes: &[u8]) -> Result<Vec<Hash>, String> {
+    match bytes.as_chunks() {
+        (hashes, []) => Ok(hashes.iter().copied().map(Hash).collect()),
+        _ => Err(format!("the body has {} bytes, expected 32 for each hash", bytes.len())),
+    }
+}
+
+/// Starts a frame: a little-endian 32-bit length and `header`. The caller appends the payload,
+/// which is then never copied by an encoder or decoder.
+pub fn start_frame<T: Serialize>(header: &T, payload_bytes: usize) -> Vec<u8> {
+    let header = encode_value(header);
+    let mut frame = Vec::with_capacity(4 + header.len() + payload_bytes);
+    frame.extend((header.len() as u32).to_le_bytes());
+    frame.extend_from_slice(&header);
+    frame
+}
+
+/// Returns a frame's header and payload.
+pub fn decode_frame<T: DeserializeOwned>(mut frame: Bytes) -> Result<(T, Bytes), String> {
+    let length = take_bytes(&mut frame, 4)?;
+    let length = u32::from_le_bytes(length[..].try_into().expect("4 bytes were taken"));
+    Ok((decode_value(&take_bytes(&mut frame, length.into())?)?, frame))
+}
+
+/// Removes the first `length` bytes of `payload`.
+pub fn take_bytes(payload: &mut Bytes, length: u64) -> Result<Bytes, String> {
+    if length > payload.len() as u64 {
+        return Err(format!("the body is truncated: {} of {length} bytes remain", payload.len()));
+    }
+    Ok(payload.split_to(length as usize))
+}

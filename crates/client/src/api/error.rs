@@ -1,0 +1,56 @@
+//! The body of every error response.
+
+use hashfold_model::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidInput,
+    /// The token is absent, unknown or revoked.
+    Unauthenticated,
+    /// The token's role does not allow the request.
+    Forbidden,
+    /// The item does not exist, or belongs to another tenant.
+    NotFound,
+    /// The job ID names a different submission.
+    Conflict,
+    TooLarge,
+    /// The uploaded bytes do not have the declared hash.
+    HashMismatch,
+    /// The graph or tree names objects that the tenant has not stored.
+    UnknownObjects,
+    QuotaExceeded,
+    /// Retry after the time in the `Retry-After` header.
+    Overloaded,
+    /// Retry on another node.
+    Unavailable,
+}
+
+impl ErrorCode {
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidInput => 400,
+            Self::Unauthenticated => 401,
+            Self::Forbidden | Self::QuotaExceeded => 403,
+            Self::NotFound => 404,
+            Self::Conflict => 409,
+            Self::TooLarge => 413,
+            Self::HashMismatch | Self::UnknownObjects => 422,
+            Self::Overloaded => 429,
+            Self::Unavailable => 503,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{error}")]
+pub struct ErrorBody {
+    pub code: ErrorCode,
+    pub error: String,
+    /// With `unknown_objects` and `hash_mismatch`: the first of the objects concerned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub hashes: Vec<Hash>,
+}

@@ -1,0 +1,211 @@
+//! Bodies of the job, lookup and billing routes.
+
+use hashfold_model::{Handle, Hash, JobId, Kind, NodeIndex};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct JobOptions {
+    /// Executes every step on two nodes before anything is returned.
+    pub execute_twice: bool,
+    /// The price in credits at which the job stops.
+    pub budget: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Not yet accepted.
+    Pending,
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn is_finished(self) -> bool {
+        !matches!(self, Self::Pending | Self::Running)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Pending => "pending",
+            Self::Running => "running",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    pub state: JobState,
+    /// The number of procedure and select lines.
+    pub step_count: u64,
+    pub finished_step_count: u64,
+    pub execution_count: u64,
+    pub memo_hit_count: u64,
+    /// Object bytes moved between nodes for the job.
+    pub transferred_bytes: u64,
+    /// In credits.
+    pub price: u64,
+    #[schema(value_type = u32)]
+    pub coordinator: NodeIndex,
+    /// Milliseconds since the Unix epoch.
+    pub submitted_at_ms: u64,
+    /// What blocks an unfinished job.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnswerStatus {
+    Ok(Handle),
+    Failed(String),
+    DeterminismFault(String),
+    NotFound,
+}
+
+/// The result of one output or query. [`AnswerRecord`] is its JSON form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub name: Option<String>,
+    pub computation: Hash,
+    pub status: AnswerStatus,
+}
+
+impl Answer {
+    pub fn get_result(&self) -> Option<Handle> {
+        match self.status {
+            AnswerStatus::Ok(handle) => Some(handle),
+            _ => None,
+        }
+    }
+
+    pub fn to_record(&self) -> AnswerRecord<'_> {
+        let (status, error) = match &self.status {
+            AnswerStatus::Ok(_) => ("ok", None),
+            AnswerStatus::Failed(error) => ("failed", Some(&**error)),
+            AnswerStatus::DeterminismFault(error) => ("determinism_fault", Some(&**error)),
+            AnswerStatus::NotFound => ("not_found", Some("the tenant has no such computation")),
+        };
+        let result = self.get_result();
+        AnswerRecord {
+            name: self.name.as_deref(),
+            computation: self.computation,
+            status,
+            result: result.map(|handle| handle.hash),
+            size: result.map(|handle| handle.size),
+            kind: result.map(|handle| handle.kind),
+            error,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AnswerRecord<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<&'a str>,
+    #[schema(value_type = String)]
+    pub computation: Hash,
+    /// `ok`, `failed`, `determinism_fault` or `not_found`.
+    pub status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub result: Option<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub size: Option<u64>,
+    /// `blob` or `tree`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub kind: Option<Kind>,
+    /// Present unless the status is `ok`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<&'a str>,
+}
+
+/// [`JobReportRecord`] is its JSON form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobReport {
+    pub status: JobStatus,
+    /// In the order of the graph's labels. Empty until the job is finished.
+    pub outputs: Vec<Answer>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct JobReportRecord<'a> {
+    #[serde(flatten)]
+    pub status: JobStatus,
+    /// Empty until the job is finished.
+    pub outputs: Vec<AnswerRecord<'a>>,
+}
+
+/// What a graph would cost if it were submitted now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Estimate {
+    pub steps: Vec<StepEstimate>,
+    /// In credits, for the steps that would execute and whose procedure has a known cost.
+    pub estimated_price: u64,
+    /// The steps that would execute and whose cost is unknown.
+    pub unpriced_step_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StepEstimate {
+    pub name: String,
+    /// The step would not execute.
+    pub is_answered: bool,
+}
+
+/// One job's part of the bill.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JobUsage {
+    #[serde(flatten)]
+    pub status: JobStatus,
+    pub procedures: Vec<ProcedureUsage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProcedureUsage {
+    /// The hash of the module.
+    #[schema(value_type = String)]
+    pub procedure: Hash,
+    pub execution_count: u64,
+    pub fuel: u64,
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    pub price: u64,
+}
+
+/// A step whose executions disagreed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FaultRecord {
+    /// The faulted memo key: a computation hash or a resolved key.
+    #[schema(value_type = String)]
+    pub computation: Hash,
+    /// The conflicting outcomes. None of them is a result.
+    pub evidence: Vec<EvidenceRecord>,
+    pub engines: Vec<String>,
+    /// The tenant's outputs that are the step or depend on it.
+    pub affected_outputs: Vec<AffectedOutput>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceRecord {
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    /// The hash of a value, or the description of a failure.
+    pub outcome: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AffectedOutput {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    pub name: String,
+    #[schema(value_type = String)]
+    pub computation: Hash,
+}

@@ -1,0 +1,12 @@
+//! The bodies and parameters of the HTTP API, shared by the client and the gateway.
+
+mod administration;
+pub mod binary;
+mod error;
+mod jobs;
+mod objects;
+
+pub use administration::*;
+pub use error::*;
+pub use jobs::*;
+pub use objects::*;

@@ -1,0 +1,52 @@
+//! Bodies of the object routes.
+
+use hashfold_model::{Handle, Hash, Kind, Position};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A larger blob is streamed in a request of its own.
+pub const MAX_BATCHED_BLOB_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ObjectRecord {
+    /// The name of a tree's entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    pub size: u64,
+    /// `blob` or `tree`.
+    #[schema(value_type = String)]
+    pub kind: Kind,
+}
+
+impl From<Handle> for ObjectRecord {
+    fn from(Handle { kind, size, hash }: Handle) -> Self {
+        Self { name: None, hash, size, kind }
+    }
+}
+
+/// An item of an upload frame's header. The payload holds the items' bytes in order.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UploadEntry {
+    pub kind: Kind,
+    pub hash: Hash,
+    pub length: u64,
+    pub position: Position,
+}
+
+/// An item of a download frame's header, which answers a non-empty prefix of the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DownloadEntry {
+    /// The object's encoding is the next `length` bytes of the payload.
+    Inline {
+        kind: Kind,
+        length: u64,
+    },
+    /// A blob to stream, preferably from one of `endpoints`.
+    Large {
+        size: u64,
+        endpoints: Vec<String>,
+    },
+    NotFound,
+}

@@ -1,0 +1,161 @@
+//! Jobs, lookups and billing.
+
+use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
+use crate::api::{
+    Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobReport, JobState, JobStatus,
+    JobUsage,
+};
+use crate::connection::Request;
+use crate::{Client, Progress, Result};
+use bytes::Bytes;
+use hashfold_model::{Graph, Hash, JobId};
+use hyper::Method;
+
+/// A new job's ID. The client chooses it, so that a retried submission is one job.
+fn create_job_id() -> JobId {
+    JobId(rand::random())
+}
+
+#[derive(Clone, Copy)]
+enum Milestone {
+    Accepted,
+    Finished,
+}
+
+impl Milestone {
+    fn is_reached(self, state: JobState) -> bool {
+        match self {
+            Self::Accepted => state != JobState::Pending,
+            Self::Finished => state.is_finished(),
+        }
+    }
+}
+
+impl Client {
+    /// Submits `graph`, whose objects must be stored, and waits until it is finished.
+    pub async fn run_graph(&self, graph: &Graph, options: &JobOptions) -> Result<JobReport> {
+        self.start_job(graph, options, Milestone::Finished).await
+    }
+
+    /// Submits `graph`, whose objects must be stored, and waits until it is accepted.
+    pub async fn submit_graph(&self, graph: &Graph, options: &JobOptions) -> Result<JobStatus> {
+        Ok(self.start_job(graph, options, Milestone::Accepted).await?.status)
+    }
+
+    /// Waits until `job` is finished.
+    pub async fn wait_for_report(&self, job: JobId) -> Result<JobReport> {
+        let request = self.create_report_request(job, Milestone::Finished);
+        self.poll_job(request, Milestone::Finished).await
+    }
+
+    async fn start_job(
+        &self,
+        graph: &Graph,
+        options: &JobOptions,
+        milestone: Milestone,
+    ) -> Result<JobReport> {
+        let JobOptions { execute_twice, budget } = options;
+        let (job, wait) = (create_job_id(), self.format_wait_query(milestone));
+        let budget = budget.map_or_else(String::new, |budget| format!("&budget={budget}"));
+        let path = format!("/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}");
+        self.poll_job(Request::new_binary(Method::POST, path, graph.encode().into()), milestone)
+            .await
+    }
+
+    fn format_wait_query(&self, milestone: Milestone) -> String {
+        let milestone = match milestone {
+            Milestone::Accepted => "accepted",
+            Milestone::Finished => "finished",
+        };
+        format!("wait={milestone}&timeout_ms={}", self.poll_timeout.as_millis())
+    }
+
+    fn create_report_request(&self, job: JobId, milestone: Milestone) -> Request {
+        let path = format!("/v1/jobs/{job}/report?{}", self.format_wait_query(milestone));
+        Request::new_binary(Method::GET, path, Bytes::new())
+    }
+
+    /// Sends `request`, then long-polls the job that it names.
+    async fn poll_job(&self, mut request: Request, milestone: Milestone) -> Result<JobReport> {
+        loop {
+            let report: JobReport = self.call(&request).await?;
+            if milestone.is_reached(report.status.state) {
+                return Ok(report);
+            }
+            self.report_progress(Progress::Job(&report.status));
+            request = self.create_report_request(report.status.job, milestone);
+        }
+    }
+
+    pub async fn get_job_status(&self, job: JobId) -> Result<JobStatus> {
+        self.get_json(&format!("/v1/jobs/{job}")).await
+    }
+
+    /// Returns the final status, which is not `cancelled` if the job had already finished.
+    pub async fn cancel_job(&self, job: JobId) -> Result<JobStatus> {
+        self.call(&Request::new_json(Method::POST, format!("/v1/jobs/{job}/cancel"))).await
+    }
+
+    /// The tenant's jobs, newest first.
+    pub async fn list_jobs(&self, skip_count: u64, limit: usize) -> Result<Vec<JobStatus>> {
+        self.get_json(&format!("/v1/jobs?skip={skip_count}&limit={limit}")).await
+    }
+
+    /// The tenant's whole bill, newest job first.
+    pub async fn get_usage(&self) -> Result<Vec<JobUsage>> {
+        const PAGE_LENGTH: usize = 200;
+        let (mut usage, mut skip_count) = (Vec::new(), 0);
+        // A job that is submitted meanwhile shifts the pages.
+        let mut listed_jobs = hashfold_model::Set::default();
+        loop {
+            let path = format!("/v1/usage?skip={skip_count}&limit={PAGE_LENGTH}");
+            let page: Vec<JobUsage> = self.get_json(&path).await?;
+            let is_last_page = page.len() < PAGE_LENGTH;
+            usage.extend(page.into_iter().filter(|job| listed_jobs.insert(job.status.job)));
+            if is_last_page {
+                return Ok(usage);
+            }
+            skip_count += PAGE_LENGTH;
+        }
+    }
+
+    pub async fn estimate_graph(&self, graph: &Graph) -> Result<Estimate> {
+        self.call(&Request::new_binary(Method::POST, "/v1/estimates", graph.encode().into())).await
+    }
+
+    /// Finds results that were returned before, in the order of `computations`. It runs nothing.
+    pub async fn lookup_results(&self, computations: &[Hash]) -> Result<Vec<Answer>> {
+        let mut answers = Vec::with_capacity(computations.len());
+        for batch in computations.chunks(MAX_HASH_COUNT) {
+            let request = Request::new_binary(Method::POST, "/v1/lookups", encode_hashes(batch));
+            let decode = |body: Bytes| match decode_value::<Vec<AnswerStatus>>(&body)? {
+                statuses if statuses.len() == batch.len() => Ok(statuses),
+                statuses => Err(format!("{} answers for {} hashes", statuses.len(), batch.len())),
+            };
+            let statuses = self.connection.call(&request, &[], decode).await?;
+            let pairs = batch.iter().zip(statuses);
+            answers.extend(pairs.map(|(&computation, status)| Answer {
+                name: None,
+                computation,
+                status,
+            }));
+        }
+        Ok(answers)
+    }
+
+    /// Returns the result of any step of an earlier graph.
+    pub async fn evaluate_step(&self, computation: Hash) -> Result<Answer> {
+        let path = format!("/v1/computations/{computation}/evaluate");
+        self.call(&Request::new_binary(Method::POST, path, Bytes::new())).await
+    }
+
+    /// Executes a step again on another node, and compares the outcomes.
+    pub async fn verify_step(&self, computation: Hash, covers_ancestry: bool) -> Result<Answer> {
+        let path = format!("/v1/computations/{computation}/verify?ancestry={covers_ancestry}");
+        self.call(&Request::new_binary(Method::POST, path, Bytes::new())).await
+    }
+
+    pub async fn list_faults(&self) -> Result<Vec<FaultRecord>> {
+        self.get_json("/v1/faults").await
+    }
+}

@@ -1,0 +1,346 @@
+//! Uploads: only what the tenant lacks, straight to a holder, with bounded memory.
+//!
+//! A file is read once to hash it and again to send it. The node checks the bytes against the
+//! declared hash, so a file that changes in between is refused, never stored under a wrong hash.
+
+use crate::api::binary::{self, MAX_HASH_COUNT};
+use crate::api::{ErrorCode, MAX_BATCHED_BLOB_BYTES, UploadEntry};
+use crate::client::{run_blocking, run_concurrently};
+use crate::connection::{AttemptError, Body, Request, read_body};
+use crate::graph_file::GraphFile;
+use crate::local_object::{HashedPath, convert_read_error, hash_paths};
+use crate::placement::plan_positions;
+use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use hashfold_model::{
+    ClusterView, Handle, Hash, Kind, Map, NodeIndex, Object, Position, Set, Tree,
+};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::{Method, body::Frame};
+use parking_lot::Mutex;
+use std::io::{self, Read, Seek};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCH_LENGTH: usize = 4096;
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+const STREAM_CHUNK_BYTES: u64 = 1 << 20;
+const READ_AHEAD_CHUNK_COUNT: usize = 3;
+
+/// The contents of one request.
+#[derive(Default)]
+struct Batch {
+    objects: Vec<(LocalObject, Position)>,
+    byte_count: u64,
+    holder_urls: Vec<String>,
+}
+
+/// The number of bytes that are sent. A tree's handle has the size of its blobs instead.
+fn get_length(object: &LocalObject) -> u64 {
+    match &object.source {
+        Source::File(_) => object.handle.size,
+        Source::Memory(bytes) => bytes.len() as u64,
+    }
+}
+
+fn is_streamed(object: &LocalObject) -> bool {
+    object.handle.kind == Kind::Blob && object.handle.size > MAX_BATCHED_BLOB_BYTES
+}
+
+/// Groups `objects` by first holder, and interleaves the holders so that all of them stay busy.
+fn create_batches(
+    objects: Vec<(LocalObject, Position)>,
+    view: &ClusterView,
+    reaches_members: bool,
+) -> Vec<Batch> {
+    let mut batches: Vec<(usize, Batch)> = Vec::new();
+    // For each node, the number of its batches and the index of the one that is being filled.
+    let mut queues: Map<Option<NodeIndex>, (usize, Option<usize>)> = Map::default();
+    for (object, position) in objects {
+        let holders = view.select_holders(position);
+        let (batch_count, open_index) = queues.entry(holders.first().copied()).or_default();
+        let has_room = |index: &usize| {
+            let batch = &batches[*index].1;
+            !is_streamed(&object)
+                && batch.objects.len() < BATCH_LENGTH
+                && batch.byte_count + get_length(&object) <= BATCH_BYTES
+        };
+        let index = open_index.filter(has_room).unwrap_or_else(|| {
+            let members = holders.iter().filter_map(|holder| view.find_member(*holder));
+            let urls = members.filter(|_| reaches_members).map(|member| member.endpoint.clone());
+            batches.push((*batch_count, Batch { holder_urls: urls.collect(), ..Batch::default() }));
+            *batch_count += 1;
+            batches.len() - 1
+        });
+        if !is_streamed(&object) {
+            *open_index = Some(index);
+        }
+        batches[index].1.byte_count += get_length(&object);
+        batches[index].1.objects.push((object, position));
+    }
+    batches.sort_by_key(|(rank, _)| *rank);
+    batches.into_iter().map(|(_, batch)| batch).collect()
+}
+
+/// Groups `trees`, which are ordered after their entries, so that each group needs only earlier ones.
+fn group_by_height(trees: Vec<LocalObject>) -> Result<Vec<Vec<(LocalObject, Position)>>> {
+    let mut heights: Map<Hash, usize> = Map::default();
+    let mut levels = Vec::new();
+    for tree in trees {
+        let hash = tree.handle.hash;
+        let decoded = match &tree.source {
+            Source::Memory(bytes) => Tree::decode(bytes).ok(),
+            Source::File(_) => None,
+        };
+        let decoded = decoded
+            .ok_or_else(|| ClientError::InvalidInput(format!("object {hash} is no valid tree")))?;
+        let entries = decoded.entries().iter().filter_map(|entry| heights.get(&entry.handle.hash));
+        let height = entries.max().map_or(0, |height| height + 1);
+        heights.insert(hash, height);
+        levels.resize_with(levels.len().max(height + 1), Vec::new);
+        levels[height].push((tree, hash.get_prefix()));
+    }
+    Ok(levels)
+}
+
+/// Appends `length` bytes of `source` from `offset`. It blocks.
+fn read_source(source: &Source, offset: u64, length: u64, output: &mut Vec<u8>) -> Result<()> {
+    let path = match source {
+        Source::File(path) => path,
+        Source::Memory(bytes) => {
+            output.extend_from_slice(&bytes[offset as usize..][..length as usize]);
+            return Ok(());
+        }
+    };
+    let mut read_file = || {
+        let mut file = std::fs::File::open(path)?;
+        if offset > 0 {
+            file.seek(io::SeekFrom::Start(offset))?;
+        }
+        let start = output.len();
+        output.resize(start + length as usize, 0);
+        file.read_exact(&mut output[start..])
+    };
+    read_file().map_err(|error| convert_read_error(path, error))
+}
+
+impl Batch {
+    fn encode_frame(&self) -> Result<Bytes> {
+        let create_entry = |(object, position): &(LocalObject, Position)| {
+            let Handle { kind, hash, .. } = object.handle;
+            UploadEntry { kind, hash, length: get_length(object), position: *position }
+        };
+        let entries: Vec<_> = self.objects.iter().map(create_entry).collect();
+        let mut frame = binary::start_frame(&entries, self.byte_count as usize);
+        for (object, _) in &self.objects {
+            read_source(&object.source, 0, get_length(object), &mut frame)?;
+        }
+        Ok(frame.into())
+    }
+
+    /// Names the file whose bytes the node found not to match.
+    fn explain_error(&self, error: ClientError) -> ClientError {
+        if let ClientError::Rejected(body) = &error
+            && body.code == ErrorCode::HashMismatch
+            && let Some((LocalObject { source: Source::File(path), .. }, _)) =
+                self.objects.iter().find(|(object, _)| body.hashes.contains(&object.handle.hash))
+        {
+            return ClientError::from_changed_file(path);
+        }
+        error
+    }
+}
+
+impl Client {
+    pub async fn put_blobs(&self, blobs: Vec<Bytes>) -> Result<Vec<Handle>> {
+        let objects: Vec<LocalObject> =
+            run_blocking(|| blobs.into_iter().map(|blob| Object::from_blob(blob).into()).collect())
+                .await;
+        let handles = objects.iter().map(|object| object.handle).collect();
+        self.upload_objects(objects).await?;
+        Ok(handles)
+    }
+
+    /// Stores files and directories durably.
+    pub async fn put_paths(&self, paths: &[PathBuf]) -> Result<Vec<Handle>> {
+        let paths =
+            self.hash_paths(paths.to_vec()).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let handles = paths.iter().map(|path| path.handle).collect();
+        self.upload_objects(paths.into_iter().flat_map(|path| path.objects).collect()).await?;
+        Ok(handles)
+    }
+
+    async fn hash_paths(&self, paths: Vec<PathBuf>) -> Vec<Result<HashedPath>> {
+        let client = self.clone();
+        let on_hashed = move |byte_count| client.report_progress(Progress::Hashed { byte_count });
+        run_blocking(move || hash_paths(&paths, &on_hashed)).await
+    }
+
+    /// Stores and resolves the `file` lines of `graph`, whose paths are relative to `directory`.
+    /// Returns their hashes.
+    pub async fn upload_files(
+        &self,
+        graph: &mut GraphFile<'_>,
+        directory: &Path,
+    ) -> Result<Vec<Hash>> {
+        let paths: Vec<_> =
+            graph.list_files().iter().map(|file| directory.join(file.path)).collect();
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (hashes, objects) = resolve_files(graph, self.hash_paths(paths).await)?;
+        self.upload_objects(objects).await?;
+        Ok(hashes)
+    }
+
+    /// Stores those of `objects` that the tenant lacks. They should be in order of first use, and
+    /// each tree must follow its entries.
+    pub async fn upload_objects(&self, mut objects: Vec<LocalObject>) -> Result<()> {
+        let mut hashes = Set::default();
+        objects.retain(|object| hashes.insert(object.handle.hash));
+        let hashes: Vec<_> = objects.iter().map(|object| object.handle.hash).collect();
+        let missing_hashes = self.find_missing_objects(&hashes).await?;
+        if missing_hashes.is_empty() {
+            return Ok(());
+        }
+        let members = self.get_cluster_status().await?.members;
+        // Behind a proxy or tunnel, the members' own URLs name other machines or none.
+        let reaches_members =
+            members.iter().any(|node| self.connection.is_configured(&node.endpoint));
+        let view = ClusterView::new(0, members);
+        let is_missing = |object: &LocalObject| missing_hashes.contains(&object.handle.hash);
+        let total_bytes = objects.iter().filter(|object| is_missing(object)).map(get_length).sum();
+        self.report_progress(Progress::UploadStarted { total_bytes });
+        let (blobs, mut trees): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|object| object.handle.kind == Kind::Blob);
+        let positions = plan_positions(&blobs, &view);
+        let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
+        trees.retain(is_missing);
+        for level in std::iter::once(blobs).chain(group_by_height(trees)?) {
+            let batches = create_batches(level, &view, reaches_members).into_iter();
+            let requests = batches.map(|batch| self.clone().send_batch(Arc::new(batch))).collect();
+            run_concurrently(requests, CONCURRENT_REQUEST_COUNT).await?;
+        }
+        Ok(())
+    }
+
+    /// Those of `hashes` that the tenant has not stored.
+    pub async fn find_missing_objects(&self, hashes: &[Hash]) -> Result<Set<Hash>> {
+        let create_query = |batch: &[Hash]| {
+            let body = binary::encode_hashes(batch);
+            let request = Request::new_binary(Method::POST, "/v1/objects/missing", body);
+            let connection = self.connection.clone();
+            async move { connection.call(&request, &[], |body| binary::decode_hashes(&body)).await }
+        };
+        let queries = hashes.chunks(MAX_HASH_COUNT / 4).map(create_query).collect();
+        Ok(run_concurrently(queries, 4).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns once a job that names the objects `hashes` would be accepted without delay.
+    pub async fn protect_objects(&self, hashes: &[Hash]) -> Result<()> {
+        let body = binary::encode_hashes(hashes);
+        let request = Request::new_binary(Method::POST, "/v1/objects/protect", body);
+        self.connection.call(&request, &[], |_| Ok(())).await
+    }
+
+    async fn send_batch(self, batch: Arc<Batch>) -> Result<()> {
+        let (first_object, position) = &batch.objects[0];
+        if is_streamed(first_object) {
+            let result = self.stream_blob(first_object, *position, &batch.holder_urls).await;
+            return result.map_err(|error| batch.explain_error(error));
+        }
+        let source = batch.clone();
+        let frame = run_blocking(move || source.encode_frame()).await?;
+        let request = Request::new_binary(Method::POST, "/v1/objects/upload", frame);
+        let result = self.connection.call(&request, &batch.holder_urls, |_| Ok(())).await;
+        result.map_err(|error| batch.explain_error(error))?;
+        self.report_progress(Progress::Uploaded { byte_count: batch.byte_count });
+        Ok(())
+    }
+
+    async fn stream_blob(
+        &self,
+        blob: &LocalObject,
+        position: Position,
+        holder_urls: &[String],
+    ) -> Result<()> {
+        let Handle { hash, size, .. } = blob.handle;
+        let path = format!("/v1/objects?hash={hash}&size={size}&position={position}");
+        let request = Request::new_json(Method::PUT, path);
+        let stream = Arc::new(BlobStream {
+            client: self.clone(),
+            blob: blob.clone(),
+            reported_bytes: 0.into(),
+            read_error: None.into(),
+        });
+        let mut retries = self.connection.start_retries(holder_urls, true);
+        loop {
+            let endpoint = retries.select_endpoint();
+            let attempt = async {
+                let body = stream.clone().create_body();
+                let response = self.connection.send_request(&endpoint, &request, body).await;
+                let read_error = stream.read_error.lock().take();
+                match read_error {
+                    Some(error) => Err(AttemptError::Client(error)),
+                    None => read_body(response?).await,
+                }
+            };
+            if retries.run_attempt(&endpoint, attempt).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// The state that the attempts to send one large blob share.
+struct BlobStream {
+    client: Client,
+    blob: LocalObject,
+    reported_bytes: AtomicU64,
+    /// The HTTP library reports a failed body as a failed connection.
+    read_error: Mutex<Option<ClientError>>,
+}
+
+impl BlobStream {
+    fn read_chunk(&self, offset: u64) -> io::Result<Bytes> {
+        let length = STREAM_CHUNK_BYTES.min(self.blob.handle.size - offset);
+        let mut chunk = Vec::with_capacity(length as usize);
+        if let Err(error) = read_source(&self.blob.source, offset, length, &mut chunk) {
+            *self.read_error.lock() = Some(error);
+            return Err(io::Error::other("the file could not be read"));
+        }
+        let end = offset + length;
+        let byte_count = end.saturating_sub(self.reported_bytes.fetch_max(end, Relaxed));
+        self.client.report_progress(Progress::Uploaded { byte_count });
+        Ok(chunk.into())
+    }
+
+    fn create_body(self: Arc<Self>) -> Body {
+        let offsets = (0..self.blob.handle.size).step_by(STREAM_CHUNK_BYTES as usize);
+        let reads = futures::stream::iter(offsets).map(move |offset| {
+            let stream = self.clone();
+            run_blocking(move || stream.read_chunk(offset))
+        });
+        StreamBody::new(reads.buffered(READ_AHEAD_CHUNK_COUNT).map_ok(Frame::data)).boxed_unsync()
+    }
+}
+
+/// Replaces the `file` lines of `graph` by the hashes of `paths`, which are in the order of
+/// [`GraphFile::list_files`]. Returns those hashes and the objects to upload.
+pub fn resolve_files(
+    graph: &mut GraphFile<'_>,
+    paths: Vec<Result<HashedPath>>,
+) -> Result<(Vec<Hash>, Vec<LocalObject>)> {
+    let files: Vec<_> = graph.list_files().iter().map(|file| (file.line, file.consumer)).collect();
+    let (mut hashes, mut objects) = (Vec::new(), Vec::new());
+    for ((line, consumer), path) in files.into_iter().zip(paths) {
+        let path = path.map_err(|error| graph.create_error(line, &error.to_string()))?;
+        graph.resolve_file(line, path.handle.hash);
+        hashes.push(path.handle.hash);
+        objects.extend(path.objects.into_iter().map(|object| LocalObject { consumer, ..object }));
+    }
+    Ok((hashes, objects))
+}
