@@ -110,9 +110,11 @@ fn compute_weighted_sum_simd(values: &[f32], weights: &[f32], _: &mut [f32]) -> 
 }
 
 fn apply_stencil_simd(values: &[f32], _: &[f32], output: &mut [f32]) -> f64 {
-    let neighbors = get_neighbors(values).map(|cells| cells.as_chunks().0);
-    for (i, cells) in output.as_chunks_mut().0[..neighbors[0].len()].iter_mut().enumerate() {
-        let [north, south, west, east, center] = neighbors.map(|cells| from_lanes(cells[i]));
+    let [north, south, west, east, center] = get_neighbors(values).map(load_vectors);
+    let neighbors = north.zip(south).zip(west).zip(east).zip(center);
+    for (cells, ((((north, south), west), east), center)) in
+        output.as_chunks_mut().0.iter_mut().zip(neighbors)
+    {
         let sum = add(add(add(add(north, south), west), east), center);
         *cells = to_lanes(multiply(sum, from_lanes([0.2; 4])));
     }
