@@ -1,0 +1,151 @@
+//! Failure detection, as a state machine without I/O.
+//!
+//! Only a round trip (a reply or a pong) shows that a peer is reachable, so a one-way partition
+//! counts as silence. Time is counted in ticks that the local node executed, so a node that was
+//! itself paused or starved suspects nobody. An idle, healthy peer is never pinged.
+
+use hashfold_model::NodeIndex;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Durations in ticks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timeouts {
+    ping_interval: u32,
+    silence: u32,
+    max_probe_interval: u32,
+}
+
+impl Timeouts {
+    /// In a large cluster each peer contacted costs CPU, and an idle link can take seconds to wake.
+    pub fn for_cluster(node_count: usize) -> Self {
+        match node_count {
+            0..=16 => Self { ping_interval: 2, silence: 9, max_probe_interval: 5 },
+            17..=64 => Self { ping_interval: 5, silence: 25, max_probe_interval: 20 },
+            65..=256 => Self { ping_interval: 10, silence: 50, max_probe_interval: 50 },
+            _ => Self { ping_interval: 20, silence: 100, max_probe_interval: 150 },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reachability {
+    Reachable,
+    /// A connection failed. Calls are still attempted, because a refusal is quick.
+    Disconnected,
+    /// Pings went unanswered. Calls fail without an attempt.
+    Silent,
+}
+
+#[derive(Debug)]
+struct Peer {
+    reachability: Reachability,
+    /// Ticks spent waiting since the last round trip.
+    silent_tick_count: u32,
+    /// Ticks since the peer became unreachable.
+    unreachable_tick_count: u32,
+    next_probe_tick: u32,
+}
+
+/// What a tick requires of the caller.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct TickEffects {
+    pub peers_to_ping: Vec<NodeIndex>,
+    pub silent_peers: Vec<NodeIndex>,
+}
+
+/// Holds an entry only for a peer that is unreachable or owes a round trip.
+#[derive(Default)]
+pub(crate) struct Liveness {
+    peers: BTreeMap<NodeIndex, Peer>,
+}
+
+impl Liveness {
+    pub fn is_idle(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    pub fn get_reachability(&self, node: NodeIndex) -> Reachability {
+        self.peers.get(&node).map_or(Reachability::Reachable, |peer| peer.reachability)
+    }
+
+    /// Starts to count silence, unless already counting.
+    pub fn expect_response(&mut self, node: NodeIndex) {
+        self.get_peer(node);
+    }
+
+    pub fn record_round_trip(&mut self, node: NodeIndex) {
+        self.peers.remove(&node);
+    }
+
+    /// Returns whether to probe `node` now: it was unreachable, but is evidently running.
+    pub fn record_request(&mut self, node: NodeIndex) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        if peer.reachability == Reachability::Reachable || peer.unreachable_tick_count == 0 {
+            return false;
+        }
+        *peer = Peer { reachability: Reachability::Disconnected, ..Peer::new() };
+        true
+    }
+
+    /// Returns whether `node` was reachable before.
+    pub fn record_disconnection(&mut self, node: NodeIndex) -> bool {
+        let peer = self.get_peer(node);
+        let was_reachable = peer.reachability == Reachability::Reachable;
+        if was_reachable {
+            peer.reachability = Reachability::Disconnected;
+        }
+        peer.silent_tick_count = 0;
+        was_reachable
+    }
+
+    pub fn handle_tick(&mut self, timeouts: Timeouts) -> TickEffects {
+        let mut effects = TickEffects::default();
+        for (&node, peer) in &mut self.peers {
+            peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
+            if peer.reachability != Reachability::Silent
+                && peer.silent_tick_count > timeouts.silence
+            {
+                peer.reachability = Reachability::Silent;
+                effects.silent_peers.push(node);
+            }
+            let is_ping_due = if peer.reachability == Reachability::Reachable {
+                peer.silent_tick_count.is_multiple_of(timeouts.ping_interval)
+            } else {
+                peer.advance_probe_timer(timeouts)
+            };
+            if is_ping_due {
+                effects.peers_to_ping.push(node);
+            }
+        }
+        effects
+    }
+
+    fn get_peer(&mut self, node: NodeIndex) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(Peer::new)
+    }
+}
+
+impl Peer {
+    fn new() -> Self {
+        Self {
+            reachability: Reachability::Reachable,
+            silent_tick_count: 0,
+            unreachable_tick_count: 0,
+            next_probe_tick: 0,
+        }
+    }
+
+    /// Returns whether a probe is due. Probes back off exponentially.
+    fn advance_probe_timer(&mut self, timeouts: Timeouts) -> bool {
+        self.unreachable_tick_count = self.unreachable_tick_count.saturating_add(1);
+        let tick = self.unreachable_tick_count;
+        let is_due = tick >= self.next_probe_tick;
+        if is_due {
+            self.next_probe_tick = tick.saturating_add(tick.min(timeouts.max_probe_interval));
+        }
+        is_due
+    }
+}

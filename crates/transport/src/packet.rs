@@ -1,0 +1,59 @@
+//! The unit that a network carries, and the interface that a network implements.
+
+use crate::{CallError, Lane};
+use bytes::Bytes;
+use hashfold_model::NodeIndex;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Unique among the calls of one node, across restarts too.
+pub(crate) type CallId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Header {
+    /// A request without `call_id` expects no reply.
+    Request {
+        method: u16,
+        call_id: Option<CallId>,
+    },
+    Reply {
+        call_id: CallId,
+        status: ReplyStatus,
+    },
+    Ping,
+    Pong,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ReplyStatus {
+    Ok,
+    UnknownMethod,
+    /// The body is the reason, in UTF-8.
+    InvalidMessage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Packet {
+    pub header: Header,
+    pub body: Bytes,
+}
+
+impl From<Header> for Packet {
+    fn from(header: Header) -> Self {
+        Self { header, body: Bytes::new() }
+    }
+}
+
+/// A path to one peer on one lane.
+pub(crate) trait Channel: Send + Sync {
+    /// Queues `packet` without blocking. Success does not imply delivery.
+    fn send_packet(&self, packet: Packet) -> Result<(), CallError>;
+}
+
+/// Carries packets, and passes arrivals and connection failures to the node's `Core`.
+pub(crate) trait Network: Send + Sync {
+    fn get_channel(&self, to: NodeIndex, lane: Lane) -> Result<Arc<dyn Channel>, CallError>;
+    fn set_address(&self, node: NodeIndex, address: String);
+    /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.
+    fn close_channels(&self, node: NodeIndex);
+}

@@ -1,0 +1,293 @@
+//! A network for tests, deterministic from a seed on a single-threaded runtime with a paused clock.
+//!
+//! Nodes are addressed by index; addresses are ignored. `Tasks::shut_down` is a process crash:
+//! peers see resets and refusals. To lose a whole machine, which is silent, isolate it first.
+//! `Tasks::pause` is SIGSTOP: packets wait until the node resumes.
+
+use crate::packet::{Channel, Network, Packet};
+use crate::transport::Core;
+use crate::{CallError, Lane, Tasks, Transport};
+use hashfold_model::{Map, NodeIndex, Set};
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// What happens to each packet. The default is a reliable, ordered network with a delay of 1 ms.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Conditions {
+    /// The one-way delay is uniform between the bounds, so unequal bounds reorder packets.
+    pub min_delay: Duration,
+    pub max_delay: Duration,
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        let delay = Duration::from_millis(1);
+        Self {
+            min_delay: delay,
+            max_delay: delay,
+            loss_probability: 0.0,
+            duplication_probability: 0.0,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct SimulatedNetwork {
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    random: Xoshiro256PlusPlus,
+    conditions: Conditions,
+    created_at: Instant,
+    processes: Map<NodeIndex, Process>,
+    blocked_links: Set<(NodeIndex, NodeIndex)>,
+    isolated_nodes: Set<NodeIndex>,
+    next_process_id: u64,
+    event_count: u64,
+    trace_digest: u64,
+}
+
+struct Process {
+    id: u64,
+    /// Keyed by arrival time and sequence number.
+    inbox: BTreeMap<(Instant, u64), (Address, Event)>,
+    wakeup: Arc<Notify>,
+    /// The processes that would hold a connection to this one.
+    clients: BTreeSet<Address>,
+}
+
+/// One run of a node, between a start and a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Address {
+    node: NodeIndex,
+    process_id: u64,
+}
+
+#[derive(Clone)]
+enum Event {
+    Packet(Lane, Packet),
+    Reset,
+}
+
+impl SimulatedNetwork {
+    pub fn new(seed: u64) -> Self {
+        let state = State {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            conditions: Conditions::default(),
+            created_at: Instant::now(),
+            processes: Map::default(),
+            blocked_links: Set::default(),
+            isolated_nodes: Set::default(),
+            next_process_id: 0,
+            event_count: 0,
+            trace_digest: 0,
+        };
+        Self { state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Connects a new process of node `index`, and disconnects the previous one.
+    pub fn attach(&self, index: NodeIndex, tasks: &Tasks) -> Transport {
+        let wakeup = Arc::new(Notify::new());
+        let mut state = self.state.lock();
+        state.remove_process(index);
+        state.next_process_id += 1;
+        let id = state.next_process_id;
+        let (inbox, clients) = Default::default();
+        state.processes.insert(index, Process { id, inbox, wakeup: wakeup.clone(), clients });
+        drop(state);
+
+        let port = Port { network: self.clone(), local: Address { node: index, process_id: id } };
+        let network = Arc::new(port.clone());
+        let transport = Transport::start(index, network, tasks.clone(), tasks.clone(), id << 32);
+        let receiver = Receiver { port, core: transport.core().clone(), wakeup };
+        tasks.spawn(async move { receiver.deliver_events().await });
+        transport
+    }
+
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.state.lock().conditions = conditions;
+    }
+
+    /// Drops what `from` sends to `to`, until `heal`. The other direction is unaffected.
+    pub fn block_link(&self, from: NodeIndex, to: NodeIndex) {
+        self.state.lock().blocked_links.insert((from, to));
+    }
+
+    /// Blocks both directions between each node in `left` and each node in `right`.
+    pub fn partition(&self, left: &[NodeIndex], right: &[NodeIndex]) {
+        for &from in left {
+            for &to in right {
+                self.block_link(from, to);
+                self.block_link(to, from);
+            }
+        }
+    }
+
+    /// Drops everything to and from `node`, until `reconnect_node` or `heal`.
+    pub fn isolate_node(&self, node: NodeIndex) {
+        self.state.lock().isolated_nodes.insert(node);
+    }
+
+    pub fn reconnect_node(&self, node: NodeIndex) {
+        self.state.lock().isolated_nodes.remove(&node);
+    }
+
+    /// Ends every partition and isolation. The conditions stay.
+    pub fn heal(&self) {
+        let mut state = self.state.lock();
+        state.blocked_links.clear();
+        state.isolated_nodes.clear();
+    }
+
+    pub fn get_packet_count(&self) -> u64 {
+        self.state.lock().event_count
+    }
+
+    /// A digest of the time, ends and body of every packet. Equal runs have equal digests.
+    pub fn get_trace_digest(&self) -> u64 {
+        self.state.lock().trace_digest
+    }
+}
+
+impl State {
+    fn is_blocked(&self, from: NodeIndex, to: NodeIndex) -> bool {
+        self.blocked_links.contains(&(from, to))
+            || self.isolated_nodes.contains(&from)
+            || self.isolated_nodes.contains(&to)
+    }
+
+    fn find_process(&mut self, address: Address) -> Option<&mut Process> {
+        self.processes.get_mut(&address.node).filter(|process| process.id == address.process_id)
+    }
+
+    fn remove_process(&mut self, node: NodeIndex) {
+        let Some(process) = self.processes.remove(&node) else { return };
+        for client in process.clients {
+            self.transmit(Address { node, process_id: process.id }, client, Event::Reset);
+        }
+    }
+
+    fn transmit(&mut self, from: Address, to: Address, event: Event) {
+        let conditions = self.conditions;
+        if self.is_blocked(from.node, to.node)
+            || self.random.random_bool(conditions.loss_probability)
+        {
+            return;
+        }
+        let copy_count =
+            1 + usize::from(self.random.random_bool(conditions.duplication_probability));
+        for event in std::iter::repeat_n(event, copy_count) {
+            let delay = self.random.random_range(conditions.min_delay..=conditions.max_delay);
+            self.event_count += 1;
+            let key = (Instant::now() + delay, self.event_count);
+            let body = if let Event::Packet(_, packet) = &event { &packet.body[..] } else { &[] };
+            let trace = (self.trace_digest, key.0 - self.created_at, from.node, to.node, body);
+            self.trace_digest = self.processes.hasher().hash_one(trace);
+            let Some(process) = self.find_process(to) else { return };
+            if process.inbox.first_key_value().is_none_or(|(first, _)| key < *first) {
+                process.wakeup.notify_one();
+            }
+            process.inbox.insert(key, (from, event));
+        }
+    }
+}
+
+/// A process's side of the network.
+#[derive(Clone)]
+struct Port {
+    network: SimulatedNetwork,
+    local: Address,
+}
+
+impl Network for Port {
+    fn get_channel(&self, to: NodeIndex, lane: Lane) -> Result<Arc<dyn Channel>, CallError> {
+        let mut state = self.network.state.lock();
+        let process_id = state.processes.get_mut(&to).map_or(0, |process| {
+            process.clients.insert(self.local);
+            process.id
+        });
+        Ok(Arc::new(Link { port: self.clone(), remote: Address { node: to, process_id }, lane }))
+    }
+
+    fn set_address(&self, _node: NodeIndex, _address: String) {}
+
+    fn close_channels(&self, _node: NodeIndex) {}
+}
+
+struct Link {
+    port: Port,
+    remote: Address,
+    lane: Lane,
+}
+
+impl Channel for Link {
+    fn send_packet(&self, packet: Packet) -> Result<(), CallError> {
+        let (local, remote) = (self.port.local, self.remote);
+        let mut state = self.port.network.state.lock();
+        if state.find_process(local).is_none() {
+            let reason = "the local node has shut down".into();
+            return Err(CallError::Unreachable { node: remote.node, reason });
+        }
+        if state.find_process(remote).is_some() {
+            state.transmit(local, remote, Event::Packet(self.lane, packet));
+        } else if remote.process_id == 0 && !state.is_blocked(local.node, remote.node) {
+            state.transmit(remote, local, Event::Reset);
+        }
+        Ok(())
+    }
+}
+
+/// Delivers one process's inbox. Dropping it, as a shutdown does, disconnects the process.
+struct Receiver {
+    port: Port,
+    core: Arc<Core>,
+    wakeup: Arc<Notify>,
+}
+
+impl Receiver {
+    async fn deliver_events(&self) {
+        loop {
+            match self.take_due_event() {
+                Ok((remote, Event::Packet(lane, packet))) => {
+                    let link = Link { port: self.port.clone(), remote, lane };
+                    self.core.handle_packet(remote.node, lane, packet, &(Arc::new(link) as _));
+                }
+                Ok((remote, Event::Reset)) => {
+                    self.core.handle_disconnection(remote.node, "connection refused or reset");
+                }
+                Err(Some(arrival)) => {
+                    let _ = tokio::time::timeout_at(arrival, self.wakeup.notified()).await;
+                }
+                Err(None) => self.wakeup.notified().await,
+            }
+        }
+    }
+
+    /// The error is the arrival time of the next event, if there is one.
+    fn take_due_event(&self) -> Result<(Address, Event), Option<Instant>> {
+        let mut state = self.port.network.state.lock();
+        let process = state.find_process(self.port.local).ok_or(None)?;
+        let entry = process.inbox.first_entry().ok_or(None)?;
+        let arrival = entry.key().0;
+        if arrival <= Instant::now() { Ok(entry.remove()) } else { Err(Some(arrival)) }
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        let mut state = self.port.network.state.lock();
+        if state.find_process(self.port.local).is_some() {
+            state.remove_process(self.port.local.node);
+        }
+    }
+}
