@@ -1,0 +1,164 @@
+//! A workload's graph, independent of Hashfold's own types.
+//!
+//! A *partition* is a range of inputs and a range of steps that use only those inputs, each other
+//! and the shared inputs. Partitions are uploaded and checked independently, on any host. The
+//! shared inputs precede all partitions, and the *final steps*, which may use anything, follow them.
+
+use crate::source::Source;
+use std::ops::Range;
+
+/// The input that holds the WebAssembly module.
+pub const MODULE_INDEX: usize = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Operand {
+    Input(usize),
+    Step(usize),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// The kernel's name and parameters, separated by spaces.
+    Kernel(String),
+    /// A kernel whose result is a directory.
+    DirectoryKernel(String),
+    /// An entry of the directory in operand 0.
+    Select(usize),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Step {
+    pub action: Action,
+    pub operands: Vec<Operand>,
+    pub is_output: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Partition {
+    pub inputs: Range<usize>,
+    pub steps: Range<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Graph {
+    pub inputs: Vec<Source>,
+    pub steps: Vec<Step>,
+    pub shared_input_count: usize,
+    pub partitions: Vec<Partition>,
+}
+
+impl Default for Graph {
+    fn default() -> Self {
+        Self {
+            inputs: vec![Source::Module],
+            steps: vec![],
+            shared_input_count: 1,
+            partitions: vec![],
+        }
+    }
+}
+
+impl Graph {
+    pub fn add_shared_input(&mut self, source: Source) -> Operand {
+        assert_eq!(self.shared_input_count, self.inputs.len(), "shared inputs come first");
+        self.shared_input_count += 1;
+        self.add_input(source)
+    }
+
+    pub fn add_input(&mut self, source: Source) -> Operand {
+        self.inputs.push(source);
+        Operand::Input(self.inputs.len() - 1)
+    }
+
+    pub fn add_step(&mut self, action: Action, operands: Vec<Operand>) -> Operand {
+        self.steps.push(Step { action, operands, is_output: false });
+        Operand::Step(self.steps.len() - 1)
+    }
+
+    pub fn add_kernel(&mut self, arguments: impl Into<String>, operands: &[Operand]) -> Operand {
+        self.add_step(Action::Kernel(arguments.into()), operands.to_vec())
+    }
+
+    /// Adds a kernel whose one parameter is its operand count.
+    pub fn add_variadic_kernel(&mut self, name: &str, operands: &[Operand]) -> Operand {
+        self.add_kernel(format!("{name} {}", operands.len()), operands)
+    }
+
+    /// Adds `level_count` levels of a tree, depth first so that the checker frees values early.
+    pub fn add_reduction(
+        &mut self,
+        name: &str,
+        leaves: &[Operand],
+        fan_in: usize,
+        level_count: u32,
+    ) -> Operand {
+        let Some(lower_level_count) = level_count.checked_sub(1) else {
+            assert_eq!(leaves.len(), 1, "too few levels for the leaves");
+            return leaves[0];
+        };
+        let children: Vec<Operand> = leaves
+            .chunks(fan_in.pow(lower_level_count))
+            .map(|group| self.add_reduction(name, group, fan_in, lower_level_count))
+            .collect();
+        self.add_variadic_kernel(name, &children)
+    }
+
+    pub fn mark_last_step_as_output(&mut self) {
+        self.steps.last_mut().expect("the graph has a step").is_output = true;
+    }
+
+    /// Makes a partition of everything added since the previous one.
+    pub fn end_partition(&mut self) {
+        let first_input =
+            self.partitions.last().map_or(self.shared_input_count, |last| last.inputs.end);
+        let (inputs, steps) = (first_input..self.inputs.len(), self.get_final_steps());
+        self.partitions.push(Partition { inputs, steps });
+    }
+
+    pub fn get_final_steps(&self) -> Range<usize> {
+        self.partitions.last().map_or(0, |last| last.steps.end)..self.steps.len()
+    }
+}
+
+/// The number of levels that reduce `leaf_count` leaves to one.
+pub fn count_levels(leaf_count: usize, fan_in: usize) -> u32 {
+    (leaf_count.max(1) - 1).checked_ilog(fan_in).map_or(0, |level| level + 1)
+}
+
+/// One night's graph, and what differs from the previous night. On the first night, all of it does.
+pub struct Night {
+    pub graph: Graph,
+    pub is_input_changed: Vec<bool>,
+    /// Whether a step depends on a changed input.
+    pub is_step_changed: Vec<bool>,
+}
+
+impl Night {
+    /// `previous` must have the same shape as `graph`.
+    pub fn new(graph: Graph, previous: Option<&Graph>) -> Self {
+        let is_input_changed: Vec<bool> = (0..graph.inputs.len())
+            .map(|index| previous.is_none_or(|old| old.inputs[index] != graph.inputs[index]))
+            .collect();
+        let mut is_step_changed: Vec<bool> = Vec::with_capacity(graph.steps.len());
+        for step in &graph.steps {
+            is_step_changed.push(step.operands.iter().any(|operand| match *operand {
+                Operand::Input(index) => is_input_changed[index],
+                Operand::Step(index) => is_step_changed[index],
+            }));
+        }
+        Self { graph, is_input_changed, is_step_changed }
+    }
+
+    pub fn sum_changed_input_sizes(&self) -> u64 {
+        let inputs = self.graph.inputs.iter().zip(&self.is_input_changed);
+        inputs.filter(|(_, is_changed)| **is_changed).map(|(source, _)| source.get_size()).sum()
+    }
+
+    /// The most executions that this night may need.
+    pub fn count_changed_kernels(&self) -> u64 {
+        let steps = self.graph.steps.iter().zip(&self.is_step_changed);
+        steps
+            .filter(|(step, is_changed)| **is_changed && !matches!(step.action, Action::Select(_)))
+            .count() as u64
+    }
+}

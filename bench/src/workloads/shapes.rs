@@ -1,0 +1,131 @@
+//! Workloads with trivial kernels, which each isolate one graph shape.
+
+use crate::graph::{Action, Graph, Operand, count_levels};
+use crate::source::{Source, mix_bits};
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use serde::Serialize;
+use std::num::NonZeroUsize;
+
+const COUNTER_SIZE: u64 = 8;
+
+fn describe_array(seed: u64, index: usize, size: u64) -> Source {
+    let length = (size as usize / size_of::<f32>()).max(1);
+    Source::Uniform { seed: mix_bits(seed, index as u64), length, minimum: 0.0, maximum: 1.0 }
+}
+
+/// Each array is its own partition, so the arrays' placement is independent of their consumers.
+fn add_arrays(graph: &mut Graph, seed: u64, count: usize, size: u64) -> Vec<Operand> {
+    let add_array = |index| {
+        let array = graph.add_input(describe_array(seed, index, size));
+        graph.end_partition();
+        array
+    };
+    (0..count).map(add_array).collect()
+}
+
+pub fn build_independent_steps(seed: u64, step_count: usize) -> Graph {
+    let mut graph = Graph::default();
+    for index in 0..step_count {
+        let counter = graph.add_input(describe_array(seed, index, COUNTER_SIZE));
+        graph.add_kernel("increment", &[counter]);
+        graph.mark_last_step_as_output();
+        graph.end_partition();
+    }
+    graph
+}
+
+#[derive(Clone, Debug, Args, Serialize)]
+pub struct ChainParameters {
+    #[arg(long, default_value = "500")]
+    steps: NonZeroUsize,
+}
+
+impl ChainParameters {
+    pub fn build_graph(&self, seed: u64) -> Graph {
+        let mut graph = Graph::default();
+        let mut counter = graph.add_shared_input(describe_array(seed, 0, COUNTER_SIZE));
+        for _ in 0..self.steps.get() {
+            counter = graph.add_kernel("increment", &[counter]);
+        }
+        graph.mark_last_step_as_output();
+        graph
+    }
+}
+
+#[derive(Clone, Debug, Args, Serialize)]
+pub struct ReduceParameters {
+    #[arg(long, default_value = "2000")]
+    inputs: NonZeroUsize,
+    #[arg(long, default_value = "64KiB")]
+    input_size: ByteSize,
+    /// Fan-in of a fixed-shape tree. Without it, one step reads every input.
+    #[arg(long)]
+    fan_in: Option<usize>,
+}
+
+impl ReduceParameters {
+    pub fn build_graph(&self, seed: u64) -> Result<Graph> {
+        let mut graph = Graph::default();
+        let mut arrays = add_arrays(&mut graph, seed, self.inputs.get(), self.input_size.as_u64());
+        if let Some(fan_in) = self.fan_in {
+            ensure!(fan_in >= 2, "--fan-in is {fan_in}, but must be at least 2");
+            let level_count = count_levels(arrays.len(), fan_in);
+            arrays = vec![graph.add_reduction("sum", &arrays, fan_in, level_count)];
+        }
+        graph.add_variadic_kernel("total", &arrays);
+        graph.mark_last_step_as_output();
+        Ok(graph)
+    }
+}
+
+#[derive(Clone, Debug, Args, Serialize)]
+pub struct BroadcastParameters {
+    #[arg(long, default_value = "2000")]
+    steps: NonZeroUsize,
+    #[arg(long, default_value = "256MiB")]
+    input_size: ByteSize,
+}
+
+impl BroadcastParameters {
+    pub fn build_graph(&self, seed: u64) -> Graph {
+        let mut graph = Graph::default();
+        let array = graph.add_shared_input(describe_array(seed, 0, self.input_size.as_u64()));
+        for index in 0..self.steps.get() {
+            graph.add_kernel(format!("element {index}"), &[array]);
+            graph.mark_last_step_as_output();
+        }
+        graph
+    }
+}
+
+#[derive(Clone, Debug, Args, Serialize)]
+pub struct AllToAllParameters {
+    #[arg(long, default_value = "500")]
+    splits: NonZeroUsize,
+    #[arg(long, default_value = "100")]
+    merges: NonZeroUsize,
+    /// Size of the entry that one merge selects from one split.
+    #[arg(long, default_value = "4KiB")]
+    entry_size: ByteSize,
+}
+
+impl AllToAllParameters {
+    pub fn build_graph(&self, seed: u64) -> Graph {
+        let mut graph = Graph::default();
+        let merge_count = self.merges.get();
+        let input_size = self.entry_size.as_u64().max(1).next_multiple_of(4) * merge_count as u64;
+        let arrays = add_arrays(&mut graph, seed, self.splits.get(), input_size);
+        let split = Action::DirectoryKernel(format!("split {merge_count}"));
+        let directories: Vec<Operand> =
+            arrays.into_iter().map(|array| graph.add_step(split.clone(), vec![array])).collect();
+        for entry in 0..merge_count {
+            let select_entry = |&directory| graph.add_step(Action::Select(entry), vec![directory]);
+            let entries: Vec<Operand> = directories.iter().map(select_entry).collect();
+            graph.add_variadic_kernel("sum", &entries);
+            graph.mark_last_step_as_output();
+        }
+        graph
+    }
+}
