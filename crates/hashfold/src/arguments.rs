@@ -39,6 +39,8 @@ pub struct GlobalOptions {
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a small climate audit on a temporary local cluster
+    Demo,
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }

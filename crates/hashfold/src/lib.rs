@@ -1,6 +1,7 @@
 //! The `hashfold` command as a library, so that the Python package can ship it too.
 
 mod arguments;
+mod demo;
 mod exit_status;
 
 use arguments::{Arguments, Command};
@@ -28,6 +29,7 @@ pub fn run_cli(arguments: impl IntoIterator<Item = OsString>) -> u8 {
 
 fn run_command(Arguments { global: _global, command }: Arguments) -> anyhow::Result<ExitStatus> {
     match command {
+        Command::Demo => demo::run_demo(),
         Command::Completions { shell } => arguments::print_completions(shell),
     }
 }
