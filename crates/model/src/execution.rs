@@ -99,7 +99,10 @@ pub trait Host {
 
     /// Evaluates thunks that are lazy arguments or were passed to `store_object`, and returns
     /// their outcomes in the same order. `references` lists every blob and tree that the
-    /// execution placed in a thunk.
+    /// execution placed in a thunk so far; each call's list extends the previous one.
+    ///
+    /// The procedure observes that a thunk failed but not how, so a thunk whose argument failed may
+    /// yield any `Failure`. The procedure may then read the values, and everything that they reach.
     fn await_thunks(
         &mut self,
         thunks: &[Hash],

@@ -33,6 +33,8 @@ pub enum Failure {
     RangePastEnd,
     /// A path was selected from a blob, or a byte range from a tree.
     WrongKind,
+    /// `/out` is not a directory, or contains a dangling or cyclic symbolic link.
+    InvalidResult,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,6 +59,7 @@ impl fmt::Display for Failure {
             Self::Trap(kind) => write!(formatter, "trap: {kind}"),
             Self::InvalidModule => formatter.write_str("invalid module"),
             Self::InvalidMount => formatter.write_str("invalid mount"),
+            Self::InvalidResult => formatter.write_str("invalid result directory"),
             Self::MissingEntry => formatter.write_str("the selected entry does not exist"),
             Self::RangePastEnd => formatter.write_str("the selected range is past the end"),
             Self::WrongKind => formatter.write_str("the selection does not fit the object's kind"),

@@ -1,0 +1,121 @@
+//! Validates, instruments and compiles a module.
+//!
+//! A module is invalid only by rules of the semantics version, because that outcome is memoized.
+//! Any other error of the compiler is transient.
+
+use crate::artifact_cache::ArtifactKey;
+use crate::float_mode::reset_float_mode;
+use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
+use crate::runtime::{MAX_TABLE_COUNT, Runtime};
+use crate::{NanCanonicalization, SandboxOptions, handles, wasi};
+use hashfold_instrument::{Options, REWRITE_VERSION, instrument_module};
+use hashfold_model::{Hash, SEMANTICS_VERSION};
+use wasmparser::{ExternalKind, Parser, Payload, TypeRef};
+
+pub const ENTRY_POINT: &str = "_start";
+/// Part of the semantics version: a larger module is invalid.
+pub const MAX_MODULE_BYTES: u64 = 1 << 30;
+const COMPILER_STACK_BYTES: usize = 16 << 20;
+
+pub fn compute_artifact_key(
+    module: &Hash,
+    runtime: &Runtime,
+    options: &SandboxOptions,
+) -> ArtifactKey {
+    blake3::Hasher::new_derive_key("hashfold/artifact/1")
+        .update(&module.0)
+        .update(&runtime.fingerprint.to_le_bytes())
+        .update(&REWRITE_VERSION.to_le_bytes())
+        .update(&[SEMANTICS_VERSION, runtime.backend as u8, options.nan_canonicalization as u8])
+        .finalize()
+}
+
+/// Returns the instrumented module, or the reason why `wasm` is invalid.
+pub fn instrument_command(wasm: &[u8], options: &SandboxOptions) -> Result<Vec<u8>, String> {
+    let canonicalizes_nans = options.nan_canonicalization == NanCanonicalization::Deferred;
+    let instrumented =
+        instrument_module(wasm, &Options { canonicalizes_nans, ..Options::default() })
+            .map_err(|error| error.to_string())?;
+    validate_command(wasm).map_err(|error| error.to_string())?;
+    Ok(instrumented)
+}
+
+/// Checks what can be checked before compilation. Linking checks the imports' names and types.
+fn validate_command(wasm: &[u8]) -> wasmtime::Result<()> {
+    let mut has_entry_point = false;
+    for payload in Parser::new(0).parse_all(wasm) {
+        match payload? {
+            Payload::ImportSection(section) => {
+                for import in section.into_imports() {
+                    let import = import?;
+                    wasmtime::ensure!(
+                        [wasi::IMPORT_MODULE, handles::IMPORT_MODULE].contains(&import.module)
+                            && matches!(import.ty, TypeRef::Func(_)),
+                        "the module imports {:?} from {:?}; a procedure may import only functions \
+                         from {:?} and {:?}",
+                        import.name,
+                        import.module,
+                        wasi::IMPORT_MODULE,
+                        handles::IMPORT_MODULE,
+                    );
+                }
+            }
+            Payload::TableSection(section) => {
+                let count = section.count();
+                wasmtime::ensure!(
+                    count <= MAX_TABLE_COUNT,
+                    "the module has {count} tables; the maximum is {MAX_TABLE_COUNT}"
+                );
+                for table in section {
+                    let size = table?.ty.initial;
+                    wasmtime::ensure!(
+                        size <= MAX_TABLE_ELEMENT_COUNT as u64,
+                        "a table has {size} elements; the maximum is {MAX_TABLE_ELEMENT_COUNT}"
+                    );
+                }
+            }
+            Payload::ExportSection(section) => {
+                for export in section {
+                    let export = export?;
+                    has_entry_point |=
+                        export.name == ENTRY_POINT && export.kind == ExternalKind::Func;
+                }
+            }
+            _ => {}
+        }
+    }
+    wasmtime::ensure!(
+        has_entry_point,
+        "the module exports no function {ENTRY_POINT:?}; a procedure is a WASI command, not a \
+         library or reactor"
+    );
+    Ok(())
+}
+
+/// Compiles on threads of its own, which have the default float mode.
+pub fn compile_artifact(
+    instrumented: &[u8],
+    runtime: &Runtime,
+    options: &SandboxOptions,
+) -> wasmtime::Result<Vec<u8>> {
+    let artifact = rayon::ThreadPoolBuilder::new()
+        .num_threads(options.compiler_thread_count.max(1))
+        .stack_size(COMPILER_STACK_BYTES)
+        .thread_name(|_| "compiler".into())
+        .start_handler(|_| reset_float_mode())
+        .build_scoped(
+            |thread| thread.run(),
+            |pool| pool.install(|| runtime.engine.precompile_module(instrumented)),
+        )?;
+    release_free_memory();
+    artifact
+}
+
+/// The compiler's peak is many times an idle node's footprint, and glibc would keep it.
+fn release_free_memory() {
+    // SAFETY: `malloc_trim` has no precondition.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}

@@ -1,0 +1,217 @@
+//! Runs one compiled command in a fresh instance, and classifies how it ended.
+
+use crate::GUEST_STACK_BYTES;
+use crate::compiler::ENTRY_POINT;
+use crate::float_mode::{FloatModeGuard, is_default_float_mode};
+use crate::guest_memory::GuestMemory;
+use crate::limiter::Limiter;
+use crate::meter::{Account, OPERATION_FUEL};
+use crate::process::{Process, Termination};
+use crate::runtime::Runtime;
+use crate::slots::SlotGuard;
+use hashfold_instrument::{CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, START_EXPORT};
+use hashfold_model::{
+    Abort, Completion, Execution, Failure, Host, Limit, Outcome, Request, TrapKind, Usage,
+};
+use std::sync::OnceLock;
+use wasmtime::{
+    Caller, Error, Extern, Global, InstancePre, Linker, Memory, Module, ModuleExport, OutOfMemory,
+    Store, ThrownException, Trap,
+};
+
+/// The data of a Wasmtime store.
+pub struct State {
+    process: Process<'static>,
+    limiter: Limiter,
+    memory: Option<Memory>,
+    fuel_counter: Option<Global>,
+}
+
+/// Charges a host call, and returns what it operates on.
+pub fn enter_host_call<'a>(
+    caller: &'a mut Caller<'_, State>,
+) -> wasmtime::Result<(GuestMemory<'a>, &'a mut Process<'static>)> {
+    let (bytes, state) = match caller.data().memory {
+        Some(memory) => memory.data_and_store_mut(caller),
+        None => (Default::default(), caller.data_mut()),
+    };
+    state.process.resources.meter.charge_fuel(OPERATION_FUEL).map_err(Error::new)?;
+    Ok((GuestMemory(bytes), &mut state.process))
+}
+
+/// A compiled WASI command.
+pub struct Command {
+    pub runtime_index: usize,
+    module: Module,
+    /// The start function, if any, then the entry point.
+    entry_points: Vec<ModuleExport>,
+    memory: Option<ModuleExport>,
+    fuel_counter: ModuleExport,
+    /// The module linked to each slot's control memory.
+    linked_modules: Box<[OnceLock<Box<InstancePre<State>>>]>,
+}
+
+impl Command {
+    /// Returns the reason if the entry point has the wrong type.
+    pub fn new(module: Module, runtime_index: usize, slot_count: u32) -> Result<Self, String> {
+        let entry_type = module.get_export(ENTRY_POINT).and_then(|export| export.func().cloned());
+        if entry_type.is_none_or(|entry| entry.params().len() + entry.results().len() > 0) {
+            return Err(format!("{ENTRY_POINT:?} must have no parameters and no results"));
+        }
+        let find_export = |name| module.get_export_index(name);
+        Ok(Self {
+            runtime_index,
+            entry_points: [START_EXPORT, ENTRY_POINT].into_iter().filter_map(find_export).collect(),
+            memory: find_export("memory"),
+            fuel_counter: find_export(FUEL_EXPORT).expect("instrumentation exports the counter"),
+            linked_modules: (0..slot_count).map(|_| OnceLock::new()).collect(),
+            module,
+        })
+    }
+
+    pub fn execute(
+        &self,
+        runtime: &Runtime,
+        slot: &SlotGuard<'_>,
+        request: &Request<'_>,
+        host: &mut dyn Host,
+    ) -> Execution {
+        let _float_mode = FloatModeGuard::new();
+        let process = Process::new(request, host);
+        // SAFETY: only the lifetime changes. The store that owns the process is dropped in this
+        // function, and host calls keep no reference outside it.
+        let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };
+        let limiter = Limiter::new(request.limits.memory_bytes);
+        let state = State { process, limiter, memory: None, fuel_counter: None };
+        let mut store = Store::new(&runtime.engine, state);
+        store.limiter(|state| &mut state.limiter);
+
+        let termination = match store.data_mut().process.mount_arguments(request.arguments) {
+            Ok(()) => self
+                .run_instance(&runtime.linker, slot, request.limits.fuel, &mut store)
+                .map_or_else(classify_error, |()| Termination::Exit(0)),
+            Err(termination) => termination,
+        };
+        let guest_fuel = store
+            .data()
+            .fuel_counter
+            .map_or(0, |counter| counter.get(&mut store).unwrap_i64() as u64);
+        let linear_memory_bytes = store.data().memory.map(|memory| memory.data_size(&store) as u64);
+        let State { process, limiter, .. } = store.data_mut();
+
+        // Instrumented code stops with `unreachable`, so these causes take precedence over a trap.
+        let result = match process.resources.meter.charge_fuel(guest_fuel) {
+            Err(abort) => Err(abort.into()),
+            Ok(()) if slot.is_cancelled() => Err(Abort::Cancelled.into()),
+            Ok(()) if !is_default_float_mode() => {
+                Err(Abort::Transient("the float mode changed during the execution".into()).into())
+            }
+            Ok(()) if matches!(termination, Termination::Exit(0)) => process.store_result(),
+            Ok(()) => Err(termination),
+        };
+        let meter = &process.resources.meter;
+        let instance_bytes =
+            linear_memory_bytes.unwrap_or(limiter.linear_memory_bytes) + limiter.table_bytes;
+        let usage = Usage {
+            fuel: meter.fuel,
+            input_bytes: meter.input_bytes,
+            output_bytes: meter
+                .get_peak_bytes(Account::Result)
+                .max(meter.get_peak_bytes(Account::Temporary)),
+            memory_bytes: instance_bytes.max(meter.get_peak_bytes(Account::Metadata)),
+        };
+        match result {
+            Ok(completion) => {
+                Execution { result: Ok(completion), usage, diagnostic: String::new() }
+            }
+            Err(termination) => report_termination(termination, usage, process.get_log()),
+        }
+    }
+
+    fn run_instance(
+        &self,
+        linker: &Linker<State>,
+        slot: &SlotGuard<'_>,
+        fuel_limit: u64,
+        store: &mut Store<State>,
+    ) -> wasmtime::Result<()> {
+        let control =
+            slot.prepare_control_memory(self.runtime_index, store.engine(), fuel_limit)?;
+        let cell = &self.linked_modules[slot.index];
+        let linked_module = match cell.get() {
+            Some(linked_module) => linked_module,
+            None => {
+                let mut linker = linker.clone();
+                linker.define(&*store, CONTROL_MODULE, CONTROL_MEMORY, control.clone())?;
+                let linked_module =
+                    Box::new(linker.instantiate_pre(&self.module).map_err(classify_link_error)?);
+                cell.get_or_init(|| linked_module)
+            }
+        };
+        let instance = linked_module.instantiate(&mut *store)?;
+        let mut get_export = |export| instance.get_module_export(&mut *store, export);
+        let memory = self.memory.as_ref().and_then(&mut get_export).and_then(Extern::into_memory);
+        let fuel_counter = get_export(&self.fuel_counter).and_then(Extern::into_global);
+        (store.data_mut().memory, store.data_mut().fuel_counter) = (memory, fuel_counter);
+        for export in &self.entry_points {
+            let function =
+                instance.get_module_export(&mut *store, export).and_then(Extern::into_func);
+            let function = function.expect("an entry point is a function");
+            // SAFETY: validation and `Command::new` checked that it has no parameter and no result.
+            unsafe { function.call_unchecked(&mut *store, &mut []) }?;
+        }
+        Ok(())
+    }
+}
+
+/// `log` is the end of standard error.
+pub fn report_termination(termination: Termination, usage: Usage, mut log: String) -> Execution {
+    let result = match termination {
+        Termination::Exit(status) => Ok(Failure::Exit(status)),
+        Termination::Failure(failure, message) => {
+            if !(log.is_empty() || log.ends_with('\n') || message.is_empty()) {
+                log.push('\n');
+            }
+            log += &message;
+            Ok(failure)
+        }
+        Termination::Abort(abort) => Err(abort),
+    };
+    let result = result.map(|failure| Completion::Outcome(Outcome::Failure(failure)));
+    Execution { result, usage, diagnostic: log }
+}
+
+/// Linking fails if an import's name is unknown or its type is wrong.
+fn classify_link_error(error: Error) -> Error {
+    if error.is::<OutOfMemory>() {
+        return error;
+    }
+    Error::new(Termination::Failure(Failure::InvalidModule, format!("{error:#}")))
+}
+
+/// Only the traps that the WebAssembly specification defines are outcomes.
+fn classify_error(error: Error) -> Termination {
+    let error = match error.downcast::<Termination>() {
+        Ok(termination) => return termination,
+        Err(error) => error,
+    };
+    if let Some(abort) = error.downcast_ref::<Abort>() {
+        return abort.clone().into();
+    }
+    let trap_kind = match error.downcast_ref::<Trap>() {
+        Some(Trap::UnreachableCodeReached) => TrapKind::Unreachable,
+        Some(Trap::MemoryOutOfBounds) => TrapKind::MemoryOutOfBounds,
+        Some(Trap::TableOutOfBounds) => TrapKind::TableOutOfBounds,
+        Some(Trap::IndirectCallToNull | Trap::BadSignature) => TrapKind::IndirectCall,
+        Some(Trap::IntegerOverflow) => TrapKind::IntegerOverflow,
+        Some(Trap::IntegerDivisionByZero) => TrapKind::IntegerDivisionByZero,
+        Some(Trap::BadConversionToInteger) => TrapKind::InvalidConversion,
+        Some(Trap::NullReference) => TrapKind::NullReference,
+        Some(Trap::StackOverflow) => {
+            return Abort::Limit(Limit::StackBytes(GUEST_STACK_BYTES as u64)).into();
+        }
+        None if error.is::<ThrownException>() => TrapKind::UncaughtException,
+        _ => return Abort::Transient(format!("{error:#}")).into(),
+    };
+    Termination::Failure(Failure::Trap(trap_kind), String::new())
+}

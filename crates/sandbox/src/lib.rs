@@ -1,0 +1,36 @@
+//! The deterministic WebAssembly engine, which implements [`hashfold_model::Engine`] on Wasmtime.
+//!
+//! A procedure observes only its application: the imports are an in-memory WASI preview 1 and the
+//! handle ABI, with no host file, clock or random source behind them. A limit or a host error ends
+//! the execution with an `Abort`, and never becomes a value that the procedure could read.
+//! `docs/sandbox.md` specifies what a procedure observes.
+
+mod artifact_cache;
+mod compiler;
+mod execution;
+mod file_system;
+mod float_mode;
+mod guest_memory;
+mod handles;
+mod limiter;
+mod meter;
+mod module_cache;
+mod options;
+mod process;
+mod runtime;
+mod sandbox;
+mod slots;
+mod wasi;
+
+pub use options::{Backend, NanCanonicalization, SandboxOptions};
+pub use sandbox::{Sandbox, SandboxError};
+
+/// The native stack that a procedure may use. Deeper recursion is `Limit::StackBytes`.
+const GUEST_STACK_BYTES: usize = 16 << 20;
+/// The native stack for host calls that the deepest guest frame makes.
+const HOST_STACK_BYTES: usize = 1 << 20;
+
+/// The stack size for threads that execute procedures.
+///
+/// An execution on a thread with less stack maps a temporary one, which costs page faults.
+pub const EXECUTION_STACK_BYTES: usize = GUEST_STACK_BYTES + 2 * HOST_STACK_BYTES;

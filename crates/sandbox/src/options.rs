@@ -1,0 +1,57 @@
+//! The engine's configuration. No option changes an outcome or a usage figure.
+
+use std::path::PathBuf;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Backend {
+    #[default]
+    Cranelift,
+    /// Cranelift without optional CPU features, such as AVX and FMA.
+    CraneliftBaseline,
+    /// Compiles about 7 times as fast as Cranelift, to code that is 4 to 6 times as slow. A module
+    /// that Winch does not support is compiled by Cranelift.
+    Winch,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum NanCanonicalization {
+    /// The instrumentation pass canonicalizes a NaN only where its bits become observable.
+    #[default]
+    Deferred,
+    /// The compiler canonicalizes after every operation. Float kernels take 2 to 3 times as long,
+    /// so use it only as the reference of differential tests (`journal/sandbox.md`).
+    BuiltIn,
+}
+
+#[derive(Clone, Debug)]
+pub struct SandboxOptions {
+    /// The number of concurrent executions, including those that are blocked in a `Host` call. One
+    /// more is an `Abort::Transient`. Each reserves 4 GiB of address space and no memory.
+    pub instance_count: u32,
+    /// Stores compiled code across restarts. Processes may share it. Whoever can write to it can
+    /// run native code in this process.
+    pub cache_directory: Option<PathBuf>,
+    /// The threads that one compilation uses. They exist only while it runs.
+    pub compiler_thread_count: usize,
+    /// The compiled code to keep in memory. The newest module is kept whatever its size.
+    pub module_cache_bytes: u64,
+    /// The compiled code to keep in `cache_directory`.
+    pub disk_cache_bytes: u64,
+    /// `Request::use_alternate_backend` selects Winch, or Cranelift if this is Winch.
+    pub backend: Backend,
+    pub nan_canonicalization: NanCanonicalization,
+}
+
+impl Default for SandboxOptions {
+    fn default() -> Self {
+        Self {
+            instance_count: 64,
+            cache_directory: None,
+            compiler_thread_count: 4,
+            module_cache_bytes: 1 << 30,
+            disk_cache_bytes: 4 << 30,
+            backend: Backend::default(),
+            nan_canonicalization: NanCanonicalization::default(),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The host-side state of one execution, which the WASI calls and the handle ABI share.
+
+use crate::file_system::FileSystem;
+use crate::guest_memory::{GuestMemory, copy_prefix};
+use crate::handles::HandleTable;
+use crate::meter::{Account, Meter, reserve_buffer};
+use crate::wasi::{DescriptorTable, Errno};
+use bytes::Bytes;
+use hashfold_model::{
+    Abort, Application, Completion, Failure, Handle, Host, Object, Outcome, Request, ResultMode,
+    Value,
+};
+
+/// The end of the log that a failed execution reports.
+const LOG_BYTES: usize = 8 << 10;
+
+/// Why a host call did not succeed.
+#[derive(Debug)]
+pub enum CallError {
+    /// Returned to the procedure, which continues.
+    Errno(Errno),
+    Termination(Box<Termination>),
+}
+
+pub type CallResult<T = ()> = Result<T, CallError>;
+
+/// Ends the execution.
+#[derive(Debug, thiserror::Error)]
+pub enum Termination {
+    #[error("exit status {0}")]
+    Exit(u32),
+    #[error("{0}: {1}")]
+    Failure(Failure, String),
+    #[error(transparent)]
+    Abort(#[from] Abort),
+}
+
+impl From<Errno> for CallError {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+impl From<Termination> for CallError {
+    fn from(termination: Termination) -> Self {
+        Self::Termination(Box::new(termination))
+    }
+}
+
+impl From<Abort> for CallError {
+    fn from(abort: Abort) -> Self {
+        Termination::Abort(abort).into()
+    }
+}
+
+impl CallError {
+    /// For operations in which an errno has no receiver, and is `failure` instead.
+    pub fn into_termination(self, failure: Failure, context: &str) -> Termination {
+        match self {
+            Self::Errno(errno) => Termination::Failure(failure, format!("{context}: {errno}")),
+            Self::Termination(termination) => *termination,
+        }
+    }
+}
+
+/// The part of the host's last chunk that follows the previous read of a blob.
+#[derive(Default)]
+pub struct ReadAhead {
+    offset: u64,
+    bytes: Bytes,
+}
+
+/// The host, and the meter of everything that passes through it.
+pub struct Resources<'a> {
+    pub host: &'a mut dyn Host,
+    pub meter: Meter,
+}
+
+impl Resources<'_> {
+    /// Fills `buffer` up to the end of `blob`, so that the host's chunking is unobservable.
+    pub fn read_blob(
+        &mut self,
+        blob: &Handle,
+        offset: u64,
+        buffer: &mut [u8],
+        read_ahead: &mut ReadAhead,
+    ) -> Result<usize, Abort> {
+        let length = blob.size.saturating_sub(offset).min(buffer.len() as u64);
+        self.meter.charge_copy(length)?;
+        self.meter.input_bytes += length;
+        let (mut position, mut remaining) = (offset, &mut buffer[..length as usize]);
+        while !remaining.is_empty() {
+            let chunk_end = read_ahead.offset + read_ahead.bytes.len() as u64;
+            if !(read_ahead.offset..chunk_end).contains(&position) {
+                let bytes = self.host.read_blob(blob, position, remaining.len() as u64)?;
+                if bytes.is_empty() {
+                    return Err(Abort::MissingObject(*blob));
+                }
+                *read_ahead = ReadAhead { offset: position, bytes };
+            }
+            let chunk = &read_ahead.bytes[(position - read_ahead.offset) as usize..];
+            let count = copy_prefix(remaining, chunk);
+            if count == chunk.len() {
+                *read_ahead = ReadAhead::default();
+            }
+            position += count as u64;
+            remaining = &mut remaining[count..];
+        }
+        Ok(length as usize)
+    }
+
+    pub fn store_object(&mut self, object: Object) -> Result<Handle, Abort> {
+        let handle = object.handle();
+        self.host.store_object(object)?;
+        Ok(handle)
+    }
+
+    /// Stores a growable buffer without its spare capacity, which a cache would not account for.
+    pub fn store_buffer(&mut self, buffer: Vec<u8>) -> Result<Handle, Abort> {
+        self.store_object(Object::from_blob(buffer.into_boxed_slice()))
+    }
+}
+
+pub struct Process<'a> {
+    pub application: &'a Application,
+    pub resources: Resources<'a>,
+    pub file_system: FileSystem,
+    pub descriptors: DescriptorTable,
+    pub handles: HandleTable<'a>,
+    /// The virtual time since the start of the execution.
+    pub elapsed_ns: u64,
+    /// The number of random bytes delivered so far.
+    pub random_offset: u64,
+    standard_output: Vec<u8>,
+    log: Vec<u8>,
+}
+
+impl<'a> Process<'a> {
+    pub fn new(request: &Request<'a>, host: &'a mut dyn Host) -> Self {
+        Self {
+            application: request.application,
+            resources: Resources { host, meter: Meter::new(request.limits) },
+            file_system: FileSystem::new(),
+            descriptors: DescriptorTable::new(),
+            handles: HandleTable::new(request.arguments),
+            elapsed_ns: 0,
+            random_offset: 0,
+            standard_output: Vec::new(),
+            log: Vec::new(),
+        }
+    }
+
+    pub fn mount_arguments(&mut self, arguments: &[Value]) -> Result<(), Termination> {
+        let mounts =
+            self.application.paths.iter().zip(&arguments[1..]).filter_map(|(path, value)| {
+                match value {
+                    Value::Object(handle) => Some((path.as_str(), *handle)),
+                    Value::Reference(_) | Value::Thunk(_) => None,
+                }
+            });
+        self.file_system.mount_objects(&mut self.resources, mounts)
+    }
+
+    pub fn read_string<'m>(
+        &mut self,
+        memory: &'m GuestMemory<'_>,
+        address: u32,
+        length: u32,
+    ) -> CallResult<&'m str> {
+        self.resources.meter.charge_copy(memory.get_bytes(address, length)?.len() as u64)?;
+        Ok(memory.get_string(address, length)?)
+    }
+
+    /// Standard output is part of the log if the result is a directory.
+    pub fn write_standard_output(&mut self, bytes: &[u8]) -> Result<(), Abort> {
+        if self.application.result == ResultMode::Directory {
+            self.write_log(bytes);
+            return Ok(());
+        }
+        self.resources.meter.allocate_bytes(Account::Result, bytes.len() as u64)?;
+        let length = self.standard_output.len() + bytes.len();
+        reserve_buffer(&mut self.standard_output, length as u64)?;
+        self.standard_output.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub fn write_log(&mut self, bytes: &[u8]) {
+        self.log.extend_from_slice(get_log_tail(bytes));
+        if self.log.len() > 2 * LOG_BYTES {
+            self.log.drain(..self.log.len() - LOG_BYTES);
+        }
+    }
+
+    pub fn get_log(&self) -> String {
+        String::from_utf8_lossy(get_log_tail(&self.log)).into_owned()
+    }
+
+    /// Stores the result of a procedure that exited with status 0.
+    pub fn store_result(&mut self) -> Result<Completion, Termination> {
+        if let Some(completion) = self.handles.take_completion() {
+            return Ok(completion);
+        }
+        let handle = match self.application.result {
+            ResultMode::Stdout => {
+                self.resources.store_buffer(std::mem::take(&mut self.standard_output))?
+            }
+            ResultMode::Directory => self.file_system.store_output(&mut self.resources)?,
+        };
+        Ok(Completion::Outcome(Outcome::Value(handle)))
+    }
+}
+
+fn get_log_tail(bytes: &[u8]) -> &[u8] {
+    &bytes[bytes.len().saturating_sub(LOG_BYTES)..]
+}

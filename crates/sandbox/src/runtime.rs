@@ -1,0 +1,92 @@
+//! One configured Wasmtime engine, with its instance pool and the imports.
+
+use crate::execution::State;
+use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
+use crate::{Backend, GUEST_STACK_BYTES, NanCanonicalization, SandboxOptions, handles, wasi};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use wasmtime::{
+    Collector, Config, Enabled, Engine, Linker, PoolingAllocationConfig, Result, Strategy,
+    WasmBacktraceDetails, WasmFeatures,
+};
+
+/// Part of the semantics version: a module with more tables is invalid.
+pub const MAX_TABLE_COUNT: u32 = 8;
+/// Up to this much of a slot's written memory is zeroed in place and reused, which is several
+/// times as fast as faulting in new pages.
+const RESIDENT_MEMORY_BYTES: usize = 4 << 20;
+/// The unused slots that keep their memory. Each has a module's data segments mapped already.
+const WARM_SLOT_COUNT: u32 = 12;
+
+pub struct Runtime {
+    pub backend: Backend,
+    pub engine: Engine,
+    pub linker: Linker<State>,
+    /// Identifies the Wasmtime version, the target CPU and all settings that affect compiled code.
+    pub fingerprint: u64,
+}
+
+impl Runtime {
+    pub fn new(backend: Backend, options: &SandboxOptions) -> Result<Self> {
+        let engine = Engine::new(&create_config(backend, options)?)?;
+        let mut linker = Linker::new(&engine);
+        wasi::define_imports(&mut linker)?;
+        handles::define_imports(&mut linker)?;
+        let mut hasher = DefaultHasher::new();
+        engine.precompile_compatibility_hash().hash(&mut hasher);
+        Ok(Self { backend, engine, linker, fingerprint: hasher.finish() })
+    }
+}
+
+fn create_config(backend: Backend, options: &SandboxOptions) -> Result<Config> {
+    let mut config = Config::new();
+    // Instrumentation has validated the procedure against the allowlist. The code that it adds
+    // needs threads and multiple memories.
+    let mut features = WasmFeatures::WASM2
+        | WasmFeatures::EXTENDED_CONST
+        | WasmFeatures::MULTI_MEMORY
+        | WasmFeatures::THREADS;
+    if backend == Backend::Winch {
+        features -= WasmFeatures::GC_TYPES;
+        config.strategy(Strategy::Winch);
+    } else {
+        features |= WasmFeatures::EXCEPTIONS | WasmFeatures::TAIL_CALL;
+        config.collector(Collector::DeferredReferenceCounting);
+    }
+    if backend == Backend::CraneliftBaseline {
+        // An explicit target disables the detection of CPU features.
+        config.target(&target_lexicon::HOST.to_string())?;
+    }
+    config
+        .wasm_features(WasmFeatures::all() - features, false)
+        .wasm_features(features, true)
+        .shared_memory(true)
+        .cranelift_nan_canonicalization(
+            options.nan_canonicalization == NanCanonicalization::BuiltIn,
+        )
+        .max_wasm_stack(GUEST_STACK_BYTES)
+        .async_stack_size(crate::EXECUTION_STACK_BYTES)
+        .wasm_backtrace_max_frames(None)
+        .wasm_backtrace_details(WasmBacktraceDetails::Disable)
+        .generate_address_map(false)
+        .native_unwind_info(false)
+        .allocation_strategy(create_pool_config(options.instance_count));
+    Ok(config)
+}
+
+fn create_pool_config(instance_count: u32) -> PoolingAllocationConfig {
+    let mut pool = PoolingAllocationConfig::new();
+    pool.total_core_instances(instance_count)
+        .total_gc_heaps(instance_count)
+        // An instance that throws an exception takes a second memory for its heap.
+        .total_memories(2 * instance_count + WARM_SLOT_COUNT)
+        .total_tables(MAX_TABLE_COUNT * instance_count)
+        .max_tables_per_module(MAX_TABLE_COUNT)
+        .table_elements(MAX_TABLE_ELEMENT_COUNT)
+        .max_memory_size(1 << 32)
+        .max_core_instance_size(1 << 30)
+        .max_unused_warm_slots(WARM_SLOT_COUNT)
+        .linear_memory_keep_resident(RESIDENT_MEMORY_BYTES)
+        .table_keep_resident(256 << 10)
+        .pagemap_scan(Enabled::Auto);
+    pool
+}

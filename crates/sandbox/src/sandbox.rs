@@ -1,0 +1,195 @@
+//! The implementation of [`Engine`]: prepares modules through the caches, and runs them in slots.
+
+use crate::artifact_cache::ArtifactCache;
+use crate::compiler::{
+    MAX_MODULE_BYTES, compile_artifact, compute_artifact_key, instrument_command,
+};
+use crate::execution::{Command, report_termination};
+use crate::module_cache::ModuleCache;
+use crate::process::Termination;
+use crate::runtime::Runtime;
+use crate::slots::{RUNTIME_COUNT, Slots};
+use crate::{Backend, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES, SandboxOptions};
+use hashfold_model::{
+    Abort, Engine, Execution, Failure, Handle, Hash, Host, Kind, Request, SEMANTICS_VERSION, Usage,
+    rules,
+};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use wasmtime::Module;
+
+const CRANELIFT_INDEX: usize = 0;
+const WINCH_INDEX: usize = 1;
+/// At 12 GiB of address space each, more instances would exhaust the 128 TiB of a process.
+const MAX_INSTANCE_COUNT: u32 = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SandboxError {
+    #[error("instance_count is {0}, expected 1 to {MAX_INSTANCE_COUNT}")]
+    InstanceCount(u32),
+    #[error("cannot create cache_directory {0:?}: {1}")]
+    CacheDirectory(PathBuf, std::io::Error),
+    #[error("cannot start the WebAssembly engine: {0}")]
+    Engine(String),
+}
+
+/// A command, or the reason why the module is invalid.
+type PreparedModule = Result<Command, String>;
+
+pub struct Sandbox {
+    options: SandboxOptions,
+    /// Winch starts when it is first used.
+    runtimes: [OnceLock<Result<Runtime, String>>; RUNTIME_COUNT],
+    modules: ModuleCache<PreparedModule>,
+    artifacts: Option<ArtifactCache>,
+    slots: Slots,
+}
+
+impl Sandbox {
+    pub fn new(options: SandboxOptions) -> Result<Self, SandboxError> {
+        if !(1..=MAX_INSTANCE_COUNT).contains(&options.instance_count) {
+            return Err(SandboxError::InstanceCount(options.instance_count));
+        }
+        let artifacts = options.cache_directory.as_ref().map(|directory| {
+            ArtifactCache::open(directory.clone(), options.disk_cache_bytes)
+                .map_err(|error| SandboxError::CacheDirectory(directory.clone(), error))
+        });
+        let sandbox = Self {
+            runtimes: Default::default(),
+            modules: ModuleCache::new(options.module_cache_bytes),
+            artifacts: artifacts.transpose()?,
+            slots: Slots::new(options.instance_count),
+            options,
+        };
+        sandbox
+            .get_runtime(CRANELIFT_INDEX)
+            .map_err(|error| SandboxError::Engine(error.to_string()))?;
+        Ok(sandbox)
+    }
+
+    fn get_runtime(&self, index: usize) -> Result<&Runtime, Abort> {
+        let runtime = self.runtimes[index].get_or_init(|| {
+            let backend = match self.options.backend {
+                _ if index == WINCH_INDEX => Backend::Winch,
+                Backend::Winch => Backend::Cranelift,
+                backend => backend,
+            };
+            Runtime::new(backend, &self.options).map_err(|error| format!("{error:#}"))
+        });
+        runtime.as_ref().map_err(|message| Abort::Transient(message.clone()))
+    }
+
+    fn prepare_module(
+        &self,
+        module: &Handle,
+        use_alternate_backend: bool,
+        host: &mut dyn Host,
+    ) -> Result<Arc<PreparedModule>, Abort> {
+        self.modules.get_or_load((module.hash, use_alternate_backend), || {
+            if use_alternate_backend != (self.options.backend == Backend::Winch) {
+                match self.load_module(module, WINCH_INDEX, host) {
+                    Err(Abort::Transient(error)) => tracing::debug!(error, "Winch is not used"),
+                    result => return result,
+                }
+            }
+            self.load_module(module, CRANELIFT_INDEX, host)
+        })
+    }
+
+    /// Returns the module and its size in memory.
+    fn load_module(
+        &self,
+        module: &Handle,
+        runtime_index: usize,
+        host: &mut dyn Host,
+    ) -> Result<(PreparedModule, u64), Abort> {
+        let reject_module = |reason: String| Ok((Err(reason), 0));
+        let convert_error = |error: wasmtime::Error| {
+            Abort::Transient(format!("cannot compile module {}: {error:#}", module.hash))
+        };
+        if module.kind != Kind::Blob {
+            return reject_module("the procedure is a tree, expected a WebAssembly module".into());
+        }
+        if module.size > MAX_MODULE_BYTES {
+            let size = module.size;
+            return reject_module(format!(
+                "the module has {size} bytes; the maximum is {MAX_MODULE_BYTES}"
+            ));
+        }
+        let runtime = self.get_runtime(runtime_index)?;
+        let key = compute_artifact_key(&module.hash, runtime, &self.options);
+        let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
+            Some(artifact) => artifact,
+            None => {
+                let wasm = rules::read_range(module, 0, module.size, host)?;
+                let instrumented = match instrument_command(&wasm, &self.options) {
+                    Ok(instrumented) => instrumented,
+                    Err(reason) => return reject_module(reason),
+                };
+                drop(wasm);
+                let artifact = compile_artifact(&instrumented, runtime, &self.options)
+                    .map_err(convert_error)?;
+                if let Some(cache) = &self.artifacts {
+                    cache.store_artifact(&key, &artifact);
+                }
+                artifact
+            }
+        };
+        // SAFETY: the artifact is the output of an engine with this configuration: either just now,
+        // or earlier and with a matching checksum.
+        let compiled =
+            unsafe { Module::deserialize(&runtime.engine, &artifact) }.map_err(convert_error)?;
+        let command = Command::new(compiled, runtime_index, self.options.instance_count);
+        Ok((command, artifact.len() as u64))
+    }
+
+    fn execute_in_slot(
+        &self,
+        request: &Request<'_>,
+        host: &mut dyn Host,
+    ) -> Result<Execution, Termination> {
+        let slot = self.slots.acquire_slot(request.cancellation_group)?;
+        let module = request.arguments[0].get_handle().expect("a validated procedure is an object");
+        match &*self.prepare_module(&module, request.use_alternate_backend, host)? {
+            Ok(command) => {
+                Ok(command.execute(self.get_runtime(command.runtime_index)?, &slot, request, host))
+            }
+            Err(reason) => Err(Termination::Failure(Failure::InvalidModule, reason.clone())),
+        }
+    }
+}
+
+impl Engine for Sandbox {
+    fn is_prepared(&self, module: &Hash) -> bool {
+        self.modules.get(&(*module, false)).is_some()
+    }
+
+    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
+        self.prepare_module(module, false, host).map(drop)
+    }
+
+    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        // Wasmtime assumes that the guest's stack is available, and the process crashes otherwise.
+        stacker::maybe_grow(GUEST_STACK_BYTES + HOST_STACK_BYTES, EXECUTION_STACK_BYTES, || {
+            self.execute_in_slot(request, host).unwrap_or_else(|termination| {
+                report_termination(termination, Usage::default(), String::new())
+            })
+        })
+    }
+
+    fn cancel(&self, cancellation_group: u64) {
+        self.slots.cancel_group(cancellation_group);
+    }
+
+    fn get_description(&self) -> String {
+        let fingerprint =
+            self.get_runtime(CRANELIFT_INDEX).map_or(0, |runtime| runtime.fingerprint);
+        format!(
+            "hashfold {} semantics {SEMANTICS_VERSION} wasmtime {} {:?} {} {fingerprint:016x}",
+            env!("CARGO_PKG_VERSION"),
+            wasmtime::ModuleVersionStrategy::WasmtimeVersion.as_str(),
+            self.options.backend,
+            target_lexicon::HOST,
+        )
+    }
+}
