@@ -12,6 +12,14 @@ impl Hash {
     pub fn get_prefix(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
     }
+
+    /// The next hash in key order, at which a paged scan continues.
+    pub fn get_successor(mut self) -> Option<Self> {
+        let index = self.0.iter().rposition(|byte| *byte != u8::MAX)?;
+        self.0[index] += 1;
+        self.0[index + 1..].fill(0);
+        Some(self)
+    }
 }
 
 impl From<blake3::Hash> for Hash {

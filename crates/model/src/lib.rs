@@ -3,6 +3,7 @@
 //! This crate performs no I/O and reads no clock. `docs/encoding.md` specifies every hashed byte.
 
 mod canonical;
+mod coverage;
 mod execution;
 mod graph;
 mod graph_builder;
@@ -18,6 +19,7 @@ mod view;
 pub mod wire;
 
 pub use canonical::EncodingError;
+pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{Abort, Completion, Engine, Execution, Host, Limit, Limits, Request, Value};
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
