@@ -41,10 +41,10 @@ impl Generator {
             .flat_map(|_| self.generate_word().to_le_bytes())
             .map(|byte| format!("\\{byte:02x}"))
             .collect();
-        let mut items = String::new();
+        let [mut items, mut parameters, mut arguments, mut final_stores]: [String; 4] =
+            Default::default();
         let mut locals: String =
             (0..=STATEMENT_DEPTH).map(|depth| format!("(local $counter_{depth} i32)")).collect();
-        let mut final_stores = String::new();
         let call = if self.has_tail_calls { "return_call" } else { "call" };
         for name in TYPES {
             let shape = self.choose_shape(name);
@@ -65,7 +65,13 @@ impl Generator {
                 );
             }
             for index in 0..LOCALS_PER_TYPE {
-                locals += &format!("(local ${name}_{index} {name})");
+                if index == 0 {
+                    parameters += &format!("(param ${name}_0 {name})");
+                    let address = self.random.random_range(0..INPUT_BYTES / 16) * 16;
+                    arguments += &format!("({name}.load (i32.const {address}))");
+                } else {
+                    locals += &format!("(local ${name}_{index} {name})");
+                }
                 if self.random.random() {
                     let value = format!("(local.get ${name}_{index})");
                     final_stores += &self.generate_store(name, &value);
@@ -75,7 +81,8 @@ impl Generator {
         let body = self.generate_statements(STATEMENT_DEPTH);
         let text = format!(
             r#"(module (memory (export "memory") 2) (data (i32.const 0) "{data}") {items}
-                (func (export "run") (local $tick i32) {locals} {body} {final_stores}))"#
+                (func $body {parameters} (local $tick i32) {locals} {body} {final_stores})
+                (func (export "run") (call $body {arguments})))"#
         );
         wat::parse_str(text).unwrap()
     }
