@@ -1,0 +1,137 @@
+//! The file system interface: one flat directory of files with positioned reads and writes.
+//!
+//! Fault model: a power loss keeps or drops each unsynced 512-byte sector, and each directory
+//! change after the last [`Disk::sync_directory`], independently. After a failed sync the unsynced
+//! bytes may never reach the disk, even if a later sync succeeds, unless they are written again.
+
+mod real;
+mod simulated;
+
+pub use real::RealDisk;
+pub use simulated::{DiskSnapshot, SimulatedDisk};
+
+use crate::{Error, Result};
+use hashfold_transport::Tasks;
+use std::{sync::Arc, time::Duration};
+
+pub trait Disk: Send + Sync {
+    /// Returns `None` if the file does not exist.
+    fn open_file(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>>;
+    /// Creates an empty file, replacing any file of that name.
+    fn create_file(&self, name: &str) -> Result<Arc<dyn DiskFile>>;
+    fn rename_file(&self, old_name: &str, new_name: &str) -> Result<()>;
+    /// Succeeds if the file does not exist. An open file stays readable.
+    fn remove_file(&self, name: &str) -> Result<()>;
+    /// The sorted names that start with `prefix`, without the prefix.
+    fn list_files(&self, prefix: &str) -> Result<Vec<String>>;
+    fn sync_directory(&self) -> Result<()>;
+    /// The virtual time that a commit takes. It is zero on a real disk, whose syncs block.
+    fn get_simulated_latency(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+pub trait DiskFile: Send + Sync {
+    /// The name under which the file was opened, for error messages.
+    fn name(&self) -> &str;
+    /// Replaces `buffer` with `length` bytes, or fewer at the end of the file.
+    fn read_at(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()>;
+    /// A failed write may have written a prefix of `bytes`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
+    fn get_length(&self) -> Result<u64>;
+    fn truncate(&self, length: u64) -> Result<()>;
+    fn sync(&self) -> Result<()>;
+    /// Starts writing a range to the device without waiting, which shortens a later sync.
+    fn start_write_back(&self, _offset: u64, _length: u64) {}
+
+    /// Reads a range that was written earlier, so a short read is corruption.
+    fn read_exact_at(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
+        self.read_at(offset, length, buffer)?;
+        if buffer.len() < length {
+            let detail = format!("read {} of {length} bytes at offset {offset}", buffer.len());
+            return Err(Error::corrupt(self.name(), detail));
+        }
+        Ok(())
+    }
+
+    fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut buffer = Vec::new();
+        self.read_exact_at(offset, length, &mut buffer).map(|()| buffer)
+    }
+}
+
+/// Deletes the log, table or object store called `name`, which must not be open.
+pub fn remove_files(disk: &dyn Disk, name: &str) -> Result<()> {
+    for suffix in disk.list_files(&format!("{name}."))? {
+        disk.remove_file(&format!("{name}.{suffix}"))?;
+    }
+    disk.sync_directory()
+}
+
+/// Runs blocking work that ends with a sync.
+pub(crate) async fn run_commit<T: Send + 'static>(
+    disk: &dyn Disk,
+    tasks: &Tasks,
+    commit: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let latency = disk.get_simulated_latency();
+    if !latency.is_zero() {
+        tokio::time::sleep(latency).await;
+    }
+    tasks.run_blocking(commit).await
+}
+
+/// A file that is deleted on drop unless it was renamed to its final name.
+pub(crate) struct TemporaryFile {
+    disk: Arc<dyn Disk>,
+    pub file: Arc<dyn DiskFile>,
+}
+
+impl TemporaryFile {
+    /// `name` must be unique among live temporary files.
+    pub fn create(disk: &Arc<dyn Disk>, name: &str) -> Result<Self> {
+        Ok(Self { disk: disk.clone(), file: disk.create_file(&format!("{name}.tmp"))? })
+    }
+
+    pub fn rename_to(&self, name: &str) -> Result<()> {
+        self.disk.rename_file(self.file.name(), name)
+    }
+
+    /// Deletes the temporary files that a crash left under `prefix`.
+    pub fn remove_all(disk: &dyn Disk, prefix: &str) -> Result<()> {
+        let suffixes = disk.list_files(prefix)?;
+        let mut temporary_suffixes = suffixes.iter().filter(|suffix| suffix.ends_with("tmp"));
+        temporary_suffixes.try_for_each(|suffix| disk.remove_file(&format!("{prefix}{suffix}")))
+    }
+}
+
+impl Drop for TemporaryFile {
+    fn drop(&mut self) {
+        // A handle from before a simulated crash fails, and must not delete its successor's file.
+        if self.file.get_length().is_ok()
+            && let Err(error) = self.disk.remove_file(self.file.name())
+        {
+            tracing::warn!(%error, "a temporary file remains until the next start");
+        }
+    }
+}
+
+pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_le_bytes(*bytes[offset..].first_chunk().expect("the caller checked the length"))
+}
+
+pub(crate) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
+    u64::from_le_bytes(*bytes[offset..].first_chunk().expect("the caller checked the length"))
+}
+
+/// Appends the 8-byte checksum of `bytes[start..]`.
+pub(crate) fn append_checksum(bytes: &mut Vec<u8>, start: usize) {
+    let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[start..]);
+    bytes.extend(checksum.to_le_bytes());
+}
+
+/// Returns the bytes before a trailing checksum, if it matches.
+pub(crate) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxhash_rust::xxh3::xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}

@@ -1,0 +1,186 @@
+//! A locked directory of the host's file system.
+
+use super::{Disk, DiskFile};
+use crate::{Error, Result};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const FORMAT_FILE: &str = "format";
+/// Covers the layout of every file that this crate writes.
+const FORMAT: &str = "hashfold-store-1";
+
+pub struct RealDisk {
+    path: PathBuf,
+    /// Holds the exclusive lock.
+    directory: File,
+}
+
+impl RealDisk {
+    /// Creates the directory if necessary, locks it and checks its format version.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref().to_owned();
+        let convert = |error| Error::from_io(&path.to_string_lossy(), error);
+        create_directory(&std::path::absolute(&path).map_err(convert)?).map_err(convert)?;
+        let directory = File::open(&path).map_err(convert)?;
+        match directory.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
+            Err(TryLockError::Error(error)) => return Err(convert(error)),
+        }
+        let disk = Self { path, directory };
+        disk.check_format()?;
+        Ok(disk)
+    }
+
+    /// The version is part of a file's name, so damage to file contents cannot stop a start.
+    fn check_format(&self) -> Result<()> {
+        match self.list_files(&format!("{FORMAT_FILE}."))?.pop() {
+            Some(found) if found == FORMAT => Ok(()),
+            Some(found) => {
+                Err(Error::UnsupportedFormat { path: self.path.clone(), found, expected: FORMAT })
+            }
+            None => {
+                self.create_file(&format!("{FORMAT_FILE}.{FORMAT}"))?;
+                self.sync_directory()
+            }
+        }
+    }
+
+    fn convert_error(&self, name: &str, error: io::Error) -> Error {
+        Error::from_io(&self.path.join(name).to_string_lossy(), error)
+    }
+
+    fn open_with(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create_new(is_new).mode(0o600);
+        let file = options.open(self.path.join(name))?;
+        Ok(Arc::new(RealFile { file, name: name.to_owned() }))
+    }
+}
+
+/// Creates `path` and its missing ancestors, and syncs their directory entries.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_directory(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    File::open(parent)?.sync_all()
+}
+
+impl Disk for RealDisk {
+    fn open_file(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
+        match self.open_with(name, false) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(|error| self.convert_error(name, error)),
+        }
+    }
+
+    fn create_file(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
+        self.remove_file(name)?;
+        self.open_with(name, true).map_err(|error| self.convert_error(name, error))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+            .map_err(|error| self.convert_error(old_name, error))
+    }
+
+    fn remove_file(&self, name: &str) -> Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.map_err(|error| self.convert_error(name, error)),
+        }
+    }
+
+    fn list_files(&self, prefix: &str) -> Result<Vec<String>> {
+        let convert = |error| self.convert_error("", error);
+        let mut suffixes = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(convert)? {
+            let name = entry.map_err(convert)?.file_name();
+            suffixes.extend(name.to_string_lossy().strip_prefix(prefix).map(str::to_owned));
+        }
+        suffixes.sort_unstable();
+        Ok(suffixes)
+    }
+
+    fn sync_directory(&self) -> Result<()> {
+        self.directory.sync_all().map_err(|error| self.convert_error("", error))
+    }
+}
+
+struct RealFile {
+    file: File,
+    name: String,
+}
+
+impl RealFile {
+    fn convert_result<T>(&self, result: io::Result<T>) -> Result<T> {
+        result.map_err(|error| Error::from_io(&self.name, error))
+    }
+}
+
+impl DiskFile for RealFile {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    // Calls pread directly because the standard library would first zero the buffer.
+    fn read_at(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
+        buffer.clear();
+        buffer.reserve_exact(length);
+        while buffer.len() < length {
+            let filled = buffer.len();
+            let target = &mut buffer.spare_capacity_mut()[..length - filled];
+            let file_offset = (offset + filled as u64) as libc::off_t;
+            // SAFETY: `target` is writable for its length, and `self.file` owns the descriptor.
+            let count = unsafe {
+                libc::pread(
+                    self.file.as_raw_fd(),
+                    target.as_mut_ptr().cast(),
+                    target.len(),
+                    file_offset,
+                )
+            };
+            match count {
+                0 => break,
+                // SAFETY: pread initialized `count` bytes of the spare capacity.
+                1.. => unsafe { buffer.set_len(filled + count as usize) },
+                _ => match io::Error::last_os_error() {
+                    error if error.kind() == ErrorKind::Interrupted => {}
+                    error if error.raw_os_error() == Some(libc::EIO) => {
+                        let detail = format!("offset {file_offset} is unreadable: {error}");
+                        return Err(Error::corrupt(&self.name, detail));
+                    }
+                    error => return self.convert_result(Err(error)),
+                },
+            }
+        }
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.convert_result(self.file.write_all_at(bytes, offset))
+    }
+
+    fn get_length(&self) -> Result<u64> {
+        self.convert_result(self.file.metadata().map(|metadata| metadata.len()))
+    }
+
+    fn truncate(&self, length: u64) -> Result<()> {
+        self.convert_result(self.file.set_len(length))
+    }
+
+    fn sync(&self) -> Result<()> {
+        self.convert_result(self.file.sync_data())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_write_back(&self, offset: u64, length: u64) {
+        let flags = libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer. The next sync reports any write error.
+        unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset as _, length as _, flags) };
+    }
+}

@@ -1,0 +1,20 @@
+//! One node's disk: an append-only [`Log`], a key-value [`Table`] and an [`ObjectStore`].
+//!
+//! All three reach the file system only through [`Disk`], so the same code runs on a
+//! [`SimulatedDisk`]. `docs/storage.md` describes the formats and the order of syncs.
+
+mod background;
+mod disk;
+mod error;
+mod log;
+mod objects;
+mod table;
+
+pub use disk::{Disk, DiskFile, DiskSnapshot, RealDisk, SimulatedDisk, remove_files};
+pub use error::{Error, Result};
+pub use log::{Log, LogRecovery};
+pub use objects::{
+    BlobWriter, CHUNK_BYTES, ChunkHashes, ObjectStore, ObjectStoreOptions, PinGuard, Replica,
+    Retention, StoreUsage,
+};
+pub use table::{Table, TableOptions, Update};

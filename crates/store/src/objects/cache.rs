@@ -1,0 +1,91 @@
+//! Bounded in-memory caches.
+
+use hashfold_model::Map;
+use parking_lot::RwLock;
+use std::collections::VecDeque;
+use std::hash::Hash;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+struct Slot<V> {
+    /// `None` after a removal, until the key leaves the queue.
+    value: Option<V>,
+    weight: u64,
+    is_referenced: AtomicBool,
+}
+
+struct State<K, V> {
+    slots: Map<K, Slot<V>>,
+    /// Each key of `slots` once, in eviction order.
+    queue: VecDeque<K>,
+    weight: u64,
+}
+
+/// Evicts in insertion order, but requeues an entry that was read, so a hit takes a shared lock.
+pub struct Cache<K, V> {
+    capacity: u64,
+    state: RwLock<State<K, V>>,
+}
+
+impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
+    pub fn new(capacity: u64) -> Self {
+        let state = State { slots: Map::default(), queue: VecDeque::new(), weight: 0 };
+        Self { capacity, state: RwLock::new(state) }
+    }
+
+    pub fn get(&self, key: &K) -> Option<V> {
+        let state = self.state.read();
+        let slot = state.slots.get(key)?;
+        slot.is_referenced.store(true, Relaxed);
+        slot.value.clone()
+    }
+
+    pub fn insert(&self, key: K, value: V, weight: u64) {
+        if weight > self.capacity {
+            return;
+        }
+        let state = &mut *self.state.write();
+        let slot = Slot { value: Some(value), weight, is_referenced: false.into() };
+        match state.slots.insert(key, slot) {
+            Some(old_slot) => state.weight -= old_slot.weight,
+            None => state.queue.push_back(key),
+        }
+        state.weight += weight;
+        while state.weight > self.capacity
+            && let Some(oldest) = state.queue.pop_front()
+        {
+            let slot = &state.slots[&oldest];
+            if slot.is_referenced.swap(false, Relaxed) && slot.value.is_some() {
+                state.queue.push_back(oldest);
+            } else {
+                state.weight -= slot.weight;
+                state.slots.remove(&oldest);
+            }
+        }
+    }
+
+    pub fn remove(&self, key: &K) {
+        if let Some(slot) = self.state.write().slots.get_mut(key) {
+            slot.value = None;
+        }
+    }
+
+    pub fn get_weight(&self) -> u64 {
+        self.state.read().weight
+    }
+}
+
+const RECENT_READ_COUNT: usize = 4096;
+
+/// Remembers recent disk reads, so that data read only once does not enter the memory cache.
+pub struct RecentReads(Vec<AtomicU64>);
+
+impl RecentReads {
+    pub fn new() -> Self {
+        Self((0..RECENT_READ_COUNT).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    /// Returns whether the uniformly distributed `tag` was recorded recently.
+    pub fn record_read(&self, tag: u64) -> bool {
+        self.0[tag as usize % RECENT_READ_COUNT].swap(tag, Relaxed) == tag
+    }
+}

@@ -1,0 +1,172 @@
+//! Background work: write-behind, cache eviction, compaction and index syncs.
+
+use super::record::Extent;
+use super::segments::{Change, SegmentSet};
+use super::{Retention, Shared};
+use crate::{Error, Result};
+use hashfold_model::{Handle, Hash};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Nothing waits for either worker, so both collect changes for a while.
+const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(20);
+const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the memory of a compaction, and the time for which it delays a commit.
+const MOVE_BATCH_BYTES: u64 = 2 << 20;
+
+enum EvictionUnit {
+    Segment { number: u64, length: u64 },
+    Blob(Handle),
+}
+
+impl Shared {
+    pub(super) fn spawn_workers(self: &Arc<Self>) {
+        let (shared, trigger) = (self.clone(), self.write_behind_trigger.clone());
+        let write = move || shared.write_queued_objects();
+        self.shutdown.spawn_worker(&self.tasks, trigger, WRITE_BEHIND_DELAY, write);
+        let (shared, trigger) = (self.clone(), self.maintenance_trigger.clone());
+        let maintain = move || shared.run_maintenance();
+        self.shutdown.spawn_worker(&self.tasks, trigger, MAINTENANCE_DELAY, maintain);
+        self.request_maintenance();
+    }
+
+    pub(super) fn request_maintenance(&self) {
+        self.maintenance_trigger.notify_one();
+    }
+
+    fn run_maintenance(&self) -> Result<()> {
+        // Each part can free the space that another needs, so an error skips none of them.
+        let results = [
+            self.evict_to(self.options.disk_cache_bytes),
+            self.compact_durable_segments(),
+            self.durable_segments.index.sync_blocking(),
+            self.cache_segments.index.sync_blocking(),
+        ];
+        results.into_iter().collect()
+    }
+
+    /// Runs `write`, and once more after evicting half of the cache if the disk is full.
+    pub(super) fn retry_if_full(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        match write() {
+            Err(Error::DiskFull { .. }) => {
+                self.cache_segments.seal_active_segment();
+                self.evict_to(self.get_usage().disk_cache_bytes / 2)?;
+                write()
+            }
+            result => result,
+        }
+    }
+
+    /// Rewrites the sealed segments that are less than half live, emptiest first.
+    fn compact_durable_segments(&self) -> Result<()> {
+        let segments = &self.durable_segments;
+        let mut candidates = segments.list_sealed_segments();
+        candidates.retain(|(_, summary, _)| 2 * summary.live_bytes < summary.indexed_length.max(1));
+        candidates.sort_by_key(|(_, summary, _)| summary.live_bytes);
+        for (segment, ..) in candidates {
+            if self.shutdown.is_requested() {
+                break;
+            }
+            self.move_records(segments, segments.list_live_records(segment)?)?;
+            segments.delete_segment(segment)?;
+        }
+        Ok(())
+    }
+
+    /// Copies `records` to the active segment.
+    fn move_records(&self, segments: &SegmentSet, records: Vec<(Hash, Extent)>) -> Result<()> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        for (hash, extent) in records {
+            match segments.read_extent(&hash, &extent)? {
+                Some(object) => {
+                    batch.push((object, Retention::Durable(extent.position), Some(extent)))
+                }
+                None => self.drop_damaged_extent(segments, &hash, extent)?,
+            }
+            batch_bytes += extent.get_record_bytes();
+            if batch_bytes >= MOVE_BATCH_BYTES {
+                segments.append_objects(&std::mem::take(&mut batch))?;
+                batch_bytes = 0;
+            }
+        }
+        segments.append_objects(&batch)
+    }
+
+    /// Evicts the least recently used cache segments and blobs until `limit_bytes` remain.
+    pub(super) fn evict_to(&self, limit_bytes: u64) -> Result<()> {
+        let _eviction = self.eviction_lock.lock();
+        let mut used_bytes = self.get_usage().disk_cache_bytes;
+        if used_bytes <= limit_bytes {
+            return Ok(());
+        }
+        let mut units = Vec::new();
+        for (number, summary, last_access) in self.cache_segments.list_sealed_segments() {
+            units.push((
+                last_access,
+                EvictionUnit::Segment { number, length: summary.indexed_length },
+            ));
+        }
+        for (info, last_access) in self.blobs.list_cached_blobs() {
+            units.push((last_access, EvictionUnit::Blob(info.handle)));
+        }
+        units.sort_by_key(|(last_access, _)| *last_access);
+        for (_, unit) in units {
+            if used_bytes <= limit_bytes {
+                break;
+            }
+            used_bytes = used_bytes.saturating_sub(match unit {
+                EvictionUnit::Segment { number, length } => self.evict_segment(number, length)?,
+                EvictionUnit::Blob(handle) => self.evict_blob(&handle)?,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the number of bytes freed.
+    fn evict_blob(&self, handle: &Handle) -> Result<u64> {
+        let removed = self.blobs.remove_blob(&handle.hash, |info, _| {
+            let pin_counts = self.pin_counts.lock();
+            let is_evictable =
+                info.retention == Retention::Cached && !pin_counts.contains_key(&handle.hash);
+            if is_evictable {
+                self.remove_from_memory(handle);
+            }
+            is_evictable
+        })?;
+        Ok(removed.map_or(0, |info| info.handle.size))
+    }
+
+    /// Drops the records that are not pinned, and deletes the segment unless it is mostly pinned.
+    /// Returns the number of bytes freed.
+    fn evict_segment(&self, segment: u64, length: u64) -> Result<u64> {
+        let mut pinned_records = Vec::new();
+        for records in self.cache_segments.list_live_records(segment)?.chunks(256) {
+            // An object that is found after it was pinned must stay, so the lock covers the removal.
+            let pin_counts = self.pin_counts.lock();
+            let mut changes = Vec::new();
+            for (hash, extent) in records {
+                if pin_counts.contains_key(hash) {
+                    pinned_records.push((*hash, *extent));
+                } else {
+                    self.memory.remove(&(*hash, None));
+                    changes.push(Change { hash: *hash, expected: Some(*extent), new: None });
+                }
+            }
+            // An index that cannot grow must not prevent freeing space. Entries that point into a
+            // deleted segment read as absent.
+            match self.cache_segments.apply_changes(&changes, None) {
+                Ok(_) | Err(Error::DiskFull { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let pinned_bytes: u64 = pinned_records.iter().map(|(_, e)| e.get_record_bytes()).sum();
+        if 2 * pinned_bytes > length {
+            return Ok(0);
+        }
+        match self.move_records(&self.cache_segments, pinned_records) {
+            Err(Error::DiskFull { .. }) => return Ok(0),
+            result => result?,
+        }
+        self.cache_segments.delete_segment(segment).map(|()| length - pinned_bytes)
+    }
+}

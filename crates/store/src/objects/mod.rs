@@ -1,0 +1,235 @@
+//! Verified objects: durable replicas, and a bounded cache that survives a restart.
+//!
+//! Small objects share segment files, and a large blob has its own file. Every byte read from the
+//! disk is checked against its hash; a damaged copy is dropped and reads as absent.
+//!
+//! A durable object survives a crash once its insertion has returned. A cached object moves from
+//! the write-behind queue to the memory cache and the disk; lookups search in that order, so they
+//! cannot miss it while it moves. A crash may lose cached objects, and may undo a removal.
+
+mod blob_writer;
+mod blobs;
+mod cache;
+mod chunks;
+mod maintenance;
+mod read;
+mod record;
+mod segments;
+mod write;
+
+pub use blob_writer::BlobWriter;
+pub use chunks::{CHUNK_BYTES, ChunkHashes};
+
+use crate::background::{Shutdown, ShutdownGuard};
+use crate::{Disk, Result};
+use blobs::BlobSet;
+use bytes::Bytes;
+use cache::{Cache, RecentReads};
+use hashfold_model::{Handle, Hash, Map, Object, Position};
+use hashfold_transport::Tasks;
+use parking_lot::{Mutex, RwLock};
+use segments::SegmentSet;
+use std::sync::{Arc, atomic::AtomicU64};
+use tokio::sync::{Notify, broadcast};
+use write::{CommitRequest, WriteBehindQueue};
+
+/// The memory that a cache entry uses besides its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 256;
+const LOSS_CHANNEL_CAPACITY: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct ObjectStoreOptions {
+    /// The prefix of the store's file names.
+    pub name: String,
+    /// A quarter is for objects that are not yet written.
+    pub memory_cache_bytes: u64,
+    /// Pinned objects may exceed it.
+    pub disk_cache_bytes: u64,
+    /// The size at which a segment file is sealed. It is the unit of space reclamation.
+    pub segment_bytes: u64,
+}
+
+impl Default for ObjectStoreOptions {
+    fn default() -> Self {
+        Self {
+            name: "objects".into(),
+            memory_cache_bytes: 256 << 20,
+            disk_cache_bytes: 8 << 30,
+            segment_bytes: 128 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retention {
+    Cached,
+    /// Kept until it is removed, with its placement key.
+    Durable(Position),
+}
+
+impl Retention {
+    fn get_position(self) -> Option<Position> {
+        match self {
+            Self::Cached => None,
+            Self::Durable(position) => Some(position),
+        }
+    }
+}
+
+/// A durable copy of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub handle: Handle,
+    pub position: Position,
+}
+
+impl Replica {
+    fn new(handle: Handle, retention: Retention) -> Option<Self> {
+        retention.get_position().map(|position| Self { handle, position })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreUsage {
+    pub durable_bytes: u64,
+    pub durable_count: u64,
+    pub disk_cache_bytes: u64,
+    pub memory_cache_bytes: u64,
+}
+
+/// A whole object, or with an index one chunk of a large blob.
+type MemoryKey = (Hash, Option<u64>);
+
+#[derive(Clone)]
+enum MemoryValue {
+    Object(Object),
+    Chunk(Bytes),
+}
+
+type PinCounts = Arc<Mutex<Map<Hash, u32>>>;
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    tasks: Tasks,
+    options: ObjectStoreOptions,
+    durable_segments: SegmentSet,
+    cache_segments: SegmentSet,
+    blobs: BlobSet,
+    memory: Cache<MemoryKey, MemoryValue>,
+    recent_reads: RecentReads,
+    write_behind_queue: RwLock<WriteBehindQueue>,
+    write_behind_lock: Mutex<()>,
+    write_behind_trigger: Arc<Notify>,
+    commit_queue: Mutex<Vec<CommitRequest>>,
+    /// Makes concurrent commits wait without occupying a thread each.
+    commit_turn: tokio::sync::Mutex<()>,
+    pin_counts: PinCounts,
+    eviction_lock: Mutex<()>,
+    maintenance_trigger: Arc<Notify>,
+    losses: broadcast::Sender<Replica>,
+    shutdown: Arc<Shutdown>,
+}
+
+/// Methods that read object bytes or remove objects block the calling thread.
+#[derive(Clone)]
+pub struct ObjectStore {
+    // Declared first so that background work stops before the indexes close.
+    _shutdown: Arc<ShutdownGuard>,
+    shared: Arc<Shared>,
+}
+
+/// Keeps a cached object from being evicted.
+pub struct PinGuard {
+    pin_counts: PinCounts,
+    hash: Hash,
+}
+
+impl Drop for PinGuard {
+    fn drop(&mut self) {
+        let mut pin_counts = self.pin_counts.lock();
+        match pin_counts.get_mut(&self.hash) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = pin_counts.remove(&self.hash),
+        }
+    }
+}
+
+impl ObjectStore {
+    pub fn open(disk: Arc<dyn Disk>, options: ObjectStoreOptions, tasks: &Tasks) -> Result<Self> {
+        let access_counter = Arc::new(AtomicU64::new(1));
+        let open_segments = |suffix, is_durable, segment_bytes| {
+            let name = format!("{}.{suffix}", options.name);
+            SegmentSet::open(&disk, name, is_durable, segment_bytes, access_counter.clone(), tasks)
+        };
+        let cache_segment_bytes = options.segment_bytes.min(options.disk_cache_bytes / 8);
+        let shared = Arc::new(Shared {
+            blobs: BlobSet::open(&disk, &options.name, access_counter.clone())?,
+            durable_segments: open_segments("durable", true, options.segment_bytes)?,
+            cache_segments: open_segments("cache", false, cache_segment_bytes)?,
+            memory: Cache::new(options.memory_cache_bytes / 4 * 3),
+            recent_reads: RecentReads::new(),
+            write_behind_queue: RwLock::default(),
+            write_behind_lock: Mutex::default(),
+            write_behind_trigger: Arc::default(),
+            commit_queue: Mutex::default(),
+            commit_turn: tokio::sync::Mutex::default(),
+            pin_counts: PinCounts::default(),
+            eviction_lock: Mutex::default(),
+            maintenance_trigger: Arc::default(),
+            losses: broadcast::Sender::new(LOSS_CHANNEL_CAPACITY),
+            shutdown: Arc::default(),
+            tasks: tasks.clone(),
+            disk,
+            options,
+        });
+        shared.spawn_workers();
+        Ok(Self { _shutdown: Arc::new(ShutdownGuard(shared.shutdown.clone())), shared })
+    }
+
+    /// Receives each durable copy that is dropped as damaged.
+    pub fn subscribe_losses(&self) -> broadcast::Receiver<Replica> {
+        self.shared.losses.subscribe()
+    }
+
+    /// Whether this process found damage that may have removed durable copies unreported.
+    pub fn has_lost_data(&self) -> bool {
+        self.shared.durable_segments.has_lost_data()
+    }
+
+    /// May precede the insertion of the object.
+    pub fn pin(&self, hash: Hash) -> PinGuard {
+        *self.shared.pin_counts.lock().entry(hash).or_default() += 1;
+        PinGuard { pin_counts: self.shared.pin_counts.clone(), hash }
+    }
+
+    pub fn get_usage(&self) -> StoreUsage {
+        self.shared.get_usage()
+    }
+
+    /// With `expected`, each chunk is verified on arrival. Without it, the size and the hash may
+    /// be unknown until the end.
+    pub fn create_blob_writer(&self, expected: Option<ChunkHashes>) -> Result<BlobWriter> {
+        BlobWriter::create(self, expected)
+    }
+}
+
+impl Shared {
+    fn get_usage(&self) -> StoreUsage {
+        let (blobs, durable) = (self.blobs.get_usage(), self.durable_segments.get_totals());
+        let cache = self.cache_segments.get_totals();
+        StoreUsage {
+            durable_bytes: blobs.durable_bytes + durable.live_bytes,
+            durable_count: blobs.durable_count + durable.live_count,
+            disk_cache_bytes: blobs.disk_cache_bytes + cache.indexed_length,
+            memory_cache_bytes: self.memory.get_weight() + self.write_behind_queue.read().weight,
+        }
+    }
+
+    fn keep_in_memory(&self, key: MemoryKey, value: MemoryValue) {
+        let length = match &value {
+            MemoryValue::Object(object) => object.bytes().len(),
+            MemoryValue::Chunk(bytes) => bytes.len(),
+        };
+        self.memory.insert(key, value, length as u64 + ENTRY_OVERHEAD_BYTES);
+    }
+}

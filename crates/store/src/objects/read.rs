@@ -1,0 +1,222 @@
+//! Lookups and verified reads.
+
+use super::blobs::OpenBlob;
+use super::chunks::{count_chunks, get_chunk_range, is_large_blob};
+use super::record::Extent;
+use super::segments::{Change, SegmentSet};
+use super::{CHUNK_BYTES, ChunkHashes, MemoryKey, MemoryValue, ObjectStore, Replica, Shared};
+use crate::Result;
+use bytes::Bytes;
+use hashfold_model::{Handle, Hash, Object};
+
+/// An unreadable index makes an object absent, like an unreadable copy.
+fn find_extent(segments: &SegmentSet, hash: &Hash) -> Option<Extent> {
+    let result = segments.find_extent(hash);
+    result.inspect_err(|error| tracing::warn!(%error, "object lookup failed")).ok()?
+}
+
+impl ObjectStore {
+    pub fn find_handle(&self, hash: &Hash) -> Option<Handle> {
+        let shared = &self.shared;
+        let find_in = |segments| Some(find_extent(segments, hash)?.create_handle(*hash));
+        (shared.find_in_memory(hash).map(|object| object.handle()))
+            .or_else(|| find_in(&shared.durable_segments))
+            .or_else(|| find_in(&shared.cache_segments))
+            .or_else(|| Some(shared.blobs.find_info(hash)?.handle))
+    }
+
+    pub fn is_durable(&self, hash: &Hash) -> bool {
+        self.find_replica(hash).is_some()
+    }
+
+    pub fn find_replica(&self, hash: &Hash) -> Option<Replica> {
+        self.shared.find_replica(hash)
+    }
+
+    /// The first `limit` durable copies whose hashes are at least `start`, in hash order.
+    pub fn list_replicas(&self, start: Hash, limit: usize) -> Result<Vec<Replica>> {
+        let mut replicas = self.shared.blobs.list_replicas(start, limit);
+        let extents = self.shared.durable_segments.list_extents(start, limit)?;
+        replicas.extend(extents.iter().map(|(hash, extent)| create_replica(hash, extent)));
+        replicas.sort_by_key(|replica| replica.handle.hash);
+        replicas.truncate(limit);
+        Ok(replicas)
+    }
+
+    /// Reads a whole object into memory, also a large blob.
+    pub fn read_object(&self, hash: &Hash) -> Result<Option<Object>> {
+        if let Some(object) = self.shared.read_small_object(hash)? {
+            return Ok(Some(object));
+        }
+        self.shared.use_blob(hash, |blob| {
+            let mut bytes = Vec::new();
+            let length = blob.hashes.handle().size as usize;
+            crate::error::ignore_corruption(blob.file.read_at(0, length, &mut bytes))?;
+            Ok(Some(Object::from_blob(bytes)).filter(|object| object.handle().hash == *hash))
+        })
+    }
+
+    /// Returns the bytes from `offset` to the end of its chunk, which is the unit of verification,
+    /// whatever `_length_hint` is. They are empty if `offset` is the blob's size.
+    pub fn read_blob(&self, hash: &Hash, offset: u64, _length_hint: u64) -> Result<Option<Bytes>> {
+        let (index, chunk_offset) = (offset / CHUNK_BYTES, (offset % CHUNK_BYTES) as usize);
+        if chunk_offset == 0
+            && index > 0
+            && self.find_handle(hash).is_some_and(|h| h.size == offset)
+        {
+            return Ok(Some(Bytes::new()));
+        }
+        Ok(self.read_chunk(hash, index)?.map(|chunk| chunk.slice(chunk_offset.min(chunk.len())..)))
+    }
+
+    pub fn read_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
+        let key = (*hash, Some(index));
+        if let Some(MemoryValue::Chunk(bytes)) = self.shared.memory.get(&key) {
+            return Ok(Some(bytes));
+        }
+        if let Some(object) = self.shared.read_small_object(hash)? {
+            return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
+        }
+        let chunk = self.shared.use_blob(hash, |blob| blob.read_chunk(index))?;
+        Ok(chunk.inspect(|chunk| {
+            self.shared.keep_if_repeated(key, || MemoryValue::Chunk(chunk.clone()))
+        }))
+    }
+
+    pub fn read_chunk_hashes(&self, hash: &Hash) -> Result<Option<ChunkHashes>> {
+        let Some(handle) = self.find_handle(hash) else { return Ok(None) };
+        if !is_large_blob(&handle) {
+            return ChunkHashes::from_blob(handle, &[]).map(Some);
+        }
+        match self.shared.find_in_memory(hash) {
+            Some(object) if self.shared.blobs.find_info(hash).is_none() => {
+                ChunkHashes::from_blob(handle, object.bytes()).map(Some)
+            }
+            _ => self.shared.use_blob(hash, |blob| Ok(Some(blob.hashes.clone()))),
+        }
+    }
+
+    /// Verifies the copy on disk, the durable one if there is one. Returns false if there is none,
+    /// or it was damaged and has been dropped.
+    pub fn verify_object(&self, hash: &Hash) -> Result<bool> {
+        let shared = &self.shared;
+        for segments in [&shared.durable_segments, &shared.cache_segments] {
+            if segments.find_extent(hash)?.is_some() {
+                return Ok(shared.read_from_segments(segments, hash)?.is_some());
+            }
+        }
+        shared.blobs.close_blob(hash);
+        Ok(shared.use_blob(hash, verify_chunks)?.is_some())
+    }
+}
+
+pub(super) fn verify_chunks(blob: &OpenBlob) -> Result<Option<()>> {
+    for index in 0..blob.hashes.chunk_count() {
+        if blob.read_chunk(index)?.is_none() {
+            return Ok(None);
+        }
+    }
+    Ok(Some(()))
+}
+
+fn create_replica(hash: &Hash, extent: &Extent) -> Replica {
+    Replica { handle: extent.create_handle(*hash), position: extent.position }
+}
+
+impl Shared {
+    pub(super) fn find_replica(&self, hash: &Hash) -> Option<Replica> {
+        match find_extent(&self.durable_segments, hash) {
+            Some(extent) => Some(create_replica(hash, &extent)),
+            None => self.blobs.find_info(hash).and_then(|b| Replica::new(b.handle, b.retention)),
+        }
+    }
+
+    pub(super) fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
+        let unwritten = self.write_behind_queue.read().objects.get(hash).cloned();
+        unwritten.or_else(|| match self.memory.get(&(*hash, None))? {
+            MemoryValue::Object(object) => Some(object),
+            MemoryValue::Chunk(_) => None,
+        })
+    }
+
+    fn keep_if_repeated(&self, key: MemoryKey, create_value: impl FnOnce() -> MemoryValue) {
+        if self.recent_reads.record_read(key.0.get_prefix().wrapping_add(key.1.unwrap_or(0))) {
+            self.keep_in_memory(key, create_value());
+        }
+    }
+
+    /// Reads an object from memory or from a segment.
+    pub(super) fn read_small_object(&self, hash: &Hash) -> Result<Option<Object>> {
+        if let Some(object) = self.find_in_memory(hash) {
+            return Ok(Some(object));
+        }
+        for segments in [&self.durable_segments, &self.cache_segments] {
+            if let Some(object) = self.read_from_segments(segments, hash)? {
+                self.keep_if_repeated((*hash, None), || MemoryValue::Object(object.clone()));
+                return Ok(Some(object));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_from_segments(&self, segments: &SegmentSet, hash: &Hash) -> Result<Option<Object>> {
+        // The second iteration finds an object that a compaction moved during the first.
+        while let Some(extent) = segments.find_extent(hash)? {
+            match segments.read_extent(hash, &extent)? {
+                Some(object) => return Ok(Some(object)),
+                None => self.drop_damaged_extent(segments, hash, extent)?,
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn drop_damaged_extent(
+        &self,
+        segments: &SegmentSet,
+        hash: &Hash,
+        extent: Extent,
+    ) -> Result<()> {
+        let change = Change { hash: *hash, expected: Some(extent), new: None };
+        if segments.apply_changes(&[change], None)? > 0 {
+            let is_durable = std::ptr::eq(segments, &self.durable_segments);
+            self.report_loss(hash, is_durable.then(|| create_replica(hash, &extent)));
+        }
+        Ok(())
+    }
+
+    fn report_loss(&self, hash: &Hash, replica: Option<Replica>) {
+        tracing::warn!(%hash, is_durable = replica.is_some(), "dropped a damaged copy of an object");
+        if let Some(replica) = replica {
+            _ = self.losses.send(replica);
+        }
+        self.request_maintenance();
+    }
+
+    /// Calls `read` on a large blob's file. If it returns `None`, the file is dropped as damaged.
+    pub(super) fn use_blob<T>(
+        &self,
+        hash: &Hash,
+        read: impl Fn(&OpenBlob) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        while let Some(version) = self.blobs.find_version(hash) {
+            if let Some(blob) = self.blobs.open_blob(hash)?
+                && let Some(value) = read(&blob)?
+            {
+                return Ok(Some(value));
+            }
+            // A file that replaced the damaged one meanwhile has another version, and is read next.
+            if let Some(info) = self.blobs.remove_blob(hash, |_, current| current == version)? {
+                self.report_loss(hash, Replica::new(info.handle, info.retention));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn remove_from_memory(&self, handle: &Handle) {
+        self.memory.remove(&(handle.hash, None));
+        if is_large_blob(handle) {
+            (0..count_chunks(handle.size))
+                .for_each(|i| self.memory.remove(&(handle.hash, Some(i))));
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! A durable map from hashes to bytes: a log-structured merge tree.
+//!
+//! An update is appended to the log's buffer and to the memory table. A full memory table is
+//! frozen and flushed to a sorted run, and runs are merged in the background. Readers share a
+//! lock that no sync, flush or merge holds during I/O.
+//!
+//! After a crash a prefix of the batches survives, each whole, including all that were synced.
+
+mod cursor;
+mod entry;
+mod filter;
+mod maintenance;
+mod memory;
+mod recovery;
+mod run;
+
+use crate::background::{Shutdown, ShutdownGuard};
+use crate::disk::{Disk, run_commit};
+use crate::{Error, Log, Result};
+use bytes::Bytes;
+use cursor::{Cursor, visit_merged};
+use entry::{Entry, compute_digest};
+use hashfold_model::Hash;
+use hashfold_transport::Tasks;
+use memory::MemoryTable;
+use parking_lot::{Mutex, RwLock};
+use run::Run;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::sync::{Notify, watch};
+
+/// Bounds the time for which one batch of reads delays a writer, and the readers behind it.
+const KEYS_PER_LOCK: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct TableOptions {
+    /// The size at which the memory table is flushed. Under sustained writes the table uses up to
+    /// about six times this much memory.
+    pub memory_table_bytes: usize,
+    /// If true, damaged entries read as absent or as an older value. If false, every read and
+    /// update fails with [`Error::Corrupt`] once any damage is found, so a miss is never false.
+    pub tolerates_data_loss: bool,
+}
+
+impl Default for TableOptions {
+    fn default() -> Self {
+        Self { memory_table_bytes: 16 << 20, tolerates_data_loss: false }
+    }
+}
+
+pub enum Update {
+    Keep,
+    Put(Vec<u8>),
+    Delete,
+}
+
+struct FrozenTable {
+    entries: MemoryTable,
+    /// The log position after the last of `entries`.
+    log_position: u64,
+}
+
+struct State {
+    active: MemoryTable,
+    frozen: Option<Arc<FrozenTable>>,
+    /// Newest first. Their flush ranges start at 0 and leave no gap.
+    runs: Vec<Arc<Run>>,
+    /// The newest flush in each running merge. Another merge may take only newer runs.
+    merging_flushes: Vec<u64>,
+}
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    name: String,
+    options: TableOptions,
+    tasks: Tasks,
+    log: Log,
+    is_new: bool,
+    state: RwLock<State>,
+    /// Makes each batch atomic, and orders it equally in the log and the memory table.
+    update_lock: Mutex<()>,
+    flush_lock: Mutex<()>,
+    flush_trigger: Arc<Notify>,
+    merge_trigger: Arc<Notify>,
+    shutdown: Arc<Shutdown>,
+    data_loss: watch::Sender<bool>,
+    /// Data was lost and `options` does not tolerate it.
+    is_poisoned: AtomicBool,
+}
+
+/// Callbacks passed to a method must not call the same table.
+#[derive(Clone)]
+pub struct Table {
+    shared: Arc<Shared>,
+    _shutdown: Arc<ShutdownGuard>,
+}
+
+impl Table {
+    /// Succeeds also if synced data is damaged; see [`has_lost_data`](Self::has_lost_data).
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        options: TableOptions,
+        tasks: &Tasks,
+    ) -> Result<Self> {
+        let shared = Arc::new(Shared::recover(disk, name, options, tasks)?);
+        shared.spawn_workers();
+        Ok(Self { _shutdown: Arc::new(ShutdownGuard(shared.shutdown.clone())), shared })
+    }
+
+    pub fn get(&self, key: &Hash) -> Result<Option<Bytes>> {
+        let mut result = None;
+        self.read_batch(&[*key], |_, value| result = value.map(Bytes::copy_from_slice))?;
+        Ok(result)
+    }
+
+    /// Calls `visit` with the index and value of each key, in index order.
+    pub fn read_batch(
+        &self,
+        keys: &[Hash],
+        mut visit: impl FnMut(usize, Option<&[u8]>),
+    ) -> Result<()> {
+        self.shared.check_intact()?;
+        let mut buffer = Vec::new();
+        for (group_index, group) in keys.chunks(KEYS_PER_LOCK).enumerate() {
+            let state = self.shared.state.read();
+            for (index, key) in (group_index * KEYS_PER_LOCK..).zip(group) {
+                visit(index, self.shared.find_value(&state, key, &mut buffer)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Atomically reads and updates `keys` in index order. A repeated key sees its earlier update.
+    /// After an error nothing has changed.
+    pub fn update_batch(
+        &self,
+        keys: &[Hash],
+        mut update: impl FnMut(usize, Option<&[u8]>) -> Update,
+    ) -> Result<()> {
+        let _update = self.shared.update_lock.lock();
+        self.shared.check_intact()?;
+        let (mut batch, mut buffer) = (MemoryTable::default(), Vec::new());
+        for (group_index, group) in keys.chunks(KEYS_PER_LOCK).enumerate() {
+            let state = self.shared.state.read();
+            for (index, key) in (group_index * KEYS_PER_LOCK..).zip(group) {
+                let digest = compute_digest(&key.0);
+                let old_value = match batch.find_entry(&key.0, digest) {
+                    Some(entry) => entry.value,
+                    None => self.shared.find_value(&state, key, &mut buffer)?,
+                };
+                let new_value = match update(index, old_value) {
+                    Update::Put(value) => Some(value),
+                    Update::Delete if old_value.is_some() => None,
+                    Update::Delete | Update::Keep => continue,
+                };
+                batch.insert_entry(Entry { key: &key.0, value: new_value.as_deref() }, digest);
+            }
+        }
+        self.shared.apply_batch(batch.bytes())
+    }
+
+    /// Atomically stores values, or deletes the keys that have `None`, without reading.
+    pub fn write_batch(&self, entries: &[(Hash, Option<&[u8]>)]) -> Result<()> {
+        let mut batch = Vec::new();
+        for (key, value) in entries {
+            Entry { key: &key.0, value: *value }.append_to(&mut batch);
+        }
+        let _update = self.shared.update_lock.lock();
+        self.shared.check_intact()?;
+        self.shared.apply_batch(&batch)
+    }
+
+    /// Makes every update that is visible now durable. It is safe to call again after an error.
+    pub async fn sync(&self) -> Result<()> {
+        self.shared.log.sync().await
+    }
+
+    pub(crate) fn sync_blocking(&self) -> Result<()> {
+        self.shared.log.sync_blocking()
+    }
+
+    /// The first `limit` entries whose keys are at least `start`, in key order. Each call passes
+    /// over the memory table, so large limits are more efficient.
+    pub fn scan(&self, start: Hash, limit: usize) -> Result<Vec<(Hash, Bytes)>> {
+        self.shared.check_intact()?;
+        let state = self.shared.state.read();
+        let mut cursors = vec![Cursor::from_entries(state.active.encode_sorted(&start, limit))];
+        // Each active entry hides at most one frozen entry.
+        let frozen_limit = limit.saturating_add(state.active.entry_count());
+        let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
+        drop(state);
+        let frozen_entries = frozen.map(|table| table.entries.encode_sorted(&start, frozen_limit));
+        cursors.extend(frozen_entries.map(Cursor::from_entries));
+        let handle_damage = |run: &Run, block, error| self.shared.handle_damage(run, block, error);
+        for run in &runs {
+            cursors.push(Cursor::from_run(run, &start, &handle_damage)?);
+        }
+        let mut entries = Vec::new();
+        visit_merged(cursors, &handle_damage, |Entry { key, value }| {
+            if entries.len() == limit {
+                return Ok(ControlFlow::Break(()));
+            }
+            entries.extend(value.map(|value| (Hash(*key), Bytes::copy_from_slice(value))));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(entries)
+    }
+
+    /// Whether `open` found none of the table's files.
+    pub fn is_new(&self) -> bool {
+        self.shared.is_new
+    }
+
+    /// An upper bound: it includes replaced and deleted entries that no merge has removed yet.
+    pub fn estimate_entry_count(&self) -> u64 {
+        let state = self.shared.state.read();
+        let frozen_count = state.frozen.as_ref().map_or(0, |table| table.entries.entry_count());
+        let run_count: u64 = state.runs.iter().map(|run| run.entry_count).sum();
+        (state.active.entry_count() + frozen_count) as u64 + run_count
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        let run_bytes: u64 = self.shared.state.read().runs.iter().map(|r| r.get_size_bytes()).sum();
+        run_bytes + self.shared.log.get_size_bytes()
+    }
+
+    /// Whether an open, a read or a merge found synced data damaged. It persists across restarts.
+    pub fn has_lost_data(&self) -> bool {
+        *self.shared.data_loss.borrow()
+    }
+
+    pub fn subscribe_data_loss(&self) -> watch::Receiver<bool> {
+        self.shared.data_loss.subscribe()
+    }
+
+    /// Records that the caller has repaired the loss. Damage found later is reported again.
+    pub async fn clear_data_loss(&self) -> Result<()> {
+        self.sync().await?;
+        let shared = self.shared.clone();
+        run_commit(&*self.shared.disk, &self.shared.tasks, move || shared.clear_data_loss()).await
+    }
+}
+
+impl Shared {
+    fn check_intact(&self) -> Result<()> {
+        if self.is_poisoned.load(Ordering::Relaxed) {
+            return Err(Error::corrupt(&self.name, "the table has lost synced data"));
+        }
+        Ok(())
+    }
+
+    fn find_value<'a>(
+        &self,
+        state: &'a State,
+        key: &Hash,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Option<&'a [u8]>> {
+        let digest = compute_digest(&key.0);
+        let find_frozen = || state.frozen.as_ref()?.entries.find_entry(&key.0, digest);
+        if let Some(entry) = state.active.find_entry(&key.0, digest).or_else(find_frozen) {
+            return Ok(entry.value);
+        }
+        let handle_damage = |run: &Run, block, error| self.handle_damage(run, block, error);
+        for run in &state.runs {
+            if let Some(offset) = run.find_entry(key, digest, buffer, &handle_damage)? {
+                return Ok(Entry::parse(&buffer[offset..]).and_then(|entry| entry.value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The caller holds `update_lock`.
+    fn apply_batch(&self, entries: &[u8]) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        if self.state.read().active.get_size_bytes() >= 2 * self.options.memory_table_bytes {
+            // The background flush is behind or failing, so the writer waits for it or does it.
+            self.flush_frozen_table()?;
+            self.freeze_if_full(&mut self.state.write());
+        }
+        self.log.append(entries);
+        let mut state = self.state.write();
+        state.active.insert_encoded(entries);
+        self.freeze_if_full(&mut state);
+        Ok(())
+    }
+
+    fn freeze_if_full(&self, state: &mut State) {
+        if state.frozen.is_none()
+            && state.active.get_size_bytes() >= self.options.memory_table_bytes
+        {
+            let entries = std::mem::take(&mut state.active);
+            let log_position = self.log.get_end_position();
+            state.frozen = Some(Arc::new(FrozenTable { entries, log_position }));
+            self.flush_trigger.notify_one();
+        }
+    }
+}
