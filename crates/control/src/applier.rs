@@ -1,0 +1,98 @@
+//! Runs the tasks that touch the table, off the thread that runs the protocol.
+
+use crate::ControlError;
+use crate::consensus::StateTask;
+use crate::entry::Entry;
+use crate::shared::Shared;
+use crate::snapshot::{copy_records, fetch_snapshot};
+use crate::state::{ApplyError, ProposalResult, State};
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub enum TaskResult {
+    Applied(State, Vec<ProposalResult>),
+    Checkpointed,
+    Fetched(State),
+    Unchanged,
+}
+
+/// Completes the table if necessary, and then runs `task`. Retries until the disk permits both.
+pub async fn run_task(shared: Arc<Shared>, state: State, task: Option<StateTask>) -> TaskResult {
+    loop {
+        match attempt_task(&shared, &state, task.as_ref()).await {
+            Ok(result) => return result,
+            Err(error) => tracing::warn!(%error, "cannot update the control table; retrying"),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn attempt_task(
+    shared: &Arc<Shared>,
+    state: &State,
+    task: Option<&StateTask>,
+) -> Result<TaskResult, ControlError> {
+    if !shared.table.is_complete() {
+        complete_table(shared, state).await?;
+    }
+    Ok(match task {
+        None => TaskResult::Unchanged,
+        Some(StateTask::Apply(entries)) => {
+            let (applier, state, entries) = (shared.clone(), state.clone(), entries.clone());
+            shared.tasks.run_blocking(move || apply_entries(&applier, state, &entries)).await?
+        }
+        Some(StateTask::Checkpoint) => {
+            shared.table.sync_through(state.position.index).await?;
+            TaskResult::Checkpointed
+        }
+        // After a failure, the next heartbeat shows whether a snapshot is still needed.
+        Some(StateTask::FetchSnapshot(index)) => {
+            match fetch_snapshot(shared, state, *index).await {
+                Ok(snapshot) => TaskResult::Fetched(snapshot),
+                Err(error) => {
+                    tracing::warn!(%error, index, "cannot fetch a snapshot");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                    TaskResult::Unchanged
+                }
+            }
+        }
+    })
+}
+
+pub async fn clear_table(shared: &Arc<Shared>) -> Result<(), ControlError> {
+    let owner = shared.clone();
+    Ok(shared.tasks.run_blocking(move || owner.table.clear_table()).await?)
+}
+
+async fn complete_table(shared: &Arc<Shared>, state: &State) -> Result<(), ControlError> {
+    if shared.table.is_damaged() {
+        clear_table(shared).await?;
+    }
+    let marker_index = shared.table.read_marker()?;
+    if marker_index < state.table_index {
+        copy_records(shared, state, marker_index).await?;
+    }
+    shared.table.set_complete(true);
+    Ok(())
+}
+
+fn apply_entries(
+    shared: &Shared,
+    mut state: State,
+    entries: &[Entry],
+) -> Result<TaskResult, ControlError> {
+    let mut results = Vec::new();
+    for entry in entries {
+        let decoded = shared.table.use_table(|table| match state.apply_entry(entry, table) {
+            Ok(results) => Ok(Ok(results)),
+            Err(ApplyError::Format(error)) => Ok(Err(error)),
+            Err(ApplyError::Storage(error)) => Err(error),
+        })?;
+        results.extend(decoded.map_err(|error| {
+            ControlError::Storage(format!("entry {}: {error}", entry.position.index))
+        })?);
+    }
+    Ok(TaskResult::Applied(state, results))
+}

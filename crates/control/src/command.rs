@@ -1,0 +1,237 @@
+//! The commands of the control log, and the values that they store.
+//!
+//! A command can be applied more than once, so each is idempotent.
+
+use crate::NodeDescriptor;
+use bytes::Bytes;
+use hashfold_model::{Coverage, Evidence, Handle, Hash, JobId, NodeIndex, Outcome, TenantId};
+use serde::{Deserialize, Serialize};
+
+/// The size up to which callers put an attachment in the log instead of storing it as an object.
+pub const MAX_INLINE_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// A `coordinator` that is down is replaced. With an invalid `coverage`, the job starts
+    /// unaccepted.
+    Start {
+        job: JobId,
+        spec: JobSpec,
+        coordinator: NodeIndex,
+        coverage: Option<Coverage>,
+    },
+    /// Sets or replaces the coverage. Ignored after `Finish`.
+    Accept {
+        job: JobId,
+        coverage: Coverage,
+    },
+    /// The first outcome of a key is final, an equal one adds `tenant`, and a different one is a
+    /// fault. Rejected unless `last_fault_count` equals [`crate::Faults::count`].
+    Publish {
+        tenant: TenantId,
+        last_fault_count: u64,
+        entries: Vec<(Hash, Outcome)>,
+    },
+    /// The first `Finish` of a job is final.
+    Finish {
+        job: JobId,
+        end: JobEnd,
+    },
+    Cancel {
+        job: JobId,
+    },
+    /// Stops at the first rejection, and after a `Publish` with faulted keys.
+    Batch(Vec<Command>),
+    /// Merges with an earlier fault of the same key.
+    Fault(Fault),
+    MarkSuspect {
+        node: NodeIndex,
+        is_suspect: bool,
+    },
+    CreateTenant {
+        name: String,
+    },
+    SetQuotas {
+        tenant: TenantId,
+        quotas: Quotas,
+    },
+    CreateToken {
+        hash: Hash,
+        principal: Principal,
+        created_at_ms: u64,
+    },
+    RevokeToken {
+        hash: Hash,
+    },
+    Drain {
+        node: NodeIndex,
+    },
+    /// States that a draining node has handed off its replicas.
+    MarkDrained {
+        node: NodeIndex,
+    },
+    /// Drains `node`, and removes it once it is drained or down, and every accepted job's coverage
+    /// is valid without it.
+    Remove {
+        node: NodeIndex,
+    },
+    /// Raises the pack horizon as far toward `before_ms` as unfinished jobs allow.
+    ExpirePacks {
+        before_ms: u64,
+    },
+    /// Starts a deletion of uploads. Rejected if one is pending, or if the tenant has started a
+    /// job since it had `job_count` jobs.
+    BeginDeletion {
+        tenant: TenantId,
+        job_count: u64,
+        items: Bytes,
+    },
+    /// Ends the pending deletion if it has `deletion_epoch`.
+    EndDeletion {
+        tenant: TenantId,
+        deletion_epoch: u64,
+    },
+    /// Rejected unless the tenant has `deletion_epoch`. Guards a `Start` in the same batch.
+    ExpectDeletionEpoch {
+        tenant: TenantId,
+        deletion_epoch: u64,
+    },
+    /// A node proposes this for itself when its options differ from the view.
+    UpdateMember {
+        node: NodeIndex,
+        incarnation: u32,
+        descriptor: NodeDescriptor,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// The keys of a `Publish` whose outcomes must not be returned.
+    pub faulted_keys: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attachment {
+    Inline(Bytes),
+    Stored(Handle),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub tenant: TenantId,
+    pub description: Attachment,
+    /// Opaque to the control log.
+    pub options: Bytes,
+    pub submitted_at_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobEntry {
+    pub id: JobId,
+    pub spec: JobSpec,
+    pub coordinator: NodeIndex,
+    /// Increases with each change of `coordinator`.
+    pub epoch: u32,
+    /// `Some` once the job is accepted. A finished job keeps only `Coverage::Empty`.
+    pub coverage: Option<Coverage>,
+    pub is_cancel_requested: bool,
+    pub end: Option<JobEnd>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobEnd {
+    pub state: EndState,
+    pub totals: JobTotals,
+    pub report: Attachment,
+    pub finished_at_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndState {
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobTotals {
+    pub step_count: u64,
+    pub execution_count: u64,
+    pub memo_hit_count: u64,
+    pub transferred_bytes: u64,
+    pub price: u64,
+}
+
+impl JobTotals {
+    pub fn add_totals(&mut self, other: &Self) {
+        self.step_count = self.step_count.saturating_add(other.step_count);
+        self.execution_count = self.execution_count.saturating_add(other.execution_count);
+        self.memo_hit_count = self.memo_hit_count.saturating_add(other.memo_hit_count);
+        self.transferred_bytes = self.transferred_bytes.saturating_add(other.transferred_bytes);
+        self.price = self.price.saturating_add(other.price);
+    }
+}
+
+/// Executions of one memo key that disagree.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub key: Hash,
+    /// Keys that are faulted with `key`, such as its run-time parents.
+    pub related_keys: Vec<Hash>,
+    pub evidence: Vec<Evidence>,
+    pub engines: Vec<String>,
+    /// The tenants that may see the fault.
+    pub tenants: Vec<TenantId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Admin,
+    Submitter,
+    Auditor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principal {
+    pub tenant: TenantId,
+    pub role: Role,
+}
+
+/// `None` is unlimited. `Start` enforces `unfinished_job_count`; the others are only stored here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quotas {
+    pub storage_bytes: Option<u64>,
+    pub unfinished_job_count: Option<u32>,
+    pub queued_step_count: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    pub id: TenantId,
+    pub name: String,
+    pub quotas: Quotas,
+    /// Finished or not.
+    pub job_count: u64,
+    /// The sum over finished jobs.
+    pub totals: JobTotals,
+    /// The number of deletions that have begun.
+    pub deletion_epoch: u64,
+    /// The items of the deletion in progress. Opaque to the control log.
+    pub pending_deletion: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub hash: Hash,
+    pub principal: Principal,
+    pub created_at_ms: u64,
+    /// A revoked token is kept, so that a repeated `CreateToken` cannot restore it.
+    pub is_revoked: bool,
+}
+
+/// The log stores this hash in place of the secret.
+pub fn hash_token(secret: &str) -> Hash {
+    blake3::hash(secret.as_bytes()).into()
+}

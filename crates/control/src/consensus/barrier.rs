@@ -1,0 +1,227 @@
+//! Read barriers: evidence, newer than a request, that the local log holds every committed entry.
+//!
+//! A committed entry is in the log of a member of any majority. So once the local log is as up to
+//! date as the logs of a majority, it holds that entry. This needs no leader, and a small cluster
+//! always does it. A large cluster asks the leader while there is one.
+//!
+//! Callers take increasing tickets, and one query serves every ticket taken before it started.
+
+use super::Consensus;
+use super::message::Body;
+use super::quorum::Tally;
+use crate::entry::{Entry, Position};
+use crate::options::REQUEST_TIMEOUT;
+use hashfold_model::{DiskId, Hash, NodeIndex, Set};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A query first goes to the peers that completed the previous one, and after this time to all.
+const HEDGE_DELAY: Duration = Duration::from_millis(1);
+/// With more unapplied entries than this, readers wait for them instead of searching them.
+const MAX_TAIL_LENGTH: usize = 64;
+
+#[derive(Clone, Default)]
+pub struct BarrierProgress {
+    /// Every entry committed before this ticket was taken is applied or in `tail`.
+    pub replicated_ticket: u64,
+    /// Every entry committed before this ticket was taken is applied.
+    pub applied_ticket: u64,
+    pub tail: Arc<[Arc<UnappliedEntry>]>,
+}
+
+pub struct UnappliedEntry {
+    entry: Entry,
+    /// Computed by the first reader that needs it. `None` if the entry does not decode.
+    keys: OnceLock<Option<Set<Hash>>>,
+}
+
+impl UnappliedEntry {
+    pub fn may_affect_key(&self, key: &Hash) -> bool {
+        let keys = self.keys.get_or_init(|| self.entry.list_memo_keys().ok().map(Set::from_iter));
+        keys.as_ref().is_none_or(|keys| keys.contains(key))
+    }
+}
+
+#[derive(Default)]
+pub struct Barrier {
+    pub progress: BarrierProgress,
+    requested_ticket: u64,
+    queried_ticket: u64,
+    query: Option<Query>,
+    /// Tickets that are complete once their position is applied. Oldest first.
+    unapplied_tickets: VecDeque<(u64, Position)>,
+    preferred_peers: Vec<NodeIndex>,
+    /// The earliest time for a query that only renews the lease.
+    next_renewal_at: Option<Instant>,
+}
+
+struct Query {
+    id: u64,
+    ticket: u64,
+    started_at: Instant,
+    retry_at: Instant,
+    attempt_count: u32,
+    last_positions: BTreeMap<DiskId, Position>,
+    read_index: Option<Position>,
+}
+
+impl Barrier {
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.query.as_ref().map_or(self.next_renewal_at, |query| Some(query.retry_at))
+    }
+
+    fn find_query(&mut self, query_id: u64) -> Option<&mut Query> {
+        self.query.as_mut().filter(|query| query.id == query_id)
+    }
+
+    pub fn handle_last_position(&mut self, from: DiskId, query_id: u64, position: Position) {
+        if let Some(query) = self.find_query(query_id) {
+            query.last_positions.entry(from).or_insert(position);
+        }
+    }
+
+    pub fn handle_read_index(&mut self, query_id: u64, position: Position) {
+        if let Some(query) = self.find_query(query_id) {
+            query.read_index.get_or_insert(position);
+        }
+    }
+}
+
+impl Consensus {
+    /// `ticket` must have been taken before this call.
+    pub fn request_barrier(&mut self, ticket: u64) {
+        self.barrier.requested_ticket = ticket;
+    }
+
+    pub fn get_barrier_progress(&self) -> &BarrierProgress {
+        &self.barrier.progress
+    }
+
+    pub(super) fn advance_barrier(&mut self) {
+        loop {
+            if self.barrier.query.is_none() {
+                self.start_query();
+            }
+            let Some(position) = self.find_barrier_position() else { break };
+            self.complete_query(position);
+        }
+        self.retry_query();
+        let (barrier, applied) = (&mut self.barrier, self.state.position);
+        while let Some((ticket, _)) =
+            barrier.unapplied_tickets.pop_front_if(|(_, position)| *position <= applied)
+        {
+            barrier.progress.applied_ticket = ticket;
+        }
+    }
+
+    fn start_query(&mut self) {
+        let now = self.now;
+        if !self.is_verified() {
+            return;
+        }
+        // Heartbeats renew the lease. In a small cluster a query does so sooner after a start.
+        self.barrier.next_renewal_at.take_if(|renewal_at| *renewal_at <= now);
+        let needs_lease = self.is_small_cluster()
+            && self.barrier.next_renewal_at.is_none()
+            && self.lease.get_start().is_none_or(|at| now > at + self.tuning.lease_duration / 2);
+        if needs_lease {
+            self.barrier.next_renewal_at = Some(now + self.timeouts.election);
+        } else if self.barrier.requested_ticket == self.barrier.queried_ticket {
+            return;
+        }
+        self.barrier.queried_ticket = self.barrier.requested_ticket;
+        self.barrier.query = Some(Query {
+            id: self.allocate_id(),
+            ticket: self.barrier.requested_ticket,
+            started_at: now,
+            retry_at: now,
+            attempt_count: 0,
+            last_positions: BTreeMap::from([(self.disk, self.get_last_position())]),
+            read_index: None,
+        });
+    }
+
+    fn retry_query(&mut self) {
+        let now = self.now;
+        let Some(mut query) = self.barrier.query.take_if(|query| query.retry_at <= now) else {
+            return;
+        };
+        if now > query.started_at + REQUEST_TIMEOUT {
+            // Its callers have timed out. The deadline starts the query for newer tickets.
+            self.barrier.next_renewal_at = Some(now);
+            return;
+        }
+        let (query_id, preferred_peers) = (query.id, &self.barrier.preferred_peers);
+        if let Some(leader) = self.find_live_leader().filter(|_| !self.is_small_cluster()) {
+            query.retry_at = now + self.timeouts.heartbeat_interval;
+            self.send_message(leader, Body::ReadIndex { query_id });
+        } else {
+            let mut targets = self.list_voting_peers();
+            targets.retain(|disk| !query.last_positions.contains_key(disk));
+            let mut targets: Vec<NodeIndex> = targets.iter().map(|(node, _)| *node).collect();
+            if query.attempt_count == 0 && self.is_small_cluster() && !preferred_peers.is_empty() {
+                targets.retain(|node| preferred_peers.contains(node));
+                query.retry_at = now + HEDGE_DELAY;
+            } else {
+                let backoff =
+                    self.timeouts.campaign_spacing / 2 * (1 << query.attempt_count.min(6));
+                query.retry_at = now + backoff.min(self.timeouts.election);
+            }
+            self.send_directly(targets, Body::LastPosition { query_id });
+        }
+        query.attempt_count += 1;
+        self.barrier.query = Some(query);
+    }
+
+    /// A position that the local log has reached, past every entry committed before the query.
+    fn find_barrier_position(&self) -> Option<Position> {
+        let query = self.barrier.query.as_ref()?;
+        let last_position = self.get_last_position();
+        if let Some(position) = query.read_index.filter(|position| *position <= last_position) {
+            return Some(position);
+        }
+        if query.last_positions.len() <= self.configuration.voters.len() / 2 {
+            return None;
+        }
+        let replies = query.last_positions.iter().filter(|(_, reply)| **reply <= last_position);
+        let tally = Tally::from_disks(&self.configuration, replies.clone().map(|(disk, _)| *disk));
+        // If the configuration is stale, the entry that changed it is now in the local log.
+        let mut tail = self.raft.store().list_entries_after(self.state.position.index);
+        let is_valid =
+            tally.is_quorum(&self.configuration) && !tail.any(|entry| entry.is_configuration);
+        replies.map(|(_, position)| *position).max().filter(|_| is_valid)
+    }
+
+    fn complete_query(&mut self, position: Position) {
+        let barrier = &mut self.barrier;
+        let query = barrier.query.take().expect("a position was found for the query");
+        self.lease.add_renewal(position, query.started_at);
+        barrier.unapplied_tickets.truncate(MAX_TAIL_LENGTH);
+        barrier.unapplied_tickets.push_back((query.ticket, position));
+        let peers = query.last_positions.keys().filter(|disk| **disk != self.disk);
+        barrier.preferred_peers = peers.map(|(node, _)| *node).collect();
+        let needed_count = self.configuration.voters.len() / 2;
+        if barrier.preferred_peers.len() > needed_count && query.last_positions.len() > 1 {
+            // Rotating drops a different peer each time, so the load spreads.
+            let offset = query.id as usize % barrier.preferred_peers.len();
+            barrier.preferred_peers.rotate_left(offset);
+            let is_voter = self.configuration.voters.binary_search(&self.disk).is_ok();
+            barrier.preferred_peers.truncate(needed_count + usize::from(!is_voter));
+        }
+
+        let entries = self.raft.store().list_entries_after(self.state.position.index);
+        if entries.len() <= MAX_TAIL_LENGTH {
+            let previous_tail = &barrier.progress.tail;
+            let tail = entries.map(|entry| {
+                let known = previous_tail.iter().find(|item| item.entry.position == entry.position);
+                known.cloned().unwrap_or_else(|| {
+                    Arc::new(UnappliedEntry { entry: entry.clone(), keys: OnceLock::new() })
+                })
+            });
+            barrier.progress.tail = tail.collect();
+            barrier.progress.replicated_ticket = query.ticket;
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The leader's failure detector.
+//!
+//! It counts heartbeat periods instead of reading a clock, so a leader that was paused or starved
+//! of CPU attributes none of that time to its followers.
+
+use super::message::HeartbeatReply;
+use crate::entry::Payload;
+use crate::options::Timeouts;
+use crate::state::Membership;
+use hashfold_model::{DiskId, NodeIndex, Set};
+use std::collections::BTreeMap;
+
+/// A peer that refused or reset a connection is down after two periods without a reply.
+const DISCONNECTED_PERIOD_COUNT: u32 = 3;
+/// A peer that replies but cannot catch up is down after this many timeouts.
+const STALE_TIMEOUT_COUNT: u32 = 3;
+/// Slow replies raise the timeout to at most this multiple.
+const MAX_TIMEOUT_FACTOR: f64 = 4.0;
+/// For each period. The half-life is about 140 periods.
+const SILENCE_DECAY: f64 = 0.995;
+
+pub struct FailureDetector {
+    local_index: NodeIndex,
+    peers: BTreeMap<NodeIndex, Peer>,
+    /// Periods for which the leader itself has not been current.
+    local_stale_period_count: u32,
+    /// The longest recent silence, in periods, that ended with a reply.
+    longest_silence: f64,
+    /// The timeout in periods, as of the latest period.
+    period_limit: u32,
+}
+
+#[derive(Default)]
+struct Peer {
+    incarnation: u32,
+    /// Periods since the last reply in which a majority replied, and all periods since then.
+    silent_period_count: u32,
+    unanswered_period_count: u32,
+    stale_period_count: u32,
+    is_current: bool,
+    applied_index: u64,
+    last_reply: ReplyContext,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ReplyContext {
+    pub round: u64,
+    /// The end of the leader's log when the reply arrived.
+    pub last_index: u64,
+}
+
+fn get_base_period_limit(timeouts: &Timeouts) -> u32 {
+    timeouts.down.div_duration_f64(timeouts.heartbeat_interval).ceil() as u32
+}
+
+impl FailureDetector {
+    pub fn new(local_index: NodeIndex, membership: &Membership, timeouts: &Timeouts) -> Self {
+        let mut detector = Self {
+            local_index,
+            peers: BTreeMap::new(),
+            local_stale_period_count: 0,
+            longest_silence: 0.0,
+            period_limit: get_base_period_limit(timeouts),
+        };
+        detector.set_members(membership);
+        detector
+    }
+
+    pub fn set_members(&mut self, membership: &Membership) {
+        self.peers.retain(|node, peer| !membership.is_retired((*node, peer.incarnation)));
+        for (&node, member) in membership.members.iter().filter(|(n, _)| **n != self.local_index) {
+            let silent_period_count = if member.is_up { 0 } else { DISCONNECTED_PERIOD_COUNT };
+            let incarnation = member.incarnation;
+            let unanswered_period_count = silent_period_count;
+            let peer = Peer {
+                incarnation,
+                silent_period_count,
+                unanswered_period_count,
+                ..Peer::default()
+            };
+            self.peers.entry(node).or_insert(peer);
+        }
+    }
+
+    /// Carries the silence of the previous leader over into this term.
+    pub fn add_silence(&mut self, node: NodeIndex, period_count: u32) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.silent_period_count += period_count;
+            peer.unanswered_period_count += period_count;
+        }
+    }
+
+    /// Returns the context of the peer's previous reply, or `None` if `disk` is no member.
+    pub fn record_reply(
+        &mut self,
+        (node, incarnation): DiskId,
+        reply: &HeartbeatReply,
+        last_index: u64,
+    ) -> Option<ReplyContext> {
+        let peer = self.peers.get_mut(&node).filter(|peer| peer.incarnation == incarnation)?;
+        let silence = std::mem::take(&mut peer.silent_period_count);
+        // A current peer that was silent for not much more than the timeout was only slow.
+        if peer.is_current && reply.is_current && silence < 2 * self.period_limit {
+            self.longest_silence = self.longest_silence.max(silence.into());
+        }
+        peer.unanswered_period_count = 0;
+        peer.is_current = reply.is_current;
+        peer.applied_index = reply.applied_index;
+        let round = reply.round.max(peer.last_reply.round);
+        Some(std::mem::replace(&mut peer.last_reply, ReplyContext { round, last_index }))
+    }
+
+    /// Silence counts only if a majority replied, so an isolated leader sees none.
+    pub fn end_period(&mut self, timeouts: &Timeouts, has_quorum: bool, is_leader_current: bool) {
+        for peer in self.peers.values_mut() {
+            peer.unanswered_period_count = peer.unanswered_period_count.saturating_add(1);
+        }
+        if !has_quorum {
+            return;
+        }
+        let count_period =
+            |count: u32, is_current| if is_current { 0 } else { count.saturating_add(1) };
+        for peer in self.peers.values_mut() {
+            peer.silent_period_count = peer.silent_period_count.saturating_add(1);
+            peer.stale_period_count = count_period(peer.stale_period_count, peer.is_current);
+        }
+        self.local_stale_period_count =
+            count_period(self.local_stale_period_count, is_leader_current);
+        self.longest_silence *= SILENCE_DECAY;
+        let base = f64::from(get_base_period_limit(timeouts));
+        self.period_limit =
+            (2.0 * self.longest_silence).clamp(base, MAX_TIMEOUT_FACTOR * base) as u32;
+    }
+
+    /// A leader that cannot apply entries cannot change the membership either.
+    pub fn is_leader_stale(&self, timeouts: &Timeouts) -> bool {
+        self.local_stale_period_count > 2 * STALE_TIMEOUT_COUNT * get_base_period_limit(timeouts)
+    }
+
+    /// One entry for all members whose liveness differs from `membership`.
+    pub fn find_liveness_change(
+        &self,
+        membership: &Membership,
+        disconnected_peers: &Set<NodeIndex>,
+        timeouts: &Timeouts,
+    ) -> Option<Payload> {
+        let stale_limit = STALE_TIMEOUT_COUNT * get_base_period_limit(timeouts);
+        let (mut down, mut up) = (Vec::new(), Vec::new());
+        for (&node, member) in &membership.members {
+            let Some(peer) = self.peers.get(&node) else {
+                up.extend((!member.is_up && self.local_stale_period_count == 0).then_some(node));
+                continue;
+            };
+            let is_disconnected = disconnected_peers.contains(&node);
+            let limit = if is_disconnected { DISCONNECTED_PERIOD_COUNT } else { self.period_limit };
+            if member.is_up {
+                let is_stale = peer.stale_period_count > stale_limit;
+                down.extend((peer.silent_period_count >= limit || is_stale).then_some(node));
+            } else if peer.is_current && peer.silent_period_count <= 1 {
+                up.push(node);
+            }
+        }
+        (!down.is_empty() || !up.is_empty()).then_some(Payload::Liveness { down, up })
+    }
+
+    /// Whether a process of the member at `node` may be running.
+    pub fn is_live(&self, node: NodeIndex) -> bool {
+        let peer = self.peers.get(&node);
+        peer.is_some_and(|peer| peer.silent_period_count < DISCONNECTED_PERIOD_COUNT)
+    }
+
+    /// Whether `node` replied in the previous period. Other peers are contacted directly.
+    pub fn is_responsive(&self, node: NodeIndex) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.unanswered_period_count <= 1)
+    }
+
+    pub fn list_peers(&self) -> Vec<NodeIndex> {
+        self.peers.keys().copied().collect()
+    }
+
+    pub fn list_connected_peers(&self) -> Vec<NodeIndex> {
+        self.select_peers(|peer| peer.silent_period_count < self.period_limit)
+    }
+
+    /// The peers that have replied neither to `round` nor to a later one.
+    pub fn list_peers_behind(&self, round: u64) -> Vec<NodeIndex> {
+        self.select_peers(|peer| peer.last_reply.round < round)
+    }
+
+    fn select_peers(&self, predicate: impl Fn(&Peer) -> bool) -> Vec<NodeIndex> {
+        self.peers.iter().filter(|(_, peer)| predicate(peer)).map(|(node, _)| *node).collect()
+    }
+
+    pub fn get_min_applied_index(&self) -> u64 {
+        self.peers.values().map(|peer| peer.applied_index).min().unwrap_or(u64::MAX)
+    }
+}

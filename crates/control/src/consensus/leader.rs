@@ -1,0 +1,325 @@
+//! The leader's duties: heartbeat rounds, leases, read indexes, batching and membership changes.
+
+use super::Consensus;
+use super::detector::FailureDetector;
+use super::message::{Body, Heartbeat, HeartbeatReply, LeaseGrant};
+use super::quorum::Tally;
+use super::raft_adapter::{MAX_BATCH_BYTES, create_message, encode_id, export_entry};
+use crate::entry::{Applicant, Entry, Payload, Position, Proposal};
+use hashfold_model::{DiskId, NodeIndex};
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+use std::collections::{BTreeMap, VecDeque};
+use tokio::time::Instant;
+
+/// Further proposals are dropped, and their proposers send them again.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// Uncommitted entries in a small cluster. A large one has a single entry in flight, which lowers
+/// its rate of broadcasts as they become more expensive.
+const MAX_PIPELINED_ENTRY_COUNT: u64 = 8;
+/// The highest rate of rounds, in rounds for each heartbeat interval, when readers wait for one.
+const MAX_ROUNDS_PER_INTERVAL: u32 = 16;
+
+pub struct Leadership {
+    pub detector: FailureDetector,
+    /// The first entry of this term, which follows every entry that earlier leaders committed.
+    first_position: Position,
+    announced_commit_index: u64,
+    round_number: u64,
+    last_round_at: Instant,
+    /// The number and start time of the latest periodic round.
+    periodic_round: (u64, Instant),
+    /// Periodic rounds since a majority last replied.
+    unconfirmed_period_count: u32,
+    unconfirmed_rounds: VecDeque<Round>,
+    grant: Option<LeaseGrant>,
+    /// The latest query of each node that waits for the next round.
+    readers: BTreeMap<NodeIndex, u64>,
+    proposals: VecDeque<Proposal>,
+    queued_bytes: usize,
+    applicants: BTreeMap<NodeIndex, Applicant>,
+    /// The latest `Liveness` entry. The next one waits until it is applied.
+    liveness_index: u64,
+    /// The applied index at which no transition was permitted.
+    examined_index: u64,
+}
+
+struct Round {
+    number: u64,
+    started_at: Instant,
+    tally: Tally,
+    readers: BTreeMap<NodeIndex, u64>,
+    /// Takes effect, with a position, once a majority replies.
+    grant: Option<LeaseGrant>,
+}
+
+impl Leadership {
+    pub fn new(now: Instant, first_position: Position, detector: FailureDetector) -> Self {
+        Self {
+            detector,
+            first_position,
+            announced_commit_index: 0,
+            round_number: 0,
+            last_round_at: now,
+            periodic_round: (0, now),
+            unconfirmed_period_count: 0,
+            unconfirmed_rounds: VecDeque::new(),
+            grant: None,
+            readers: BTreeMap::new(),
+            proposals: VecDeque::new(),
+            queued_bytes: 0,
+            applicants: BTreeMap::new(),
+            liveness_index: 0,
+            examined_index: 0,
+        }
+    }
+
+    /// Tallies and grants hold for one configuration only.
+    pub fn discard_rounds(&mut self) {
+        self.grant = None;
+        for round in self.unconfirmed_rounds.drain(..) {
+            for (node, query_id) in round.readers {
+                self.readers.entry(node).or_insert(query_id);
+            }
+        }
+    }
+
+    pub fn queue_reader(&mut self, node: NodeIndex, query_id: u64) {
+        self.readers.insert(node, query_id);
+    }
+
+    pub fn queue_proposals(&mut self, proposals: Vec<Proposal>) {
+        for proposal in proposals {
+            if self.queued_bytes < MAX_QUEUED_BYTES {
+                self.queued_bytes += proposal.command.len();
+                self.proposals.push_back(proposal);
+            }
+        }
+    }
+
+    pub fn queue_applicant(&mut self, applicant: Applicant) {
+        self.applicants.insert(applicant.index, applicant);
+    }
+
+    fn take_batch(&mut self) -> Vec<Proposal> {
+        let (mut batch, mut size_bytes) = (Vec::new(), 0);
+        while let Some(proposal) = self.proposals.pop_front_if(|next| {
+            size_bytes == 0 || size_bytes + next.command.len() <= MAX_BATCH_BYTES
+        }) {
+            size_bytes += proposal.command.len();
+            batch.push(proposal);
+        }
+        self.queued_bytes -= size_bytes;
+        batch
+    }
+}
+
+impl Consensus {
+    pub(super) fn get_round_deadline(&self) -> Option<Instant> {
+        let leadership = self.leadership.as_ref()?;
+        let interval = self.timeouts.heartbeat_interval;
+        let periodic_at = leadership.periodic_round.1 + interval;
+        Some(if leadership.round_number == 0 {
+            leadership.last_round_at
+        } else if leadership.readers.is_empty() {
+            periodic_at
+        } else {
+            periodic_at.min(leadership.last_round_at + interval / MAX_ROUNDS_PER_INTERVAL)
+        })
+    }
+
+    pub(super) fn advance_leadership(&mut self) {
+        if self.get_round_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.start_round();
+        }
+        let last_index = self.raft.raft_log.last_index();
+        if let Some(payload) = self.select_configuration_change() {
+            self.raft.pending_conf_index = self.append_payload(&payload);
+        }
+        let window = if self.is_small_cluster() { MAX_PIPELINED_ENTRY_COUNT } else { 1 };
+        while let Some(leadership) = &mut self.leadership
+            && !leadership.proposals.is_empty()
+            && self.raft.raft_log.last_index() - self.raft.raft_log.committed < window
+        {
+            let payload = Payload::Commands(leadership.take_batch());
+            self.append_payload(&payload);
+            self.raft.bcast_append();
+        }
+        if self.leadership.is_some() && self.raft.pending_conf_index > last_index {
+            self.raft.bcast_append();
+        }
+        self.announce_commit();
+    }
+
+    /// Returns the entry's index. The caller broadcasts it.
+    fn append_payload(&mut self, payload: &Payload) -> u64 {
+        let (is_configuration, data) = (payload.is_configuration(), payload.encode());
+        let entry = export_entry(Entry { position: Position::default(), is_configuration, data });
+        assert!(self.raft.append_entry(&mut [entry]), "raft-rs has no size limit configured");
+        self.collect_new_entries();
+        self.raft.raft_log.last_index()
+    }
+
+    pub(super) fn announce_commit(&mut self) {
+        let commit = self.get_commit_position();
+        if let Some(leadership) = &mut self.leadership
+            && commit.index > leadership.announced_commit_index
+        {
+            leadership.announced_commit_index = commit.index;
+            let targets = leadership.detector.list_connected_peers();
+            self.broadcast_message((targets, Body::Commit(commit)));
+        }
+    }
+
+    fn select_configuration_change(&mut self) -> Option<Payload> {
+        let (leadership, state) = (self.leadership.as_mut()?, &self.state);
+        if self.raft.has_pending_conf() || state.position < leadership.first_position {
+            return None;
+        }
+        if state.membership.transition.is_some() {
+            return Some(Payload::EndTransition);
+        }
+        // A second process with a live member's index is a mistake. A wiped member is silent.
+        let applicants = std::mem::take(&mut leadership.applicants).into_values();
+        let applicants: Vec<_> = applicants
+            .filter(|applicant| {
+                state.membership.find_incarnation(applicant).is_none()
+                    && applicant.index != self.disk.0
+                    && !leadership.detector.is_live(applicant.index)
+            })
+            .collect();
+        if !applicants.is_empty() {
+            return Some(Payload::Admit(applicants));
+        }
+        if std::mem::replace(&mut leadership.examined_index, state.position.index)
+            == state.position.index
+        {
+            return None;
+        }
+        state.find_permitted_transition().map(Payload::BeginTransition)
+    }
+
+    fn start_round(&mut self) {
+        let (now, interval) = (self.now, self.timeouts.heartbeat_interval);
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.round_number += 1;
+        leadership.last_round_at = now;
+        let number = leadership.round_number;
+        let mut grant = None;
+        let (previous_number, previous_at) = leadership.periodic_round;
+        if number == 1 || now >= previous_at + interval {
+            leadership.periodic_round = (number, now);
+            grant = Some(LeaseGrant {
+                round: previous_number,
+                position: Position::default(),
+                excluded: leadership.detector.list_peers_behind(previous_number),
+            });
+            self.end_period();
+        }
+        let (commit, compacted) = (self.get_commit_position(), self.raft.store().compacted);
+        let Some(leadership) = &mut self.leadership else { return };
+        let readers = std::mem::take(&mut leadership.readers);
+        let tally = Tally::from_disks(&self.configuration, [self.disk].into_iter());
+        let round = Round { number, started_at: now, tally, readers, grant };
+        leadership.unconfirmed_rounds.push_back(round);
+        let applied_index = leadership.detector.get_min_applied_index();
+        // A removed member no longer reports, but keeps its lease.
+        if self.last_removal_at.is_none_or(|at| now > at + self.tuning.lease_duration) {
+            self.propagated_index = applied_index.min(self.state.position.index);
+        }
+        let heartbeat = Heartbeat {
+            term: self.raft.term,
+            round: number,
+            commit,
+            compacted,
+            propagated_index: self.propagated_index,
+            grant: leadership.grant.clone(),
+        };
+        let targets = leadership.detector.list_peers();
+        self.broadcast_message((targets, Body::Heartbeat(heartbeat)));
+        self.confirm_rounds();
+    }
+
+    /// Steps down without a majority or a working disk, and otherwise commits changes of liveness.
+    fn end_period(&mut self) {
+        let is_current = self.is_current();
+        let Some(leadership) = &mut self.leadership else { return };
+        let timeouts = &self.timeouts;
+        let has_quorum = leadership.unconfirmed_period_count == 0;
+        leadership.detector.end_period(timeouts, has_quorum, is_current);
+        leadership.unconfirmed_period_count += 1;
+        if timeouts.heartbeat_interval * leadership.unconfirmed_period_count > timeouts.election * 3
+            || leadership.detector.is_leader_stale(timeouts)
+            || self.persistence.is_stalled(self.now)
+        {
+            self.step_down(self.raft.term);
+        } else if self.state.position.index >= leadership.liveness_index
+            && let Some(payload) = leadership.detector.find_liveness_change(
+                &self.state.membership,
+                &self.disconnected_peers,
+                timeouts,
+            )
+        {
+            tracing::info!(?payload, "changing the liveness of members");
+            leadership.liveness_index = self.raft.raft_log.last_index() + 1;
+            self.append_payload(&payload);
+            self.raft.bcast_append();
+        }
+    }
+
+    pub(super) fn step_down(&mut self, term: u64) {
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.update_role();
+    }
+
+    pub(super) fn handle_heartbeat_reply(&mut self, from: DiskId, reply: HeartbeatReply) {
+        if reply.term > self.raft.term {
+            return self.step_down(reply.term);
+        }
+        let last_index = self.raft.raft_log.last_index();
+        let Some(leadership) = self.leadership.as_mut().filter(|_| reply.term == self.raft.term)
+        else {
+            return;
+        };
+        let Some(previous) = leadership.detector.record_reply(from, &reply, last_index) else {
+            return;
+        };
+        for round in &mut leadership.unconfirmed_rounds {
+            if (previous.round + 1..=reply.round).contains(&round.number) {
+                round.tally.add_disk(&self.configuration, from);
+            }
+        }
+        self.confirm_rounds();
+
+        let Some(progress) = self.raft.prs().get(encode_id(from)) else { return };
+        let is_lagging =
+            progress.state != ProgressState::Replicate || progress.matched < previous.last_index;
+        if (progress.matched + 1..=last_index).contains(&reply.durable_commit_index) {
+            // Committed entries match the leader's. This is how a snapshot is acknowledged.
+            let message = create_message(MessageType::MsgAppendResponse, from, reply.term);
+            self.step_raft(Message { index: reply.durable_commit_index, ..message });
+        }
+        if is_lagging {
+            // raft-rs retransmits in response to this.
+            self.step_raft(create_message(MessageType::MsgHeartbeatResponse, from, reply.term));
+        }
+    }
+
+    fn confirm_rounds(&mut self) {
+        while let Some(leadership) = &mut self.leadership
+            && let Some(round) = (leadership.unconfirmed_rounds)
+                .pop_front_if(|round| round.tally.is_quorum(&self.configuration))
+        {
+            let (index, term) = self.raft.raft_log.commit_info();
+            let position = leadership.first_position.max(Position { term, index });
+            leadership.unconfirmed_period_count = 0;
+            if let Some(grant) = round.grant {
+                leadership.grant = Some(LeaseGrant { position, ..grant });
+            }
+            self.lease.add_renewal(position, round.started_at);
+            for (node, query_id) in round.readers {
+                self.send_message(node, Body::ReadIndexReply { query_id, position });
+            }
+        }
+    }
+}

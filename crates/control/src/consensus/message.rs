@@ -1,0 +1,166 @@
+//! The messages between nodes.
+
+use crate::entry::{Applicant, Entry, Position, Proposal};
+use hashfold_model::{DiskId, NodeIndex};
+use serde::{Deserialize, Serialize};
+
+/// What travels on one link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Packet {
+    Direct(Envelope),
+    /// Asks the receiver to handle `envelope` and to forward it to `targets`.
+    Relay {
+        envelope: Envelope,
+        targets: Vec<NodeIndex>,
+    },
+    /// Replies return through the sender.
+    Relayed(Envelope),
+    /// A reply for the receiver to combine with others.
+    Reply {
+        to: NodeIndex,
+        envelope: Envelope,
+    },
+    Replies(Vec<Envelope>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub cluster_id: u64,
+    pub from: DiskId,
+    pub stamp: Stamp,
+    pub body: Body,
+}
+
+/// The sender's sync counter, which increases with each write to its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random for each start of the sender.
+    pub process_nonce: u32,
+    /// The value that the process found on its disk.
+    pub initial_sync_count: u64,
+    pub sync_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    Raft(RaftMessage),
+    /// Unlike Raft's heartbeat it is equal for all followers, so it can be relayed.
+    Heartbeat(Heartbeat),
+    HeartbeatReply(HeartbeatReply),
+    /// Any log that contains this entry is committed through it.
+    Commit(Position),
+    /// Dropped unless the receiver leads `term`, which bounds how late a duplicate can apply.
+    Propose {
+        term: u64,
+        proposals: Vec<Proposal>,
+    },
+    Admit(Applicant),
+    /// Asks the leader to confirm its leadership, and for a position past every committed entry.
+    ReadIndex {
+        query_id: u64,
+    },
+    ReadIndexReply {
+        query_id: u64,
+        position: Position,
+    },
+    /// Asks any node for the end of its log.
+    LastPosition {
+        query_id: u64,
+    },
+    LastPositionReply {
+        query_id: u64,
+        position: Position,
+    },
+    /// Sent by a starting node. `address` may be newer than the one in the log.
+    Poll {
+        query_id: u64,
+        address: String,
+    },
+    PollReply {
+        query_id: u64,
+        term: u64,
+        position: Position,
+        is_leader: bool,
+    },
+    /// The sender saw this stamp from `disk`, and then a lower one from another process.
+    CounterRegression {
+        disk: DiskId,
+        stamp: Stamp,
+    },
+    /// `disk` was replaced by a newer incarnation, or removed.
+    Retired {
+        disk: DiskId,
+        is_removed: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub term: u64,
+    pub round: u64,
+    pub commit: Position,
+    /// The leader can send no entry up to this one. A follower without it fetches a snapshot.
+    pub compacted: Position,
+    /// Every member has applied this entry.
+    pub propagated_index: u64,
+    pub grant: Option<LeaseGrant>,
+}
+
+/// States that `position` is past every entry that was committed when a member replied to `round`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseGrant {
+    pub round: u64,
+    pub position: Position,
+    /// The members whose reply came too late. Sorted.
+    pub excluded: Vec<NodeIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub term: u64,
+    pub round: u64,
+    /// The sender's log is committed and synced through this entry.
+    pub durable_commit_index: u64,
+    pub applied_index: u64,
+    /// The sender holds a lease and its disk works.
+    pub is_current: bool,
+}
+
+/// The fields of a raft-rs message that this crate uses. Its protobuf encoding is never parsed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: RaftKind,
+    pub term: u64,
+    /// The entry before `entries`, a candidate's last entry, or an acknowledged or rejected one.
+    pub position: Position,
+    pub commit: Position,
+    pub is_rejection: bool,
+    pub rejection_hint: u64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftKind {
+    Append,
+    AppendReply,
+    PreVote,
+    PreVoteReply,
+    Vote,
+    VoteReply,
+}
+
+impl Body {
+    /// Whether each receiver of a broadcast of this message replies.
+    pub fn expects_reply(&self) -> bool {
+        matches!(self, Self::Raft(_) | Self::Heartbeat(_))
+    }
+
+    pub fn is_broadcast_reply(&self) -> bool {
+        use RaftKind::{AppendReply, PreVoteReply, VoteReply};
+        matches!(
+            self,
+            Self::HeartbeatReply(_)
+                | Self::Raft(RaftMessage { kind: AppendReply | PreVoteReply | VoteReply, .. })
+        )
+    }
+}

@@ -1,0 +1,487 @@
+//! One node's part in the control log, without I/O.
+//!
+//! The driver repeats: `set_time`, any inputs (`handle_*`, `propose_command`, `request_barrier`),
+//! `advance`, and then takes the outputs (`take_*`, `get_*`). It repeats by `get_deadline`.
+
+mod application;
+mod barrier;
+mod detector;
+mod election;
+mod leader;
+mod lease;
+mod message;
+mod persistence;
+mod proposer;
+mod quorum;
+mod raft_adapter;
+mod router;
+mod stamps;
+
+pub use application::StateTask;
+pub use barrier::BarrierProgress;
+pub use message::Packet;
+pub use persistence::{LogUpdate, LogWrite};
+
+use crate::entry::{Applicant, Position};
+use crate::options::{Timeouts, Tuning};
+use crate::state::{Configuration, State};
+use hashfold_model::{DiskId, NodeIndex, Set};
+use message::{Body, Envelope, Heartbeat, HeartbeatReply, RaftKind, RaftMessage, Stamp};
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use raft_adapter::{LogTail, Raft, create_message, decode_id, export_message};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+
+/// A message with its receivers.
+type Outgoing = (Vec<NodeIndex>, Body);
+
+/// What a node reads from its log file.
+pub struct SavedState {
+    pub incarnation: u32,
+    pub checkpoint: State,
+    pub updates: Vec<LogUpdate>,
+    /// This process created the file.
+    pub is_new: bool,
+}
+
+impl SavedState {
+    pub fn new(incarnation: u32, checkpoint: State, is_new: bool) -> Self {
+        Self { incarnation, checkpoint, updates: Vec::new(), is_new }
+    }
+}
+
+pub struct ConsensusOptions {
+    pub local_index: NodeIndex,
+    pub address: String,
+    /// Polled in addition to the stored members, which may all have been replaced.
+    pub seed_peers: Vec<NodeIndex>,
+    pub seed: u64,
+    pub tuning: Tuning,
+}
+
+/// Why this incarnation of the node must stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Termination {
+    /// The disk is older than what the cluster has seen of it. The node joins again.
+    StaleDisk,
+    Removed,
+}
+
+pub struct Consensus {
+    disk: DiskId,
+    address: String,
+    seed_peers: Vec<NodeIndex>,
+    tuning: Tuning,
+    now: Instant,
+    random: Xoshiro256PlusPlus,
+    /// For proposals and queries. It starts at random, so replies to other processes match none.
+    next_id: u64,
+
+    raft: Raft,
+    /// An acknowledgement advanced a match index without a check of the commit index.
+    may_commit: bool,
+    /// The highest entry known to be committed. It may not have arrived yet.
+    known_commit: Position,
+    /// Every member has applied this entry.
+    propagated_index: u64,
+    /// When this node last saw a member removed, or may have missed it.
+    last_removal_at: Option<Instant>,
+
+    /// The applied state, and what follows from its membership.
+    state: State,
+    configuration: Configuration,
+    timeouts: Timeouts,
+    is_table_complete: bool,
+
+    stamp: Stamp,
+    peer_stamps: stamps::PeerStamps,
+    /// Peers that have sent nothing since the transport lost them.
+    disconnected_peers: Set<NodeIndex>,
+    address_updates: Vec<(NodeIndex, String)>,
+    termination: Option<Termination>,
+
+    application: application::Application,
+    barrier: barrier::Barrier,
+    election: election::Election,
+    leadership: Option<leader::Leadership>,
+    lease: lease::Lease,
+    persistence: persistence::Persistence,
+    proposer: proposer::Proposer,
+    router: router::Router,
+}
+
+impl Consensus {
+    /// `None` if the saved updates do not form a log.
+    pub fn new(now: Instant, options: ConsensusOptions, saved: SavedState) -> Option<Self> {
+        let SavedState { incarnation, checkpoint: state, updates, is_new } = saved;
+        let mut log = LogTail::new(state.position);
+        let mut peer_stamps = stamps::PeerStamps::default();
+        let (mut ballot, mut commit_index) = ((state.position.term, 0), state.position.index);
+        let mut sync_count = 0;
+        for update in updates {
+            (ballot, commit_index) = (update.ballot, update.commit_index);
+            sync_count = update.sync_count;
+            for (disk, stamp) in update.peer_stamps {
+                peer_stamps.restore_stamp(disk, stamp);
+            }
+            update.entries.into_iter().all(|entry| log.append_entry(entry)).then_some(())?;
+        }
+        if !(state.position.index..=log.get_last_position().index).contains(&commit_index) {
+            return None;
+        }
+        let disk = (options.local_index, incarnation);
+        let configuration = state.membership.get_configuration();
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
+        let mut consensus = Self {
+            disk,
+            address: options.address,
+            seed_peers: options.seed_peers,
+            now,
+            next_id: random.random_range(0..1 << 62),
+            raft: raft_adapter::create_raft(disk, log, ballot, commit_index, &configuration),
+            may_commit: false,
+            known_commit: Position::default(),
+            propagated_index: 0,
+            last_removal_at: (!state.membership.removed.is_empty()).then_some(now),
+            state,
+            configuration,
+            timeouts: Timeouts::new(0, &options.tuning),
+            tuning: options.tuning,
+            is_table_complete: false,
+            stamp: Stamp {
+                process_nonce: random.random(),
+                initial_sync_count: sync_count,
+                sync_count,
+            },
+            random,
+            peer_stamps,
+            disconnected_peers: Set::default(),
+            address_updates: Vec::new(),
+            termination: None,
+            application: application::Application::default(),
+            barrier: barrier::Barrier::default(),
+            election: election::Election::new(now),
+            leadership: None,
+            lease: lease::Lease::default(),
+            persistence: persistence::Persistence::new(now, ballot),
+            proposer: proposer::Proposer::default(),
+            router: router::Router::new(disk.0),
+        };
+        consensus.adapt_to_membership();
+        consensus.start_elections(is_new);
+        Some(consensus)
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// A node whose table lacks applied records votes, but is not current.
+    pub fn set_table_complete(&mut self, is_complete: bool) {
+        self.is_table_complete = is_complete;
+    }
+
+    pub fn handle_packet(&mut self, from: NodeIndex, packet: Packet) {
+        for envelope in self.router.handle_packet(self.now, from, packet) {
+            self.handle_envelope(envelope);
+        }
+    }
+
+    /// A connection to `node` was refused or reset, or it stopped answering pings.
+    pub fn handle_disconnection(&mut self, node: NodeIndex) {
+        self.disconnected_peers.insert(node);
+        if self.leadership.is_none() && self.find_live_leader() == Some(node) {
+            self.handle_leader_loss(self.timeouts.campaign_spacing / 4);
+        }
+    }
+
+    pub fn handle_applicant(&mut self, applicant: Applicant) {
+        if let Some(leader) = self.find_live_leader() {
+            self.send_message(leader, Body::Admit(applicant));
+        }
+    }
+
+    /// Acts on the inputs since the last call, and on expired timers.
+    pub fn advance(&mut self) {
+        if std::mem::take(&mut self.may_commit) && self.leadership.is_some() {
+            self.raft.maybe_commit();
+        }
+        self.advance_election();
+        self.forward_proposals();
+        self.advance_barrier();
+        self.advance_leadership();
+        self.dispatch_raft_messages();
+        self.lease.handle_applied(self.state.position);
+    }
+
+    pub fn take_packets(&mut self) -> Vec<(Vec<NodeIndex>, Packet)> {
+        self.router.take_packets(self.now)
+    }
+
+    /// Addresses that starting peers reported. Apply them before sending packets.
+    pub fn take_address_updates(&mut self) -> Vec<(NodeIndex, String)> {
+        std::mem::take(&mut self.address_updates)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.get_election_deadline(),
+            self.get_round_deadline(),
+            self.barrier.get_deadline(),
+            self.proposer.get_deadline(),
+            self.router.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn get_termination(&self) -> Option<Termination> {
+        let membership = &self.state.membership;
+        self.termination.or_else(|| {
+            let is_member = membership.members.contains_key(&self.disk.0);
+            let reason = if is_member { Termination::StaleDisk } else { Termination::Removed };
+            membership.is_retired(self.disk).then_some(reason)
+        })
+    }
+
+    pub fn get_lease_expiry(&self) -> Option<Instant> {
+        self.lease.get_start().map(|start| start + self.tuning.lease_duration)
+    }
+
+    pub fn get_propagated_index(&self) -> u64 {
+        self.propagated_index
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn get_commit_position(&self) -> Position {
+        let (index, term) = self.raft.raft_log.commit_info();
+        Position { term, index }
+    }
+
+    fn get_last_position(&self) -> Position {
+        self.raft.store().get_last_position()
+    }
+
+    fn is_small_cluster(&self) -> bool {
+        self.state.membership.members.len() <= self.tuning.max_direct_member_count
+    }
+
+    fn is_current(&self) -> bool {
+        self.get_lease_expiry().is_some_and(|expiry| self.now < expiry)
+            && self.is_table_complete
+            && !self.persistence.is_stalled(self.now)
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn list_voting_peers(&self) -> Vec<DiskId> {
+        let mut disks =
+            [&self.configuration.voters[..], &self.configuration.outgoing_voters].concat();
+        disks.sort_unstable();
+        disks.dedup();
+        disks.retain(|disk| disk.0 != self.disk.0 && !self.state.membership.is_retired(*disk));
+        disks
+    }
+
+    fn create_envelope(&self, body: Body) -> Envelope {
+        Envelope { cluster_id: self.state.cluster_id, from: self.disk, stamp: self.stamp, body }
+    }
+
+    fn send_message(&mut self, to: NodeIndex, body: Body) {
+        if to == self.disk.0 {
+            self.handle_body(self.disk, body);
+        } else {
+            self.router.send_envelope(self.now, to, self.create_envelope(body));
+        }
+    }
+
+    fn send_directly(&mut self, targets: Vec<NodeIndex>, body: Body) {
+        self.router.broadcast_envelope(targets, self.create_envelope(body), |_| false);
+    }
+
+    fn broadcast_message(&mut self, (targets, body): Outgoing) {
+        if let [to] = targets[..] {
+            return self.send_message(to, body);
+        }
+        let (envelope, members) = (self.create_envelope(body), &self.state.membership.members);
+        self.router.broadcast_envelope(targets, envelope, |node| match &self.leadership {
+            _ if self.disconnected_peers.contains(&node) => false,
+            Some(leadership) => leadership.detector.is_responsive(node),
+            None => {
+                self.election.can_relay_votes()
+                    && self.election.last_leader.is_none_or(|(leader, _)| leader != node)
+                    && members.get(&node).is_some_and(|member| member.is_up)
+            }
+        });
+    }
+
+    fn handle_envelope(&mut self, envelope: Envelope) {
+        let Envelope { cluster_id, from, stamp, body } = envelope;
+        if cluster_id != self.state.cluster_id || from.0 == self.disk.0 {
+            return;
+        }
+        let membership = &self.state.membership;
+        // Replies need the address, but a retired disk must not take over its successor's.
+        let is_superseded = membership.is_retired(from) && membership.members.contains_key(&from.0);
+        let is_live = membership.members.get(&from.0).is_some_and(|member| member.is_up);
+        if let Body::Poll { address, .. } = &body
+            && !(is_superseded && is_live)
+        {
+            self.address_updates.push((from.0, address.clone()));
+        }
+        if matches!(body, Body::Retired { .. } | Body::CounterRegression { .. }) {
+            // Never answered, so two stale nodes cannot exchange these without end.
+            self.handle_body(from, body);
+        } else if membership.is_retired(from) {
+            self.send_message(from.0, Body::Retired { disk: from, is_removed: !is_superseded });
+        } else if let Err(stamp) = self.peer_stamps.record_stamp(from, stamp) {
+            self.send_message(from.0, Body::CounterRegression { disk: from, stamp });
+        } else {
+            self.disconnected_peers.remove(&from.0);
+            self.handle_body(from, body);
+        }
+    }
+
+    fn handle_body(&mut self, from: DiskId, body: Body) {
+        match body {
+            Body::Poll { query_id, .. } => self.answer_poll(from.0, query_id),
+            Body::PollReply { query_id, term, position, is_leader } => {
+                self.handle_poll_reply(from, query_id, term, position, is_leader);
+            }
+            Body::CounterRegression { disk, stamp } => {
+                if disk == self.disk && stamps::indicates_rollback(stamp, self.stamp) {
+                    self.termination = Some(Termination::StaleDisk);
+                }
+            }
+            Body::Retired { disk, is_removed } if disk == self.disk => {
+                let reason = if is_removed { Termination::Removed } else { Termination::StaleDisk };
+                self.termination = Some(reason);
+            }
+            Body::Retired { .. } => {}
+            Body::Heartbeat(_) if !self.is_verified() => self.poll_leader(from.0),
+            _ if !self.is_verified() => {}
+
+            Body::Raft(message) => self.handle_raft_message(from, message),
+            Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
+            Body::HeartbeatReply(reply) => self.handle_heartbeat_reply(from, reply),
+            Body::Commit(position) => self.handle_commit(position),
+            Body::LastPosition { query_id } => {
+                let position = self.get_last_position();
+                self.send_message(from.0, Body::LastPositionReply { query_id, position });
+            }
+            Body::LastPositionReply { query_id, position } => {
+                self.barrier.handle_last_position(from, query_id, position);
+            }
+            Body::ReadIndexReply { query_id, position } => {
+                self.barrier.handle_read_index(query_id, position);
+            }
+            Body::ReadIndex { query_id } => {
+                self.leadership.iter_mut().for_each(|leader| leader.queue_reader(from.0, query_id));
+            }
+            Body::Propose { term, proposals } => {
+                if let Some(leadership) =
+                    self.leadership.as_mut().filter(|_| term == self.raft.term)
+                {
+                    leadership.queue_proposals(proposals);
+                }
+            }
+            Body::Admit(applicant) => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.queue_applicant(applicant);
+                }
+            }
+        }
+    }
+
+    fn handle_raft_message(&mut self, from: DiskId, message: RaftMessage) {
+        let (kind, term) = (message.kind, message.term);
+        let is_vote_request = matches!(kind, RaftKind::PreVote | RaftKind::Vote);
+        let is_past_log = kind == RaftKind::AppendReply
+            && term == self.raft.term
+            && message.position.index > self.get_last_position().index;
+        // raft-rs takes term 0 for a local message, and trusts acknowledgements.
+        if term == 0 || is_past_log || is_vote_request && !self.permits_vote(&message) {
+            return;
+        }
+        let (message_count, previous_role) = (self.raft.msgs.len(), self.raft.state);
+        self.step_raft(export_message(from, message));
+        if kind == RaftKind::Append && term == self.raft.term {
+            self.record_leader_contact(from.0);
+            self.handle_commit(self.known_commit);
+        } else if is_vote_request && self.raft.msgs.get(message_count).is_some_and(|m| !m.reject) {
+            self.postpone_campaign(kind);
+        } else if self.raft.state == StateRole::Candidate && previous_role != self.raft.state {
+            self.postpone_campaign(RaftKind::Vote);
+        }
+    }
+
+    fn handle_heartbeat(&mut self, from: DiskId, heartbeat: Heartbeat) {
+        let Heartbeat { term, round, commit, compacted, propagated_index, grant } = heartbeat;
+        if term >= self.raft.term {
+            self.step_raft(create_message(MessageType::MsgHeartbeat, from, term));
+            self.record_leader_contact(from.0);
+            self.handle_commit(compacted);
+            self.handle_commit(commit);
+            self.application.leader_compacted = compacted;
+            self.propagated_index = self.propagated_index.max(propagated_index);
+            if !self.lease.record_reply(self.now, term, round) {
+                return;
+            }
+            if let Some(grant) = grant {
+                self.lease.handle_grant(self.disk.0, &grant);
+                self.lease.handle_applied(self.state.position);
+            }
+        }
+        let reply = HeartbeatReply {
+            term: self.raft.term,
+            // A reply to a deposed leader must not confirm a round of this term.
+            round: if term == self.raft.term { round } else { 0 },
+            durable_commit_index: self.get_durable_commit_index(),
+            applied_index: self.state.position.index,
+            is_current: self.is_current(),
+        };
+        self.send_message(from.0, Body::HeartbeatReply(reply));
+    }
+
+    fn handle_commit(&mut self, position: Position) {
+        self.known_commit = self.known_commit.max(position);
+        if self.leadership.is_none() && position.term > 0 {
+            self.raft.raft_log.maybe_commit(position.index, position.term);
+        }
+    }
+
+    fn step_raft(&mut self, message: Message) {
+        self.may_commit |= raft_adapter::step_coalescing(&mut self.raft, message);
+        self.collect_new_entries();
+        self.update_role();
+    }
+
+    /// Creates or drops the leader's state after raft-rs changed its role.
+    fn update_role(&mut self) {
+        let is_leader = self.raft.state == StateRole::Leader;
+        if is_leader && self.leadership.is_none() {
+            tracing::info!(term = self.raft.term, "elected leader");
+            let mut detector =
+                detector::FailureDetector::new(self.disk.0, &self.state.membership, &self.timeouts);
+            if let Some((node, contact_at)) = self.election.last_leader {
+                let silence = (self.now - contact_at).min(self.timeouts.election);
+                let period_count = silence.div_duration_f64(self.timeouts.heartbeat_interval);
+                detector.add_silence(node, period_count as u32);
+            }
+            let first_position = self.get_last_position();
+            self.leadership = Some(leader::Leadership::new(self.now, first_position, detector));
+        } else if !is_leader && self.leadership.take().is_some() {
+            let successor = decode_id(self.raft.leader_id);
+            tracing::info!(term = self.raft.term, ?successor, "stepped down");
+            self.record_leader_contact(self.disk.0);
+            self.handle_leader_loss(self.timeouts.election);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Two-level broadcast trees, so that a node of a large cluster contacts about sqrt(N) peers.
+//!
+//! Nodes with adjacent indexes form a group. Its first target relays a broadcast to the others and
+//! combines their replies. A lost relay loses messages, and senders then go direct.
+
+use super::message::{Body, Envelope, Packet};
+use hashfold_model::NodeIndex;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How long a relay holds a reply while others are outstanding.
+const COMBINING_TIMEOUT: Duration = Duration::from_millis(10);
+/// A smaller part of a group is contacted directly.
+const MIN_RELAYED_COUNT: usize = 3;
+
+pub struct Router {
+    local_index: NodeIndex,
+    /// `None` in a cluster that is too small for relays.
+    group_size: Option<u32>,
+    /// The origin of the latest relayed broadcast, and the relay that it came through.
+    return_route: Option<(NodeIndex, NodeIndex)>,
+    /// The replies being combined, by the broadcast's origin.
+    batches: BTreeMap<NodeIndex, ReplyBatch>,
+    outbox: Vec<(Vec<NodeIndex>, Packet)>,
+}
+
+#[derive(Default)]
+struct ReplyBatch {
+    outstanding_count: usize,
+    replies: Vec<Envelope>,
+    deadline: Option<Instant>,
+}
+
+impl Router {
+    pub fn new(local_index: NodeIndex) -> Self {
+        let (batches, outbox) = Default::default();
+        Self { local_index, group_size: None, return_route: None, batches, outbox }
+    }
+
+    pub fn set_group_size(&mut self, group_size: Option<u32>) {
+        self.group_size = group_size;
+    }
+
+    pub fn send_envelope(&mut self, now: Instant, to: NodeIndex, envelope: Envelope) {
+        match self.return_route {
+            Some((origin, relay)) if origin == to && envelope.body.is_broadcast_reply() => {
+                if relay == self.local_index {
+                    self.combine_reply(now, to, envelope);
+                } else {
+                    self.outbox.push((vec![relay], Packet::Reply { to, envelope }));
+                }
+            }
+            _ => self.outbox.push((vec![to], Packet::Direct(envelope))),
+        }
+    }
+
+    /// Sends `envelope` through relays to the targets that satisfy `can_relay`, and else directly.
+    pub fn broadcast_envelope(
+        &mut self,
+        mut targets: Vec<NodeIndex>,
+        envelope: Envelope,
+        can_relay: impl Fn(NodeIndex) -> bool,
+    ) {
+        targets.sort_unstable();
+        if let Some(group_size) = self.group_size {
+            let relayed: Vec<_> = targets.extract_if(.., |node| can_relay(*node)).collect();
+            for group in relayed.chunk_by(|left, right| left / group_size == right / group_size) {
+                if group.len() < MIN_RELAYED_COUNT {
+                    targets.extend(group);
+                } else {
+                    let (envelope, targets) = (envelope.clone(), group[1..].to_vec());
+                    self.outbox.push((vec![group[0]], Packet::Relay { envelope, targets }));
+                }
+            }
+        }
+        if !targets.is_empty() {
+            self.outbox.push((targets, Packet::Direct(envelope)));
+        }
+    }
+
+    /// Forwards what is for other nodes, and returns what is for this one.
+    pub fn handle_packet(
+        &mut self,
+        now: Instant,
+        from: NodeIndex,
+        packet: Packet,
+    ) -> Vec<Envelope> {
+        let (envelope, relay) = match packet {
+            Packet::Direct(envelope) => {
+                if envelope.body.expects_reply() {
+                    self.return_route.take_if(|(origin, _)| *origin == from);
+                }
+                return vec![envelope];
+            }
+            Packet::Relay { envelope, targets } => {
+                if envelope.body.expects_reply() {
+                    self.batches.entry(from).or_default().outstanding_count = targets.len() + 1;
+                }
+                self.outbox.push((targets, Packet::Relayed(envelope.clone())));
+                (envelope, self.local_index)
+            }
+            Packet::Relayed(envelope) => (envelope, from),
+            Packet::Reply { to, envelope } => {
+                self.combine_reply(now, to, envelope);
+                return Vec::new();
+            }
+            Packet::Replies(envelopes) => return envelopes,
+        };
+        if !matches!(envelope.body, Body::Commit(_)) {
+            self.return_route = Some((envelope.from.0, relay));
+        }
+        vec![envelope]
+    }
+
+    fn combine_reply(&mut self, now: Instant, to: NodeIndex, envelope: Envelope) {
+        let batch = self.batches.entry(to).or_default();
+        batch.replies.push(envelope);
+        batch.outstanding_count = batch.outstanding_count.saturating_sub(1);
+        batch.deadline.get_or_insert(now + COMBINING_TIMEOUT);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.batches.values().filter_map(|batch| batch.deadline).min()
+    }
+
+    /// Each packet with its receivers.
+    pub fn take_packets(&mut self, now: Instant) -> Vec<(Vec<NodeIndex>, Packet)> {
+        self.batches.retain(|to, batch| {
+            let is_complete = batch.outstanding_count == 0;
+            if batch.deadline.take_if(|deadline| is_complete || *deadline <= now).is_some() {
+                self.outbox.push((vec![*to], Packet::Replies(std::mem::take(&mut batch.replies))));
+            }
+            !is_complete
+        });
+        std::mem::take(&mut self.outbox)
+    }
+}

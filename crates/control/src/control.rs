@@ -1,0 +1,263 @@
+//! The handle through which a node proposes commands and reads the replicated state.
+
+use crate::driver::{Input, Supervisor};
+use crate::entry::flatten_command;
+use crate::join::Joiner;
+use crate::log_file::{LogContents, LogFile};
+use crate::options::REQUEST_TIMEOUT;
+use crate::record::{Records, Value, derive_job_key, derive_tenant_job_key};
+use crate::shared::Shared;
+use crate::table::LocalTable;
+use crate::{
+    Applied, Command, ControlError, ControlOptions, ControlStatus, Faults, JobEntry,
+    NodeDescriptor, Principal, Rejection, Tenant, Token, hash_token, snapshot,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_model::{ClusterView, DiskId, JobId, TenantId, wire};
+use hashfold_store::Disk;
+use hashfold_transport::{Tasks, Transport};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+/// When it is full, proposers wait and packets are dropped.
+const INPUT_QUEUE_LENGTH: usize = 16 << 10;
+/// A larger `Publish` is split, so that no entry delays heartbeats or other proposals for long.
+const MAX_PUBLISH_ENTRY_COUNT: usize = 3000;
+/// The parts of one `Publish` that are in flight at once.
+const PUBLISH_WINDOW: usize = 8;
+const MAX_COMMAND_BYTES: usize = 16 << 20;
+
+/// Clones share one node's control log. It stops when the node's tasks shut down.
+#[derive(Clone)]
+pub struct Control {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) lease_duration: Duration,
+    inputs: mpsc::Sender<Input>,
+}
+
+fn count_publications(command: &Command) -> usize {
+    match command {
+        Command::Publish { entries, .. } => entries.len(),
+        Command::Batch(commands) => commands.iter().map(count_publications).sum(),
+        _ => 0,
+    }
+}
+
+impl Control {
+    /// Opens the disk and returns. The node founds, joins or rejoins its cluster in the background.
+    pub async fn start(
+        options: ControlOptions,
+        disk: Arc<dyn Disk>,
+        transport: Transport,
+        tasks: Tasks,
+    ) -> Result<Self, ControlError> {
+        let (local_index, wakeup) = (transport.get_local_index(), Arc::new(Notify::new()));
+        let (store_tasks, on_damage) = (tasks.clone(), wakeup.clone());
+        let open_files = move || {
+            let (log_file, mut contents) = LogFile::open(disk.clone(), local_index, &store_tasks)?;
+            let table = LocalTable::open(disk, store_tasks, on_damage)?;
+            if matches!(contents, LogContents::Empty(_)) && table.has_records() {
+                contents = LogContents::Damaged;
+            }
+            Ok::<_, ControlError>((log_file, contents, table))
+        };
+        let (log_file, contents, table) = tasks.run_blocking(open_files).await?;
+        transport.set_addresses(options.peers.iter().cloned());
+        let shared = Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup));
+
+        let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
+        let packets = sender.clone();
+        transport.register(move |from, packet| {
+            let _ = packets.try_send(Input::Packet(from, packet));
+            std::future::ready(())
+        });
+        snapshot::register_handlers(&shared);
+        let is_disk_empty = matches!(contents, LogContents::Empty(_));
+        let joiner = Joiner::start(shared.clone(), sender.clone(), &options, is_disk_empty);
+
+        let lease_duration = options.tuning.lease_duration;
+        let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
+        tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
+        let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
+        transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents));
+        Ok(control)
+    }
+
+    /// Keeps this node's member equal to its options, which may have changed since the last start.
+    async fn maintain_descriptor(self, descriptor: NodeDescriptor) {
+        let (node, mut view) = (self.shared.transport.get_local_index(), self.subscribe_view());
+        loop {
+            self.wait_until_ready().await;
+            view.mark_unchanged();
+            let incarnation = self.get_status().incarnation;
+            let is_outdated = (self.shared.state.borrow().membership.members.get(&node))
+                .is_some_and(|known| {
+                    known.incarnation == incarnation && known.descriptor != descriptor
+                });
+            if is_outdated {
+                let descriptor = descriptor.clone();
+                let _ = self.propose(Command::UpdateMember { node, incarnation, descriptor }).await;
+            } else if view.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Whether the node has caught up and holds a lease, so that it may answer clients.
+    pub fn is_ready(&self) -> bool {
+        self.shared.has_lease()
+    }
+
+    pub async fn wait_until_ready(&self) {
+        let _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_valid()).await;
+    }
+
+    /// Returns once `command` is committed and applied on this node, retrying across elections.
+    ///
+    /// A command with more than a few thousand publications takes several entries. After an error,
+    /// some of its publications may be applied, but no later command of its batch is.
+    pub async fn propose(&self, command: Command) -> Result<Applied, ControlError> {
+        if count_publications(&command) <= MAX_PUBLISH_ENTRY_COUNT {
+            return self.propose_whole(command).await;
+        }
+        let mut applied = Applied::default();
+        for command in flatten_command(command) {
+            let Command::Publish { tenant, last_fault_count, entries } = command else {
+                self.propose_whole(command).await?;
+                continue;
+            };
+            let starts = (0..entries.len()).step_by(MAX_PUBLISH_ENTRY_COUNT);
+            let proposals = stream::iter(starts).map(|start| {
+                let entries =
+                    entries[start..].iter().take(MAX_PUBLISH_ENTRY_COUNT).copied().collect();
+                self.propose_whole(Command::Publish { tenant, last_fault_count, entries })
+            });
+            let mut results = proposals.buffered(PUBLISH_WINDOW);
+            while let Some(part) = results.try_next().await? {
+                applied.faulted_keys.extend(part.faulted_keys);
+            }
+            if !applied.faulted_keys.is_empty() {
+                break;
+            }
+        }
+        Ok(applied)
+    }
+
+    async fn propose_whole(&self, command: Command) -> Result<Applied, ControlError> {
+        let command = wire::encode(&command);
+        if command.len() > MAX_COMMAND_BYTES {
+            let reason = format!("size is {} bytes, limit is {MAX_COMMAND_BYTES}", command.len());
+            return Err(Rejection::InvalidCommand(reason).into());
+        }
+        let (reply, result) = oneshot::channel();
+        let exchange = async {
+            self.inputs.send(Input::Proposal(command.into(), reply)).await.ok()?;
+            result.await.ok()
+        };
+        let result = timeout(REQUEST_TIMEOUT, exchange).await.ok().flatten();
+        Ok(result.ok_or(ControlError::Unavailable)??)
+    }
+
+    pub fn get_status(&self) -> ControlStatus {
+        ControlStatus { is_ready: self.is_ready(), ..*self.shared.status.lock() }
+    }
+
+    /// The view has no members until the node has joined a cluster.
+    pub fn subscribe_view(&self) -> watch::Receiver<Arc<ClusterView>> {
+        self.shared.view.subscribe()
+    }
+
+    pub fn subscribe_faults(&self) -> watch::Receiver<Arc<Faults>> {
+        self.shared.faults.subscribe()
+    }
+
+    /// Changes with any job and with the members.
+    pub fn subscribe_jobs(&self) -> watch::Receiver<()> {
+        self.shared.jobs.subscribe()
+    }
+
+    pub fn list_unfinished_jobs(&self) -> Vec<JobEntry> {
+        let jobs = self.shared.state.borrow().unfinished_jobs.clone();
+        jobs.values().map(|job| JobEntry::clone(job)).collect()
+    }
+
+    /// The accepted jobs whose coverage is invalid for [`Self::get_pending_voters`].
+    pub fn list_blocking_jobs(&self) -> Vec<JobId> {
+        let voters = self.get_pending_voters();
+        self.shared.state.borrow().list_blocking_jobs(&voters)
+    }
+
+    /// Reads the local state. Call [`Self::wait_for_read_barrier`] first for a current answer.
+    pub fn get_job(&self, job: JobId) -> Result<Option<JobEntry>, ControlError> {
+        if let Some(entry) = self.shared.state.borrow().unfinished_jobs.get(&job) {
+            return Ok(Some(JobEntry::clone(entry)));
+        }
+        let record = self.shared.table.read_table(|table| table.get_record(derive_job_key(job)))?;
+        Ok(record.and_then(|record| match record.value {
+            Value::FinishedJob(entry) => Some(*entry),
+            _ => None,
+        }))
+    }
+
+    /// The tenant's jobs, finished or not, newest first.
+    pub fn list_jobs(
+        &self,
+        tenant: TenantId,
+        skip_count: u64,
+        limit: usize,
+    ) -> Result<Vec<JobEntry>, ControlError> {
+        let job_count = self.get_tenant(tenant).map_or(0, |tenant| tenant.job_count);
+        let ordinals = (0..job_count.saturating_sub(skip_count)).rev().take(limit);
+        let keys: Vec<_> = ordinals.map(|ordinal| derive_tenant_job_key(tenant, ordinal)).collect();
+        let mut jobs = Vec::new();
+        self.shared.table.read_table(|table| {
+            table.read_records(&keys, |_, record| {
+                if let Value::TenantJob(job) = record.value {
+                    jobs.push(job);
+                }
+            })
+        })?;
+        jobs.into_iter().filter_map(|job| self.get_job(job).transpose()).collect()
+    }
+
+    /// Reads the local state, so a token that was just created elsewhere needs a read barrier.
+    pub fn authenticate(&self, token: &str) -> Option<Principal> {
+        let hash = hash_token(token);
+        let state = self.shared.state.borrow();
+        state.tokens.get(&hash).filter(|token| !token.is_revoked).map(|token| token.principal)
+    }
+
+    pub fn list_tokens(&self) -> Vec<Token> {
+        self.shared.state.borrow().tokens.values().cloned().collect()
+    }
+
+    pub fn get_tenant(&self, id: TenantId) -> Option<Tenant> {
+        self.shared.state.borrow().get_tenant(id).ok().cloned()
+    }
+
+    pub fn find_tenant(&self, name: &str) -> Option<Tenant> {
+        self.shared.state.borrow().find_tenant(name).cloned()
+    }
+
+    pub fn list_tenants(&self) -> Vec<Tenant> {
+        self.shared.state.borrow().tenants.iter().map(|tenant| Tenant::clone(tenant)).collect()
+    }
+
+    /// Sorted. A wiped voter appears with its old incarnation until it is swapped.
+    pub fn get_voters(&self) -> Vec<DiskId> {
+        self.shared.state.borrow().membership.list_voters()
+    }
+
+    /// The voters once every learner that is up is promoted and every leaving member is removed.
+    pub fn get_pending_voters(&self) -> Vec<DiskId> {
+        let membership = self.shared.state.borrow().membership.clone();
+        membership.list_voters_after(&membership.get_pending_transition())
+    }
+
+    /// Packs last renewed before this time have expired.
+    pub fn get_pack_horizon_ms(&self) -> u64 {
+        self.shared.state.borrow().pack_horizon_ms
+    }
+}

@@ -1,0 +1,45 @@
+//! Why a command or a read did not succeed.
+
+use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ControlError {
+    /// A proposed command may still be applied.
+    #[error("the control log is unavailable: this node is catching up or reaches no majority")]
+    Unavailable,
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("control log storage failed: {0}")]
+    Storage(String),
+}
+
+impl From<hashfold_store::Error> for ControlError {
+    fn from(error: hashfold_store::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+/// A command that changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("last_fault_count is {found}, expected {expected}")]
+    StaleFaultCount { expected: u64, found: u64 },
+    #[error("job {0} exists with a different tenant or description")]
+    JobConflict(JobId),
+    #[error("job {0} does not exist")]
+    UnknownJob(JobId),
+    #[error("the coverage of job {0} does not survive every minority of the current voters")]
+    InsufficientCoverage(JobId),
+    #[error("tenant {} does not exist", .0.0)]
+    UnknownTenant(TenantId),
+    #[error("no token has hash {0}")]
+    UnknownToken(Hash),
+    #[error("node {0} is not a member")]
+    UnknownNode(NodeIndex),
+    #[error("the tenant has reached its quota of {limit} unfinished jobs")]
+    QuotaExceeded { limit: u32 },
+    #[error("tenant {} started a job or a deletion concurrently", .0.0)]
+    StaleDeletionState(TenantId),
+    #[error("invalid command: {0}")]
+    InvalidCommand(String),
+}

@@ -1,0 +1,199 @@
+//! How a node with an empty disk founds or joins a cluster.
+//!
+//! The node applies to its peers with a random disk nonce. A member passes the application to the
+//! leader, and replies with its state once that names the nonce. The founder is the peer with the
+//! lowest index. It creates a cluster only if the other peers apply to it, which proves that their
+//! disks are empty too. So the same options serve a first start, a restart and a wiped disk.
+
+use crate::driver::Input;
+use crate::entry::Applicant;
+use crate::shared::Shared;
+use crate::state::State;
+use crate::{Bootstrap, ControlOptions};
+use hashfold_model::NodeIndex;
+use hashfold_transport::{Lane, Rpc};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// How long the founder holds an application while others are missing.
+const FOUNDER_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a member holds one. The leader ignores it until a predecessor has fallen silent.
+const MEMBER_HOLD_TIMEOUT: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this time without a new applicant, a majority of the peers suffices to found a cluster.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const ATTEMPTS_PER_WARNING: u32 = 100;
+
+#[derive(Serialize, Deserialize)]
+struct Join {
+    applicant: Applicant,
+    /// False if the applicant knows that a cluster exists.
+    permits_founding: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum JoinReply {
+    NoCluster,
+    /// A cluster exists, and has not admitted the applicant yet.
+    Pending,
+    Admitted {
+        incarnation: u32,
+        state: State,
+    },
+}
+
+impl Rpc for Join {
+    const METHOD: u16 = 101;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = JoinReply;
+}
+
+pub struct Joiner {
+    shared: Arc<Shared>,
+    inputs: mpsc::Sender<Input>,
+    peers: BTreeSet<NodeIndex>,
+    /// `Some` on the founder.
+    bootstrap: Option<Bootstrap>,
+    /// The peers that applied to the founder. `None` once this node knows that a cluster exists.
+    founders: watch::Sender<Option<BTreeMap<NodeIndex, Applicant>>>,
+}
+
+impl Joiner {
+    pub fn start(
+        shared: Arc<Shared>,
+        inputs: mpsc::Sender<Input>,
+        options: &ControlOptions,
+        is_disk_empty: bool,
+    ) -> Arc<Self> {
+        let local_index = shared.transport.get_local_index();
+        let mut peers: BTreeSet<_> = options.peers.iter().map(|(node, _)| *node).collect();
+        peers.remove(&local_index);
+        let is_lowest = peers.first().is_none_or(|lowest| local_index < *lowest);
+        let bootstrap = options.bootstrap.clone().filter(|_| is_lowest);
+        let founders = watch::Sender::new(is_disk_empty.then(BTreeMap::new));
+        let joiner = Arc::new(Self { shared, inputs, peers, bootstrap, founders });
+        let handler = joiner.clone();
+        joiner.shared.transport.register(move |_, request| handler.clone().handle_join(request));
+        joiner
+    }
+
+    async fn handle_join(self: Arc<Self>, request: Join) -> JoinReply {
+        let Join { applicant, permits_founding } = request;
+        if !permits_founding {
+            self.founders.send_replace(None);
+        }
+        let hold_timeout = if self.founders.borrow().is_none() {
+            let _ = self.inputs.try_send(Input::Applicant(applicant.clone()));
+            MEMBER_HOLD_TIMEOUT
+        } else if self.bootstrap.is_some() && self.peers.contains(&applicant.index) {
+            self.founders.send_if_modified(|founders| {
+                let insert = |founders: &mut BTreeMap<_, _>| {
+                    founders.insert(applicant.index, applicant.clone()).is_none()
+                };
+                founders.as_mut().is_some_and(insert)
+            });
+            FOUNDER_HOLD_TIMEOUT
+        } else {
+            return JoinReply::NoCluster;
+        };
+        let mut states = self.shared.state.subscribe();
+        let mut incarnation = None;
+        let admission = states.wait_for(|state| {
+            incarnation = state.membership.find_incarnation(&applicant);
+            incarnation.is_some()
+        });
+        let state = timeout(hold_timeout, admission).await.ok().and_then(Result::ok);
+        match state.map(|state| state.clone()).zip(incarnation) {
+            Some((state, incarnation)) => JoinReply::Admitted { incarnation, state },
+            None if self.founders.borrow().is_some() => JoinReply::NoCluster,
+            None => JoinReply::Pending,
+        }
+    }
+
+    /// Returns the node's incarnation, and a state that contains it.
+    pub async fn join_cluster(
+        &self,
+        applicant: Applicant,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> (u32, State) {
+        let admission = tokio::select! {
+            biased;
+            Some(state) = self.found_cluster(&applicant) => (0, state),
+            admission = self.apply_to_peers(&applicant, random) => admission,
+        };
+        self.founders.send_replace(None);
+        admission
+    }
+
+    /// `None` if this node is not the founder, or learns that a cluster exists.
+    async fn found_cluster(&self, local: &Applicant) -> Option<State> {
+        let bootstrap = self.bootstrap.as_ref()?;
+        let mut founders = self.founders.subscribe();
+        let mut has_timed_out = false;
+        loop {
+            let missing_count = self.peers.len() - founders.borrow_and_update().as_ref()?.len();
+            if missing_count == 0 || has_timed_out && missing_count <= self.peers.len() / 2 {
+                let others = founders.borrow().clone()?.into_values();
+                let founders: Vec<_> = others.chain([local.clone()]).collect();
+                tracing::info!(founder_count = founders.len(), "founding a cluster");
+                return Some(State::create_initial(local.disk_nonce, founders, bootstrap));
+            }
+            has_timed_out = timeout(FOUNDING_TIMEOUT, founders.changed()).await.is_err();
+        }
+    }
+
+    async fn apply_to_peers(
+        &self,
+        applicant: &Applicant,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> (u32, State) {
+        let mut attempt_count = 0u32;
+        loop {
+            let backoff = Duration::from_millis(2 + 2 * u64::from(attempt_count));
+            let retry_at = Instant::now() + backoff.min(MAX_RETRY_INTERVAL);
+            if let Some(node) = self.select_peer(attempt_count, random) {
+                let permits_founding = self.founders.borrow().is_some();
+                let request = Join { applicant: applicant.clone(), permits_founding };
+                match self.shared.transport.call(node, request, CALL_TIMEOUT).await {
+                    Ok(JoinReply::Admitted { incarnation, state }) => return (incarnation, state),
+                    Ok(JoinReply::Pending) => drop(self.founders.send_replace(None)),
+                    Ok(JoinReply::NoCluster) | Err(_) => {}
+                }
+            }
+            attempt_count = attempt_count.saturating_add(1);
+            if attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) {
+                tracing::warn!(
+                    attempt_count,
+                    "not yet admitted: a majority must be up, and no running node may have index {}",
+                    applicant.index
+                );
+            }
+            sleep_until(retry_at).await;
+        }
+    }
+
+    /// Alternates between the possible founder and a random peer that may be a member.
+    fn select_peer(
+        &self,
+        attempt_count: u32,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> Option<NodeIndex> {
+        let founders = self.founders.borrow();
+        if founders.is_some() && self.bootstrap.is_none() && attempt_count.is_multiple_of(2) {
+            return self.peers.first().copied();
+        }
+        let state = self.shared.state.borrow();
+        let peers = self.peers.iter().chain(state.membership.members.keys()).filter(|node| {
+            **node != self.shared.transport.get_local_index()
+                && founders.as_ref().is_none_or(|founders| !founders.contains_key(node))
+        });
+        peers.copied().collect::<Vec<_>>().choose(random).copied()
+    }
+}

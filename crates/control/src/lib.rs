@@ -1,0 +1,38 @@
+//! The control log: one Raft group in which every node votes.
+//!
+//! - `state` is the replicated state, a deterministic function of the log.
+//! - `consensus` is one node's protocol logic. It performs no I/O and reads no clock.
+//! - `driver` connects both to the network, the disk and timers.
+//! - [`Control`] is the handle that the rest of a node uses.
+//!
+//! `docs/control-log.md` describes the protocol.
+
+mod applier;
+mod command;
+mod consensus;
+mod control;
+mod driver;
+mod entry;
+mod error;
+mod join;
+mod log_file;
+mod lookup;
+mod options;
+mod record;
+mod shared;
+mod snapshot;
+mod state;
+mod table;
+
+pub use command::{
+    Applied, Attachment, Command, EndState, Fault, JobEnd, JobEntry, JobSpec, JobTotals,
+    MAX_INLINE_BYTES, Principal, Quotas, Role, Tenant, Token, hash_token,
+};
+pub use control::Control;
+pub use error::{ControlError, Rejection};
+pub use hashfold_model::Coverage;
+pub use lookup::Lookup;
+pub use options::{Bootstrap, ControlOptions, NodeDescriptor, Tuning};
+pub use record::Publication;
+pub use shared::ControlStatus;
+pub use state::Faults;

@@ -1,0 +1,167 @@
+//! Reads of publications, with the leases and barriers that make them consistent.
+
+use crate::consensus::BarrierProgress;
+use crate::options::REQUEST_TIMEOUT;
+use crate::record::{Publication, Record, Records, Value};
+use crate::{Control, ControlError};
+use hashfold_model::{Hash, Outcome, TenantId};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering;
+use tokio::time::{timeout, timeout_at};
+
+/// A larger lookup reads the table on a blocking thread.
+const MAX_INLINE_KEY_COUNT: usize = 1024;
+/// Allows for a clock that runs slower on another node.
+const CLOCK_DRIFT_FACTOR: f64 = 1.1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lookup {
+    Found(Outcome),
+    Faulted,
+    /// Also for a key that only other tenants know.
+    NotFound,
+}
+
+impl Control {
+    /// Returns once this node has applied every entry that was committed before the call.
+    pub async fn wait_for_read_barrier(&self) -> Result<(), ControlError> {
+        let ticket = self.take_barrier_ticket();
+        self.wait_for_barrier(|progress| progress.applied_ticket >= ticket).await
+    }
+
+    fn take_barrier_ticket(&self) -> u64 {
+        let ticket = self.shared.barrier_ticket.fetch_add(1, Ordering::SeqCst) + 1;
+        self.shared.wakeup.notify_one();
+        ticket
+    }
+
+    async fn wait_for_barrier(
+        &self,
+        is_complete: impl FnMut(&BarrierProgress) -> bool,
+    ) -> Result<(), ControlError> {
+        let mut progress = self.shared.barrier.subscribe();
+        let result = timeout(REQUEST_TIMEOUT, progress.wait_for(is_complete)).await;
+        result.ok().and_then(Result::ok).map(drop).ok_or(ControlError::Unavailable)
+    }
+
+    /// Returns once every publication or fault of `keys` that was committed before the call is
+    /// applied. Unlike a full barrier, it does not wait for an election to settle other entries.
+    async fn wait_for_key_barrier(&self, keys: &[Hash]) -> Result<(), ControlError> {
+        let ticket = self.take_barrier_ticket();
+        let mut tail = None;
+        self.wait_for_barrier(|progress| {
+            if progress.applied_ticket < ticket && progress.replicated_ticket >= ticket {
+                tail = Some(progress.tail.clone());
+            }
+            progress.applied_ticket >= ticket || tail.is_some()
+        })
+        .await?;
+        let mut entries = tail.iter().flat_map(|tail| tail.iter());
+        if entries.any(|entry| keys.iter().any(|key| entry.may_affect_key(key))) {
+            self.wait_for_barrier(|progress| progress.applied_ticket >= ticket).await?;
+        }
+        Ok(())
+    }
+
+    /// Answers hits locally under the lease, and misses on evidence newer than the call. `Faulted`
+    /// is returned only once no node can answer a hit for the key.
+    pub async fn lookup_publications(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<Vec<Lookup>, ControlError> {
+        let starts_with_barrier = !self.shared.has_lease();
+        if starts_with_barrier {
+            self.wait_for_read_barrier().await?;
+        }
+        let applied_index = self.shared.state.borrow().position.index;
+        let mut lookups = self.read_batch(tenant, keys).await?;
+        if !starts_with_barrier && lookups.contains(&Lookup::NotFound) {
+            let missed = keys.iter().zip(&lookups).filter(|(_, item)| **item == Lookup::NotFound);
+            let missed_keys: Vec<Hash> = missed.map(|(key, _)| *key).collect();
+            self.wait_for_key_barrier(&missed_keys).await?;
+            if self.shared.state.borrow().position.index != applied_index {
+                let retried = self.read_batch(tenant, &missed_keys).await?;
+                let misses = lookups.iter_mut().filter(|item| **item == Lookup::NotFound);
+                misses.zip(retried).for_each(|(miss, lookup)| *miss = lookup);
+            }
+        }
+        if lookups.contains(&Lookup::Faulted) {
+            self.wait_for_fault_propagation().await;
+        }
+        Ok(lookups)
+    }
+
+    async fn read_batch(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<Vec<Lookup>, ControlError> {
+        if keys.len() <= MAX_INLINE_KEY_COUNT {
+            return self.read_local_publications(tenant, keys);
+        }
+        let (control, keys) = (self.clone(), keys.to_vec());
+        self.shared.tasks.run_blocking(move || control.read_local_publications(tenant, &keys)).await
+    }
+
+    /// Reads this node's table without a lease or a barrier, so the answers may be stale.
+    pub fn read_local_publications(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<Vec<Lookup>, ControlError> {
+        let mut lookups = vec![Lookup::NotFound; keys.len()];
+        self.shared.table.read_table(|table| {
+            table.read_records(keys, |index, record| {
+                if let Value::Publication(publication) = record.value
+                    && publication.tenants.contains(&tenant)
+                {
+                    lookups[index] = Lookup::Found(publication.outcome);
+                }
+            })
+        })?;
+        let faults = self.shared.faults.borrow();
+        if faults.count() > 0 {
+            for (key, lookup) in keys.iter().zip(&mut lookups) {
+                if let Some(fault) = faults.find(key)
+                    && (*lookup != Lookup::NotFound || fault.tenants.contains(&tenant))
+                {
+                    *lookup = Lookup::Faulted;
+                }
+            }
+        }
+        Ok(lookups)
+    }
+
+    /// The first `limit` publications of all tenants from key `start` on, faulted ones included.
+    pub fn scan_publications(
+        &self,
+        start: Hash,
+        limit: usize,
+    ) -> Result<Vec<(Hash, Publication)>, ControlError> {
+        self.shared.table.read_table(|table| {
+            let (mut publications, mut next_key) = (Vec::new(), Some(start));
+            while let Some(start) = next_key.filter(|_| publications.len() < limit) {
+                let page = table.scan(start, limit)?;
+                next_key = page.get(limit - 1).and_then(|(key, _)| key.get_successor());
+                for (key, bytes) in page {
+                    if let Value::Publication(publication) = Record::decode(&bytes)?.value {
+                        publications.push((key, publication));
+                    }
+                }
+            }
+            publications.truncate(limit);
+            Ok(publications)
+        })
+    }
+
+    /// Returns once every node has applied the faults that this node knows, or has lost its lease.
+    pub async fn wait_for_fault_propagation(&self) {
+        let log_index = self.shared.faults.borrow().log_index;
+        let changed_at = *self.shared.faults_changed_at.lock();
+        let mut lease = self.shared.lease.subscribe();
+        let propagation = lease.wait_for(|lease| lease.propagated_index >= log_index);
+        let deadline = changed_at + self.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
+        let _ = timeout_at(deadline, propagation).await;
+    }
+}

@@ -1,0 +1,123 @@
+//! The part of the replicated state that grows without bound, kept in a `Table`.
+//!
+//! The table is synced only at checkpoints, and a snapshot copies it while it changes. So it can
+//! be ahead of the entry being applied. Two rules keep replay deterministic: a publication only
+//! grows, and a job record is invisible to the entry that wrote it and to earlier ones.
+
+use crate::JobEntry;
+use hashfold_model::{Hash, JobId, NodeIndex, Outcome, TenantId, wire};
+use hashfold_store::{Error, Result, Table, Update};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub const TABLE_NAME: &str = "control-table";
+const FORMAT_VERSION: u8 = 1;
+const KEY_DOMAIN: &[u8; 32] = b"hashfold/control-record/1.......";
+
+/// An outcome that was returned to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    pub outcome: Outcome,
+    /// The node that proposed the first `Publish`.
+    pub publisher: NodeIndex,
+    pub tenants: SmallVec<[TenantId; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The entry that last changed the record.
+    pub log_index: u64,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    /// Stored under the computation hash.
+    Publication(Publication),
+    FinishedJob(Box<JobEntry>),
+    /// A tenant's n-th job.
+    TenantJob(JobId),
+    /// The local table holds the effects of every entry through `log_index`.
+    Marker,
+}
+
+fn derive_key(fields: &impl Serialize) -> Hash {
+    blake3::keyed_hash(KEY_DOMAIN, &wire::encode(fields)).into()
+}
+
+pub fn derive_marker_key() -> Hash {
+    derive_key(&0u8)
+}
+
+pub fn derive_job_key(job: JobId) -> Hash {
+    derive_key(&(1u8, job))
+}
+
+pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
+    derive_key(&(2u8, tenant, ordinal))
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(FORMAT_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        wire::decode_versioned(FORMAT_VERSION, bytes)
+            .map_err(|error| Error::Corrupt { file: TABLE_NAME.into(), detail: error.to_string() })
+    }
+}
+
+/// The table as the state machine sees it. The model checker substitutes a map.
+pub trait Records {
+    /// Calls `visit` with the index and the record of each key that has one.
+    fn read_records(&self, keys: &[Hash], visit: impl FnMut(usize, Record)) -> Result<()>;
+
+    /// Calls `update` for each key in order, and stores the record that it returns, if any.
+    fn update_records(
+        &self,
+        keys: &[Hash],
+        update: impl FnMut(usize, Option<Record>) -> Option<Record>,
+    ) -> Result<()>;
+
+    fn get_record(&self, key: Hash) -> Result<Option<Record>> {
+        let mut found = None;
+        self.read_records(&[key], |_, record| found = Some(record))?;
+        Ok(found)
+    }
+
+    fn put_record(&self, key: Hash, record: Record) -> Result<()> {
+        let mut record = Some(record);
+        self.update_records(&[key], |_, _| record.take())
+    }
+}
+
+impl Records for Table {
+    fn read_records(&self, keys: &[Hash], mut visit: impl FnMut(usize, Record)) -> Result<()> {
+        let mut result = Ok(());
+        self.read_batch(keys, |index, bytes| match bytes.map(Record::decode) {
+            Some(Ok(record)) => visit(index, record),
+            Some(Err(error)) => result = Err(error),
+            None => {}
+        })?;
+        result
+    }
+
+    fn update_records(
+        &self,
+        keys: &[Hash],
+        mut update: impl FnMut(usize, Option<Record>) -> Option<Record>,
+    ) -> Result<()> {
+        let mut result = Ok(());
+        self.update_batch(keys, |index, bytes| match bytes.map(Record::decode).transpose() {
+            Ok(record) => {
+                update(index, record).map_or(Update::Keep, |new| Update::Put(new.encode()))
+            }
+            Err(error) => {
+                result = Err(error);
+                Update::Keep
+            }
+        })?;
+        result
+    }
+}

@@ -1,0 +1,99 @@
+//! What the driver publishes to the rest of the node. No reader waits for the driver.
+
+use crate::consensus::BarrierProgress;
+use crate::state::{Faults, State};
+use crate::table::LocalTable;
+use hashfold_model::{ClusterView, NodeIndex};
+use hashfold_transport::{Tasks, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlStatus {
+    pub leader: Option<NodeIndex>,
+    pub term: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub incarnation: u32,
+    pub is_ready: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct LeaseStatus {
+    /// `None` also while the table is incomplete.
+    pub expires_at: Option<Instant>,
+    /// Every member has applied this entry.
+    pub propagated_index: u64,
+}
+
+impl LeaseStatus {
+    pub fn is_valid(&self) -> bool {
+        self.expires_at.is_some_and(|expires_at| Instant::now() < expires_at)
+    }
+}
+
+pub struct Shared {
+    pub transport: Transport,
+    pub tasks: Tasks,
+    pub table: LocalTable,
+    /// The default value until the node is a member. The table is never behind it.
+    pub state: watch::Sender<State>,
+    pub view: watch::Sender<Arc<ClusterView>>,
+    pub faults: watch::Sender<Arc<Faults>>,
+    /// Every fault in `faults` was committed before this time.
+    pub faults_changed_at: Mutex<Instant>,
+    pub jobs: watch::Sender<()>,
+    pub lease: watch::Sender<LeaseStatus>,
+    pub status: Mutex<ControlStatus>,
+    /// The latest barrier ticket that a reader took.
+    pub barrier_ticket: AtomicU64,
+    pub barrier: watch::Sender<BarrierProgress>,
+    /// Tells the driver of a new ticket or a damaged table.
+    pub wakeup: Arc<Notify>,
+}
+
+impl Shared {
+    pub fn new(transport: Transport, tasks: Tasks, table: LocalTable, wakeup: Arc<Notify>) -> Self {
+        Self {
+            transport,
+            tasks,
+            table,
+            state: watch::Sender::default(),
+            view: watch::Sender::default(),
+            faults: watch::Sender::default(),
+            faults_changed_at: Mutex::new(Instant::now()),
+            jobs: watch::Sender::default(),
+            lease: watch::Sender::default(),
+            status: Mutex::default(),
+            barrier_ticket: AtomicU64::new(0),
+            barrier: watch::Sender::default(),
+            wakeup,
+        }
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.lease.borrow().is_valid()
+    }
+
+    pub fn publish_state(&self, state: &State) {
+        // Faults go first, so a reader that sees the new state also sees its faults.
+        if !Arc::ptr_eq(&self.faults.borrow(), &state.faults) {
+            if self.faults.borrow().count() != state.faults.count() {
+                *self.faults_changed_at.lock() = Instant::now();
+            }
+            self.faults.send_replace(state.faults.clone());
+        }
+        let previous = self.state.send_replace(state.clone());
+        let has_new_members = previous.membership.version != state.membership.version;
+        if has_new_members {
+            self.view.send_replace(Arc::new(state.membership.create_view()));
+        }
+        if has_new_members || !Arc::ptr_eq(&previous.unfinished_jobs, &state.unfinished_jobs) {
+            self.jobs.send_replace(());
+        }
+    }
+}

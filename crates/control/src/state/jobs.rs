@@ -1,0 +1,199 @@
+//! Jobs, their coordinators, and the gate that their coverage puts on changes of the voters.
+//!
+//! Invariant: the coverage of every unfinished job is valid for the voters, and in a joint
+//! configuration for both sets of voters.
+
+use super::{CommandError, MemberState, State, Transaction};
+use crate::entry::Transition;
+use crate::record::{Record, Records, Value, derive_job_key, derive_tenant_job_key};
+use crate::{JobEnd, JobEntry, JobSpec, Rejection};
+use hashfold_model::{Coverage, DiskId, JobId, Map, NodeIndex};
+use std::sync::Arc;
+
+fn can_coordinate(member: &MemberState) -> bool {
+    member.is_up && !member.is_learner()
+}
+
+impl State {
+    /// The accepted jobs whose coverage would be invalid for `voters`.
+    pub fn list_blocking_jobs(&self, voters: &[DiskId]) -> Vec<JobId> {
+        let jobs = self.unfinished_jobs.values().filter(|job| {
+            job.coverage.as_ref().is_some_and(|coverage| !coverage.is_valid_for(voters))
+        });
+        jobs.map(|job| job.id).collect()
+    }
+
+    /// Whether `transition` keeps every coverage valid and a majority of the voters up.
+    pub fn permits_transition(&self, transition: &Transition) -> bool {
+        let membership = &self.membership;
+        let voters = membership.list_voters_after(transition);
+        let up_count = voters.iter().filter(|voter| membership.is_disk_up(**voter)).count();
+        membership.transition.is_none()
+            && up_count > voters.len() / 2
+            && self.list_blocking_jobs(&voters).is_empty()
+    }
+
+    /// All pending changes of the voters, or else a part of them that is permitted now.
+    pub fn find_permitted_transition(&self) -> Option<Transition> {
+        let pending = self.membership.get_pending_transition();
+        let mut swaps = pending.promoted.clone();
+        swaps.retain(|index| self.membership.members[index].voting_incarnation.is_some());
+        let candidates = [
+            pending.clone(),
+            Transition { promoted: pending.promoted, removed: Vec::new() },
+            Transition { promoted: swaps, removed: Vec::new() },
+            Transition { promoted: Vec::new(), removed: pending.removed },
+        ];
+        let mut candidates = candidates.into_iter().filter(|item| *item != Transition::default());
+        candidates.find(|transition| self.permits_transition(transition))
+    }
+
+    fn is_coverage_valid(&self, coverage: &Coverage) -> bool {
+        let membership = &self.membership;
+        coverage.get_max_pack_horizon_ms() >= self.pack_horizon_ms
+            && coverage.is_valid_for(&membership.list_voters())
+            && (membership.transition.iter())
+                .all(|transition| coverage.is_valid_for(&membership.list_voters_after(transition)))
+    }
+
+    pub(super) fn expire_packs(&mut self, before_ms: u64) {
+        let coverages = self.unfinished_jobs.values().filter_map(|job| job.coverage.as_ref());
+        let horizon_ms = coverages.map(Coverage::get_max_pack_horizon_ms).fold(before_ms, u64::min);
+        self.pack_horizon_ms = self.pack_horizon_ms.max(horizon_ms);
+    }
+
+    fn has_coordinator(&self, job: &JobEntry) -> bool {
+        self.membership.members.get(&job.coordinator).is_some_and(can_coordinate)
+    }
+
+    /// Moves each job whose coordinator is down to the live voter with the fewest jobs.
+    pub(super) fn reassign_jobs(&mut self) {
+        let mut job_counts = Map::<NodeIndex, usize>::default();
+        let mut orphaned_jobs = Vec::new();
+        for job in self.unfinished_jobs.values() {
+            *job_counts.entry(job.coordinator).or_default() += 1;
+            if !self.has_coordinator(job) {
+                orphaned_jobs.push(job.id);
+            }
+        }
+        for job in orphaned_jobs {
+            let candidates = self.membership.members.iter();
+            let best = candidates.filter(|(_, member)| can_coordinate(member)).min_by_key(
+                |(index, member)| (member.is_suspect, member.is_draining, job_counts.get(*index)),
+            );
+            let Some((&coordinator, _)) = best else { return };
+            *job_counts.entry(coordinator).or_default() += 1;
+            let entry = self.edit_job(job).expect("the job was just listed");
+            entry.coordinator = coordinator;
+            entry.epoch += 1;
+        }
+    }
+
+    fn edit_job(&mut self, job: JobId) -> Option<&mut JobEntry> {
+        Arc::make_mut(&mut self.unfinished_jobs).get_mut(&job).map(Arc::make_mut)
+    }
+}
+
+impl<R: Records> Transaction<'_, R> {
+    fn find_finished_job(&self, job: JobId) -> Result<Option<JobEntry>, CommandError> {
+        if let Some(entry) = self.finished_jobs.get(&job) {
+            return Ok(Some(entry.clone()));
+        }
+        Ok(match self.records.get_record(derive_job_key(job))? {
+            Some(Record { log_index, value: Value::FinishedJob(entry) })
+                if log_index < self.log_index =>
+            {
+                Some(*entry)
+            }
+            _ => None,
+        })
+    }
+
+    /// Rejects a job that was never started.
+    fn is_finished(&self, job: JobId) -> Result<bool, CommandError> {
+        if self.state.unfinished_jobs.contains_key(&job) {
+            return Ok(false);
+        }
+        self.find_finished_job(job)?.ok_or(Rejection::UnknownJob(job))?;
+        Ok(true)
+    }
+
+    pub(super) fn start_job(
+        &mut self,
+        id: JobId,
+        spec: JobSpec,
+        coordinator: NodeIndex,
+        coverage: Option<Coverage>,
+    ) -> Result<(), CommandError> {
+        let known_spec = match self.state.unfinished_jobs.get(&id) {
+            Some(entry) => Some(entry.spec.clone()),
+            None => self.find_finished_job(id)?.map(|entry| entry.spec),
+        };
+        if let Some(known) = known_spec {
+            let is_same = known.tenant == spec.tenant && known.description == spec.description;
+            return if is_same { Ok(()) } else { Err(Rejection::JobConflict(id).into()) };
+        }
+        let state = &mut *self.state;
+        let tenant = state.get_tenant(spec.tenant)?;
+        if let Some(limit) = tenant.quotas.unfinished_job_count {
+            let jobs = state.unfinished_jobs.values().filter(|job| job.spec.tenant == tenant.id);
+            if jobs.count() >= limit as usize {
+                return Err(Rejection::QuotaExceeded { limit }.into());
+            }
+        }
+        let key = derive_tenant_job_key(tenant.id, tenant.job_count);
+        let record = Record { log_index: self.log_index, value: Value::TenantJob(id) };
+        self.records.put_record(key, record)?;
+        state.table_index = self.log_index;
+        state.edit_tenant(spec.tenant)?.job_count += 1;
+
+        let coverage = coverage.filter(|coverage| state.is_coverage_valid(coverage));
+        let (is_cancel_requested, end) = (false, None);
+        let job = JobEntry { id, spec, coordinator, epoch: 0, coverage, is_cancel_requested, end };
+        let has_coordinator = state.has_coordinator(&job);
+        Arc::make_mut(&mut state.unfinished_jobs).insert(id, Arc::new(job));
+        if !has_coordinator {
+            state.reassign_jobs();
+        }
+        Ok(())
+    }
+
+    pub(super) fn accept_job(
+        &mut self,
+        job: JobId,
+        coverage: Coverage,
+    ) -> Result<(), CommandError> {
+        if self.is_finished(job)? {
+            return Ok(());
+        }
+        if !self.state.is_coverage_valid(&coverage) {
+            return Err(Rejection::InsufficientCoverage(job).into());
+        }
+        self.state.edit_job(job).expect("the job is unfinished").coverage = Some(coverage);
+        Ok(())
+    }
+
+    pub(super) fn cancel_job(&mut self, job: JobId) -> Result<(), CommandError> {
+        if !self.is_finished(job)? {
+            self.state.edit_job(job).expect("the job is unfinished").is_cancel_requested = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_job(&mut self, job: JobId, end: JobEnd) -> Result<(), CommandError> {
+        if self.is_finished(job)? {
+            return Ok(());
+        }
+        let entry = Arc::make_mut(&mut self.state.unfinished_jobs).remove(&job);
+        let mut entry = Arc::unwrap_or_clone(entry.expect("the job is unfinished"));
+        self.state.edit_tenant(entry.spec.tenant)?.totals.add_totals(&end.totals);
+        entry.coverage = entry.coverage.map(|_| Coverage::Empty);
+        entry.end = Some(end);
+        let value = Value::FinishedJob(Box::new(entry.clone()));
+        self.records
+            .put_record(derive_job_key(job), Record { log_index: self.log_index, value })?;
+        self.state.table_index = self.log_index;
+        self.finished_jobs.insert(job, entry);
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! Members, and the Raft configuration that follows from them.
+//!
+//! A Raft ID names one disk: a node that loses its disk returns as a learner with the next
+//! incarnation, while its predecessor stays a (silent) voter until a transition swaps the two.
+
+use crate::entry::{Applicant, Transition};
+use crate::{NodeDescriptor, Rejection};
+use hashfold_model::{ClusterView, DiskId, Member, MemberRole, NodeIndex};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The last entry that changed any field.
+    pub version: u64,
+    pub members: BTreeMap<NodeIndex, MemberState>,
+    /// The last incarnation and disk nonce at each index whose member was removed.
+    pub removed: BTreeMap<NodeIndex, (u32, u64)>,
+    /// `Some` in a joint configuration.
+    pub transition: Option<Transition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberState {
+    pub incarnation: u32,
+    pub disk_nonce: u64,
+    /// The incarnation that holds this index's vote: the current one, a predecessor, or none.
+    pub voting_incarnation: Option<u32>,
+    pub descriptor: NodeDescriptor,
+    pub is_up: bool,
+    pub is_suspect: bool,
+    pub is_draining: bool,
+    /// Each of these two implies `is_draining`.
+    pub is_drained: bool,
+    pub is_leaving: bool,
+}
+
+/// Each list is sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Configuration {
+    pub voters: Vec<DiskId>,
+    /// The previous voters while the configuration is joint, and otherwise empty.
+    pub outgoing_voters: Vec<DiskId>,
+    pub learners: Vec<DiskId>,
+}
+
+impl MemberState {
+    fn new(applicant: Applicant, incarnation: u32) -> Self {
+        Self {
+            incarnation,
+            disk_nonce: applicant.disk_nonce,
+            voting_incarnation: None,
+            descriptor: applicant.descriptor,
+            is_up: false,
+            is_suspect: false,
+            is_draining: false,
+            is_drained: false,
+            is_leaving: false,
+        }
+    }
+
+    pub fn is_learner(&self) -> bool {
+        self.voting_incarnation != Some(self.incarnation)
+    }
+
+    fn get_role(&self) -> MemberRole {
+        if self.is_learner() {
+            MemberRole::Learner
+        } else if self.is_draining {
+            MemberRole::Draining
+        } else {
+            MemberRole::Voter
+        }
+    }
+}
+
+impl Membership {
+    pub(super) fn new(version: u64, founders: Vec<Applicant>) -> Self {
+        let members = founders.into_iter().map(|founder| {
+            let (index, member) = (founder.index, MemberState::new(founder, 0));
+            (index, MemberState { voting_incarnation: Some(0), is_up: true, ..member })
+        });
+        Self { version, members: members.collect(), ..Self::default() }
+    }
+
+    pub fn create_view(&self) -> ClusterView {
+        let members = self.members.iter().map(|(&index, member)| {
+            let NodeDescriptor { address, endpoint, slot_count, failure_domain } =
+                member.descriptor.clone();
+            Member {
+                index,
+                incarnation: member.incarnation,
+                address,
+                endpoint,
+                slot_count,
+                failure_domain,
+                role: member.get_role(),
+                is_up: member.is_up,
+                is_suspect: member.is_suspect,
+            }
+        });
+        ClusterView::new(self.version, members.collect())
+    }
+
+    /// The voters before any transition in progress.
+    pub fn list_voters(&self) -> Vec<DiskId> {
+        self.list_voters_after(&Transition::default())
+    }
+
+    pub fn list_voters_after(&self, transition: &Transition) -> Vec<DiskId> {
+        let voters = self.members.iter().filter_map(|(index, member)| {
+            if transition.removed.binary_search(index).is_ok() {
+                None
+            } else if transition.promoted.binary_search(index).is_ok() {
+                Some((*index, member.incarnation))
+            } else {
+                Some((*index, member.voting_incarnation?))
+            }
+        });
+        voters.collect()
+    }
+
+    /// The transition in progress, or else every change that waits for one.
+    pub fn get_pending_transition(&self) -> Transition {
+        self.transition.clone().unwrap_or_else(|| {
+            let mut transition = Transition::default();
+            for (&index, member) in &self.members {
+                if member.is_leaving {
+                    let holds_replicas = member.is_up && !member.is_drained && !member.is_learner();
+                    transition.removed.extend((!holds_replicas).then_some(index));
+                } else if member.is_learner() && member.is_up {
+                    transition.promoted.push(index);
+                }
+            }
+            transition
+        })
+    }
+
+    pub fn get_configuration(&self) -> Configuration {
+        let transition = self.transition.clone().unwrap_or_default();
+        let learners = self.members.iter().filter(|(index, member)| {
+            member.is_learner()
+                && transition.promoted.binary_search(index).is_err()
+                && transition.removed.binary_search(index).is_err()
+        });
+        Configuration {
+            voters: self.list_voters_after(&transition),
+            outgoing_voters: self.transition.iter().flat_map(|_| self.list_voters()).collect(),
+            learners: learners.map(|(index, member)| (*index, member.incarnation)).collect(),
+        }
+    }
+
+    /// Whether `disk` is the current incarnation of a member that is up.
+    pub fn is_disk_up(&self, (index, incarnation): DiskId) -> bool {
+        let member = self.members.get(&index);
+        member.is_some_and(|member| member.incarnation == incarnation && member.is_up)
+    }
+
+    /// Whether `disk` was replaced or removed.
+    pub fn is_retired(&self, (index, incarnation): DiskId) -> bool {
+        match self.members.get(&index) {
+            Some(member) => incarnation < member.incarnation,
+            None => self.removed.get(&index).is_some_and(|(last, _)| incarnation <= *last),
+        }
+    }
+
+    /// The incarnation that the applicant's disk was given, if it is the latest at its index.
+    pub fn find_incarnation(&self, applicant: &Applicant) -> Option<u32> {
+        let (incarnation, disk_nonce) = match self.members.get(&applicant.index) {
+            Some(member) => (member.incarnation, member.disk_nonce),
+            None => *self.removed.get(&applicant.index)?,
+        };
+        (disk_nonce == applicant.disk_nonce).then_some(incarnation)
+    }
+
+    pub(super) fn set_liveness(&mut self, down: &[NodeIndex], up: &[NodeIndex]) {
+        for (nodes, is_up) in [(down, false), (up, true)] {
+            for node in nodes {
+                self.members.entry(*node).and_modify(|member| member.is_up = is_up);
+            }
+        }
+    }
+
+    pub(super) fn admit_learners(&mut self, applicants: Vec<Applicant>) {
+        for applicant in applicants {
+            if self.transition.is_some() || self.find_incarnation(&applicant).is_some() {
+                continue;
+            }
+            let index = applicant.index;
+            if let Some(member) = self.members.get_mut(&index) {
+                member.incarnation += 1;
+                member.disk_nonce = applicant.disk_nonce;
+                member.descriptor = applicant.descriptor;
+                member.is_up = false;
+            } else {
+                let incarnation = self.removed.remove(&index).map_or(0, |(last, _)| last + 1);
+                self.members.insert(index, MemberState::new(applicant, incarnation));
+            }
+        }
+    }
+
+    pub(super) fn end_transition(&mut self) {
+        let Some(transition) = self.transition.take() else { return };
+        for index in transition.promoted {
+            let member = self.members.entry(index);
+            member.and_modify(|member| member.voting_incarnation = Some(member.incarnation));
+        }
+        for index in transition.removed {
+            if let Some(member) = self.members.remove(&index) {
+                self.removed.insert(index, (member.incarnation, member.disk_nonce));
+            }
+        }
+    }
+
+    pub(super) fn drain_member(
+        &mut self,
+        node: NodeIndex,
+        is_leaving: bool,
+    ) -> Result<(), Rejection> {
+        if self.removed.contains_key(&node) {
+            return Ok(());
+        }
+        let has_other_voter = (self.members.iter())
+            .any(|(index, member)| *index != node && member.get_role() == MemberRole::Voter);
+        let member = self.members.get_mut(&node).ok_or(Rejection::UnknownNode(node))?;
+        if !has_other_voter {
+            let reason = format!("node {node} is the last voter that is not draining");
+            return Err(Rejection::InvalidCommand(reason));
+        }
+        member.is_draining = true;
+        member.is_leaving |= is_leaving;
+        Ok(())
+    }
+}

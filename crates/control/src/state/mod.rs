@@ -1,0 +1,202 @@
+//! The replicated state: a deterministic function of the log.
+//!
+//! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
+
+mod jobs;
+mod membership;
+mod publications;
+mod tenants;
+
+pub use membership::{Configuration, MemberState, Membership};
+pub use publications::Faults;
+
+use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
+use crate::record::Records;
+use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, Tenant, Token};
+use hashfold_model::wire::{self, DecodeError};
+use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// Random. Nodes ignore messages from other clusters.
+    pub cluster_id: u64,
+    /// The last applied entry.
+    pub position: Position,
+    /// The last entry that may have written to the table.
+    pub table_index: u64,
+    pub membership: Arc<Membership>,
+    pub unfinished_jobs: Arc<BTreeMap<JobId, Arc<JobEntry>>>,
+    /// Indexed by `TenantId`.
+    pub tenants: Arc<Vec<Arc<Tenant>>>,
+    pub tokens: Arc<BTreeMap<Hash, Token>>,
+    pub faults: Arc<Faults>,
+    pub pack_horizon_ms: u64,
+}
+
+/// The entry could not be applied on this node. Applying it again to the earlier state is safe.
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    #[error(transparent)]
+    Storage(#[from] hashfold_store::Error),
+    #[error(transparent)]
+    Format(#[from] DecodeError),
+}
+
+#[derive(Debug)]
+pub struct ProposalResult {
+    pub proposer: NodeIndex,
+    pub id: u64,
+    pub result: Result<Applied, Rejection>,
+}
+
+/// Separates a command's replicated result from a local failure.
+#[derive(Debug, thiserror::Error)]
+enum CommandError {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Storage(#[from] hashfold_store::Error),
+}
+
+/// The application of one entry.
+struct Transaction<'a, R> {
+    state: &'a mut State,
+    records: &'a R,
+    log_index: u64,
+    /// The jobs that this entry finished, whose records it cannot see.
+    finished_jobs: BTreeMap<JobId, JobEntry>,
+}
+
+impl State {
+    /// The state of a new cluster whose voters are `founders`.
+    pub fn create_initial(cluster_id: u64, founders: Vec<Applicant>, options: &Bootstrap) -> Self {
+        let position = Position { term: 1, index: 1 };
+        let membership = Arc::new(Membership::new(position.index, founders));
+        let mut state = Self { cluster_id, position, membership, ..Self::default() };
+        state.insert_tenant(options.tenant_name.clone());
+        let principal = Principal { tenant: TenantId(0), role: Role::Admin };
+        state.insert_token(options.admin_token_hash, principal, 0);
+        state
+    }
+
+    /// After an error, `self` is partly updated and must be discarded.
+    pub fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        records: &impl Records,
+    ) -> Result<Vec<ProposalResult>, ApplyError> {
+        let log_index = entry.position.index;
+        assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
+        self.position = entry.position;
+        let mut results = Vec::new();
+        match entry.decode_payload()? {
+            Payload::Commands(proposals) => {
+                let finished_jobs = BTreeMap::new();
+                let mut transaction =
+                    Transaction { state: self, records, log_index, finished_jobs };
+                for proposal in proposals {
+                    let command = wire::decode(&proposal.command)?;
+                    let result = match transaction.apply_command(command, proposal.proposer) {
+                        Ok(applied) => Ok(applied),
+                        Err(CommandError::Rejected(rejection)) => Err(rejection),
+                        Err(CommandError::Storage(error)) => return Err(error.into()),
+                    };
+                    let (proposer, id) = (proposal.proposer, proposal.id);
+                    results.push(ProposalResult { proposer, id, result });
+                }
+            }
+            Payload::Liveness { down, up } => self.edit_membership().set_liveness(&down, &up),
+            Payload::Admit(applicants) => self.edit_membership().admit_learners(applicants),
+            Payload::BeginTransition(transition) => {
+                if self.permits_transition(&transition) {
+                    self.edit_membership().transition = Some(transition);
+                }
+            }
+            Payload::EndTransition => self.edit_membership().end_transition(),
+        }
+        if self.membership.version == log_index {
+            self.reassign_jobs();
+        }
+        Ok(results)
+    }
+
+    fn edit_membership(&mut self) -> &mut Membership {
+        let membership = Arc::make_mut(&mut self.membership);
+        membership.version = self.position.index;
+        membership
+    }
+
+    fn edit_member(&mut self, node: NodeIndex) -> Result<&mut MemberState, Rejection> {
+        self.edit_membership().members.get_mut(&node).ok_or(Rejection::UnknownNode(node))
+    }
+}
+
+impl<R: Records> Transaction<'_, R> {
+    fn apply_command(
+        &mut self,
+        command: Command,
+        proposer: NodeIndex,
+    ) -> Result<Applied, CommandError> {
+        match command {
+            Command::Batch(_) => {
+                for command in flatten_command(command) {
+                    let applied = self.apply_command(command, proposer)?;
+                    if !applied.faulted_keys.is_empty() {
+                        return Ok(applied);
+                    }
+                }
+            }
+            Command::Publish { tenant, last_fault_count, entries } => {
+                return self.publish_outcomes(tenant, last_fault_count, &entries, proposer);
+            }
+            Command::Fault(fault) => self.state.record_fault(fault),
+            Command::Start { job, spec, coordinator, coverage } => {
+                self.start_job(job, spec, coordinator, coverage)?;
+            }
+            Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
+            Command::Cancel { job } => self.cancel_job(job)?,
+            Command::Finish { job, end } => self.finish_job(job, end)?,
+            Command::ExpirePacks { before_ms } => self.state.expire_packs(before_ms),
+            Command::CreateTenant { name } => self.state.create_tenant(name)?,
+            Command::SetQuotas { tenant, quotas } => {
+                self.state.edit_tenant(tenant)?.quotas = quotas
+            }
+            Command::CreateToken { hash, principal, created_at_ms } => {
+                self.state.get_tenant(principal.tenant)?;
+                self.state.insert_token(hash, principal, created_at_ms);
+            }
+            Command::RevokeToken { hash } => self.state.revoke_token(hash)?,
+            Command::MarkSuspect { node, is_suspect } => {
+                self.state.edit_member(node)?.is_suspect = is_suspect;
+            }
+            Command::Drain { node } => self.state.edit_membership().drain_member(node, false)?,
+            Command::Remove { node } => self.state.edit_membership().drain_member(node, true)?,
+            Command::MarkDrained { node } => {
+                let member = self.state.edit_member(node)?;
+                member.is_drained = member.is_draining;
+            }
+            Command::BeginDeletion { tenant, job_count, items } => {
+                self.state.begin_deletion(tenant, job_count, items)?;
+            }
+            Command::EndDeletion { tenant, deletion_epoch } => {
+                let tenant = self.state.edit_tenant(tenant)?;
+                tenant.pending_deletion.take_if(|_| tenant.deletion_epoch == deletion_epoch);
+            }
+            Command::ExpectDeletionEpoch { tenant, deletion_epoch } => {
+                if self.state.get_tenant(tenant)?.deletion_epoch != deletion_epoch {
+                    return Err(Rejection::StaleDeletionState(tenant).into());
+                }
+            }
+            Command::UpdateMember { node, incarnation, descriptor } => {
+                let member = self.state.edit_member(node)?;
+                if member.incarnation == incarnation {
+                    member.descriptor = descriptor;
+                }
+            }
+        }
+        Ok(Applied::default())
+    }
+}

@@ -1,0 +1,131 @@
+//! Publications and determinism faults. Both only grow.
+
+use super::{CommandError, State, Transaction};
+use crate::record::{Publication, Record, Records, Value};
+use crate::{Applied, Fault, Rejection};
+use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, TenantId};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Every determinism fault of the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Faults {
+    entries: Vec<Fault>,
+    /// For each faulted key, its index in `entries`.
+    indexes: BTreeMap<Hash, usize>,
+    /// The last entry that faulted a key.
+    pub(crate) log_index: u64,
+}
+
+impl Faults {
+    /// The number of faulted keys, related keys included.
+    pub fn count(&self) -> u64 {
+        self.indexes.len() as u64
+    }
+
+    pub fn contains(&self, key: &Hash) -> bool {
+        self.indexes.contains_key(key)
+    }
+
+    /// The fault of `key`, or else the first that lists it as related.
+    pub fn find(&self, key: &Hash) -> Option<&Fault> {
+        self.entries.get(*self.indexes.get(key)?)
+    }
+
+    /// Oldest first.
+    pub fn entries(&self) -> &[Fault] {
+        &self.entries
+    }
+
+    fn merge_fault(&mut self, fault: Fault) {
+        let key = fault.key;
+        if self.find(&key).is_none_or(|known| known.key != key) {
+            self.indexes.insert(key, self.entries.len());
+            self.entries.push(Fault { key, ..Fault::default() });
+        }
+        let index = self.indexes[&key];
+        for related_key in &fault.related_keys {
+            self.indexes.entry(*related_key).or_insert(index);
+        }
+        let known = &mut self.entries[index];
+        known.related_keys.extend(fault.related_keys);
+        known.related_keys.sort_unstable();
+        known.related_keys.dedup();
+        extend_distinct(&mut known.evidence, fault.evidence);
+        extend_distinct(&mut known.engines, fault.engines);
+        extend_distinct(&mut known.tenants, fault.tenants);
+    }
+}
+
+fn extend_distinct<T: PartialEq>(list: &mut Vec<T>, items: Vec<T>) {
+    for item in items {
+        if !list.contains(&item) {
+            list.push(item);
+        }
+    }
+}
+
+impl State {
+    pub(super) fn record_fault(&mut self, fault: Fault) {
+        let faults = Arc::make_mut(&mut self.faults);
+        let previous_count = faults.count();
+        faults.merge_fault(fault);
+        if faults.count() > previous_count {
+            faults.log_index = self.position.index;
+        }
+    }
+}
+
+impl<R: Records> Transaction<'_, R> {
+    pub(super) fn publish_outcomes(
+        &mut self,
+        tenant: TenantId,
+        last_fault_count: u64,
+        entries: &[(Hash, Outcome)],
+        publisher: NodeIndex,
+    ) -> Result<Applied, CommandError> {
+        let (state, log_index) = (&mut *self.state, self.log_index);
+        let expected = state.faults.count();
+        if last_fault_count != expected {
+            return Err(Rejection::StaleFaultCount { expected, found: last_fault_count }.into());
+        }
+        state.table_index = log_index;
+        let keys: Vec<Hash> = entries.iter().map(|(key, _)| *key).collect();
+        self.records.update_records(&keys, |index, record| {
+            let (key, outcome) = entries[index];
+            if let Some(fault) = state.faults.find(&key) {
+                if !fault.tenants.contains(&tenant) {
+                    state.record_fault(Fault {
+                        key: fault.key,
+                        tenants: vec![tenant],
+                        ..Fault::default()
+                    });
+                }
+                return None;
+            }
+            let publication = match record.map(|record| record.value) {
+                None => Publication { outcome, publisher, tenants: smallvec![tenant] },
+                Some(Value::Publication(first)) if first.outcome != outcome => {
+                    let evidence = vec![
+                        Evidence { outcome: first.outcome, node: first.publisher },
+                        Evidence { outcome, node: publisher },
+                    ];
+                    // A faulted key's record never changes again, so replay sees these tenants.
+                    let tenants = first.tenants.into_iter().chain([tenant]).collect();
+                    state.record_fault(Fault { key, evidence, tenants, ..Fault::default() });
+                    return None;
+                }
+                Some(Value::Publication(mut first)) if !first.tenants.contains(&tenant) => {
+                    first.tenants.push(tenant);
+                    first
+                }
+                Some(_) => return None,
+            };
+            Some(Record { log_index, value: Value::Publication(publication) })
+        })?;
+        let faulted_keys = keys.into_iter().filter(|key| state.faults.contains(key)).collect();
+        Ok(Applied { faulted_keys })
+    }
+}

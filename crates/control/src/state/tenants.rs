@@ -1,0 +1,81 @@
+//! Tenants and their tokens.
+
+use super::State;
+use crate::{Principal, Rejection, Tenant, Token};
+use bytes::Bytes;
+use hashfold_model::{Hash, TenantId};
+use std::sync::Arc;
+
+const MAX_NAME_BYTES: usize = 256;
+
+impl State {
+    pub fn get_tenant(&self, id: TenantId) -> Result<&Tenant, Rejection> {
+        self.tenants.get(id.0 as usize).map(Arc::as_ref).ok_or(Rejection::UnknownTenant(id))
+    }
+
+    pub fn find_tenant(&self, name: &str) -> Option<&Tenant> {
+        self.tenants.iter().map(Arc::as_ref).find(|tenant| tenant.name == name)
+    }
+
+    pub(super) fn edit_tenant(&mut self, id: TenantId) -> Result<&mut Tenant, Rejection> {
+        let tenant = Arc::make_mut(&mut self.tenants).get_mut(id.0 as usize);
+        tenant.map(Arc::make_mut).ok_or(Rejection::UnknownTenant(id))
+    }
+
+    pub(super) fn create_tenant(&mut self, name: String) -> Result<(), Rejection> {
+        if name.is_empty() || name.len() > MAX_NAME_BYTES {
+            return Err(Rejection::InvalidCommand(format!(
+                "tenant name has {} bytes, expected 1 to {MAX_NAME_BYTES}",
+                name.len()
+            )));
+        }
+        if self.find_tenant(&name).is_none() {
+            self.insert_tenant(name);
+        }
+        Ok(())
+    }
+
+    pub(super) fn insert_tenant(&mut self, name: String) {
+        let id = TenantId(self.tenants.len() as u32);
+        let (quotas, totals) = Default::default();
+        let tenant = Tenant {
+            id,
+            name,
+            quotas,
+            job_count: 0,
+            totals,
+            deletion_epoch: 0,
+            pending_deletion: None,
+        };
+        Arc::make_mut(&mut self.tenants).push(Arc::new(tenant));
+    }
+
+    pub(super) fn begin_deletion(
+        &mut self,
+        id: TenantId,
+        job_count: u64,
+        items: Bytes,
+    ) -> Result<(), Rejection> {
+        let tenant = self.edit_tenant(id)?;
+        if tenant.pending_deletion.as_ref() == Some(&items) {
+            return Ok(());
+        }
+        if tenant.pending_deletion.is_some() || tenant.job_count != job_count {
+            return Err(Rejection::StaleDeletionState(id));
+        }
+        tenant.deletion_epoch += 1;
+        tenant.pending_deletion = Some(items);
+        Ok(())
+    }
+
+    pub(super) fn insert_token(&mut self, hash: Hash, principal: Principal, created_at_ms: u64) {
+        let token = Token { hash, principal, created_at_ms, is_revoked: false };
+        Arc::make_mut(&mut self.tokens).entry(hash).or_insert(token);
+    }
+
+    pub(super) fn revoke_token(&mut self, hash: Hash) -> Result<(), Rejection> {
+        let token = Arc::make_mut(&mut self.tokens).get_mut(&hash);
+        token.ok_or(Rejection::UnknownToken(hash))?.is_revoked = true;
+        Ok(())
+    }
+}

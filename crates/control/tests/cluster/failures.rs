@@ -1,0 +1,186 @@
+//! Crashes, pauses, partitions and failing disks. Durations are in simulated time.
+
+use crate::harness::*;
+use hashfold_control::{ControlError, Lookup, Tuning};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+fn create_small_log_tuning() -> Tuning {
+    Tuning { checkpoint_interval_bytes: 16 << 10, ..Tuning::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_on_all_nodes_keeps_everything_committed() {
+    let mut cluster = Cluster::start_tuned(5, 1, create_small_log_tuning()).await;
+    for number in 0..6 {
+        cluster.propose(1, create_start(number, 0, None)).await.unwrap();
+        cluster.publish_range(2, number * 100..(number + 1) * 100).await;
+        cluster.propose(3, create_finish(number)).await.unwrap();
+        let endpoint = cluster.get_view(0).members()[4].endpoint.clone();
+        cluster.restart_all_nodes().await;
+        cluster.assert_published(0..(number + 1) * 100).await;
+        assert_eq!(cluster.get_control(4).get_tenant(TENANT).unwrap().totals.price, number + 1);
+        let is_updated = || cluster.get_view(0).members()[4].endpoint != endpoint;
+        wait_until("the new endpoint is in the view", is_updated).await;
+    }
+    assert!(cluster.get_view(0).members().iter().all(|member| member.incarnation == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_of_a_failed_node_moves_within_a_second() {
+    for (is_leader, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::start(8).await;
+        let followers = cluster.list_followers();
+        let victim = if is_leader { cluster.find_leader().unwrap() } else { followers[0] };
+        let observer = cluster.get_control(followers[5]).clone();
+        observer.propose(create_start(1, victim, None)).await.unwrap();
+        if is_paused {
+            cluster.processes[&victim].tasks.pause();
+        } else {
+            cluster.crash_node(victim);
+        }
+        let is_moved = || observer.list_unfinished_jobs()[0].coordinator != victim;
+        let elapsed = wait_until("the job moves", is_moved).await;
+        let limit = Duration::from_millis(if is_paused { 1000 } else { 300 });
+        assert!(elapsed < limit, "{elapsed:?}, is_leader {is_leader}, is_paused {is_paused}");
+        assert_eq!(observer.list_unfinished_jobs()[0].epoch, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_leader_marks_nobody_down() {
+    for pause_ms in [300, 5000] {
+        let cluster = Cluster::start(5).await;
+        let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+        for &node in &followers {
+            cluster.propose(node, create_start(node.into(), node, None)).await.unwrap();
+        }
+        cluster.processes[&leader].tasks.pause();
+        sleep(Duration::from_millis(pause_ms)).await;
+        cluster.processes[&leader].tasks.resume();
+        sleep(Duration::from_secs(3)).await;
+        cluster.wait_until_settled().await;
+        assert!(
+            cluster.get_control(leader).list_unfinished_jobs().iter().all(|job| job.epoch == 0)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_do_not_wait_for_an_election() {
+    let cluster = Cluster::start(5).await;
+    let leader = cluster.find_leader().unwrap();
+    cluster.publish_range(leader, 0..1).await;
+    cluster.assert_published(0..1).await;
+    // The followers receive this entry, and never learn from the leader that it is committed.
+    let proposer = cluster.get_control(leader).clone();
+    tokio::spawn(async move { proposer.propose(create_publish(1..2)).await });
+    sleep(Duration::from_millis(1)).await;
+    cluster.processes[&leader].tasks.pause();
+    sleep(Duration::from_millis(5)).await;
+
+    let (control, started_at) = (cluster.get_control(cluster.list_followers()[2]), Instant::now());
+    let lookups = control.lookup_publications(TENANT, &[derive_key(0), derive_key(2)]).await;
+    assert_eq!(lookups, Ok(vec![Lookup::Found(derive_outcome(0)), Lookup::NotFound]));
+    assert!(started_at.elapsed() < Duration::from_millis(10));
+    let keys = [derive_key(1)];
+    assert_eq!(control.read_local_publications(TENANT, &keys), Ok(vec![Lookup::NotFound]));
+    let lookups = control.lookup_publications(TENANT, &keys).await;
+    assert_eq!(lookups, Ok(vec![Lookup::Found(derive_outcome(1))]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_neither_commits_nor_answers_misses() {
+    let cluster = Cluster::start(5).await;
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    cluster.network.partition(&[leader, followers[0]], &followers[1..]);
+    cluster.publish_range(followers[1], 0..1).await;
+    let (control, keys) = (cluster.get_control(leader), [derive_key(0)]);
+    assert_eq!(control.lookup_publications(TENANT, &keys).await, Err(ControlError::Unavailable));
+    assert_eq!(control.propose(create_publish(1..2)).await, Err(ControlError::Unavailable));
+    assert!(!control.is_ready());
+    cluster.network.heal();
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_majority_of_a_relayed_cluster_continues() {
+    let mut cluster = Cluster::start(99).await;
+    cluster.publish_range(7, 0..10).await;
+    let version = cluster.get_view(1).version();
+    // These include the leader and most relays.
+    for node in (0..98).step_by(2) {
+        cluster.network.isolate_node(node);
+        cluster.crash_node(node);
+    }
+    cluster.publish_range(7, 10..20).await;
+    cluster.assert_published(0..20).await;
+    let count_live = || cluster.get_view(1).members().iter().filter(|member| member.is_up).count();
+    wait_until("49 nodes are down", || count_live() == 50).await;
+    assert!(cluster.get_view(1).version() < version + 10, "failures are batched");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_of_a_large_cluster_contacts_few_peers() {
+    let cluster = Cluster::start(144).await;
+    cluster.wait_until_settled().await;
+    let leader = cluster.find_leader().unwrap();
+    let count_messages = || {
+        let counts = cluster.processes[&leader].transport.get_traffic_counts();
+        counts.sent_message_count + counts.received_message_count
+    };
+    let initial_count = count_messages();
+    for number in 0..100 {
+        cluster.publish_range(leader, number..number + 1).await;
+    }
+    let message_count = (count_messages() - initial_count) / 100;
+    assert!(message_count < 50, "{message_count} messages for each entry");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_node_catches_up_from_a_snapshot() {
+    let mut cluster = Cluster::start_tuned(3, 1, create_small_log_tuning()).await;
+    cluster.publish_range(0, 0..1000).await;
+    cluster.crash_node(2);
+    for number in 1..20 {
+        cluster.propose(0, create_start(number, 0, None)).await.unwrap();
+        cluster.publish_range(0, number * 1000..(number + 1) * 1000).await;
+        cluster.propose(0, create_finish(number)).await.unwrap();
+    }
+    cluster.start_node(2).await;
+    cluster.wait_until_settled().await;
+    cluster.crash_node(0);
+    cluster.publish_range(2, 20_000..20_001).await;
+    cluster.assert_published(0..20_001).await;
+    assert_eq!(cluster.get_control(2).list_jobs(TENANT, 0, 100).unwrap().len(), 19);
+    assert_eq!(cluster.get_control(2).get_status().incarnation, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_table_is_copied_again_under_the_same_identity() {
+    let mut cluster = Cluster::start_tuned(3, 1, create_small_log_tuning()).await;
+    cluster.publish_range(0, 0..2000).await;
+    cluster.publish_range(1, 2000..4000).await;
+    cluster.assert_published(0..4000).await;
+    cluster.crash_node(1);
+    for _ in 0..20 {
+        cluster.disks[&1].flip_random_bit("control-table").unwrap();
+    }
+    cluster.start_node(1).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..4000).await;
+    assert_eq!(cluster.get_control(1).get_status().incarnation, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_failing_disk_is_replaced_and_recovers() {
+    let cluster = Cluster::start(3).await;
+    let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
+    cluster.disks[&leader].fail_next_syncs(u32::MAX);
+    cluster.publish_range(follower, 0..100).await;
+    wait_until("the leader is down", || !cluster.get_view(follower).is_up(leader)).await;
+    cluster.disks[&leader].fail_next_syncs(0);
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..100).await;
+}

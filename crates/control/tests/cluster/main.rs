@@ -1,0 +1,7 @@
+//! Whole control logs on the simulated network and disk. `RUST_LOG=info` shows their events.
+
+mod commands;
+mod failures;
+mod harness;
+mod membership;
+mod seeded_faults;

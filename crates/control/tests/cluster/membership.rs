@@ -1,0 +1,127 @@
+//! Nodes that join, leave, or return with an empty or an old disk.
+
+use crate::harness::*;
+use hashfold_control::{Command, ControlError, Coverage, Rejection};
+use hashfold_model::{MemberRole, NodeIndex};
+use std::time::Duration;
+use tokio::time::sleep;
+
+async fn wait_for_swap(cluster: &Cluster, node: NodeIndex) {
+    let is_swapped = || cluster.get_control(node).get_voters().contains(&(node, 1));
+    wait_until("the new incarnation votes", is_swapped).await;
+    cluster.wait_until_settled().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_node_grows_and_then_leaves() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish_range(0, 0..5000).await;
+    let refusal = cluster.propose(0, Command::Remove { node: 0 }).await;
+    assert!(matches!(refusal, Err(ControlError::Rejected(Rejection::InvalidCommand(_)))));
+    for node in 1..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_settled().await;
+    cluster.propose(1, create_start(1, 0, None)).await.unwrap();
+    cluster.propose(1, Command::Drain { node: 0 }).await.unwrap();
+    assert_eq!(cluster.get_view(1).members()[0].role, MemberRole::Draining);
+    cluster.propose(1, Command::Remove { node: 0 }).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.get_view(1).members().len(), 5, "a live node hands off its replicas first");
+    cluster.propose(0, Command::MarkDrained { node: 0 }).await.unwrap();
+    wait_until("node 0 is removed", || cluster.get_view(1).members().len() == 4).await;
+    assert_ne!(cluster.get_control(1).list_unfinished_jobs()[0].coordinator, 0);
+
+    cluster.crash_node(0);
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(!cluster.get_control(0).is_ready(), "a removed node stays out");
+    cluster.crash_node(0);
+    cluster.publish_range(2, 5000..5001).await;
+    cluster.assert_published(0..5001).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_nodes_are_swapped_one_after_another() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.publish_range(0, 0..5000).await;
+    // Node 0 still has the options that founded the cluster.
+    for node in 0..3 {
+        cluster.crash_node(node);
+        cluster.disks[&node].wipe();
+        cluster.start_node(node).await;
+        wait_for_swap(&cluster, node).await;
+    }
+    cluster.assert_published(0..5000).await;
+    assert_eq!(cluster.get_control(0).get_voters(), [(0, 1), (1, 1), (2, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolled_back_disk_is_detected_even_after_every_node_restarts() {
+    for restarts_all in [false, true] {
+        let mut cluster = Cluster::start(5).await;
+        let node = cluster.list_followers()[0];
+        let snapshot = cluster.disks[&node].take_snapshot();
+        for number in 0..5 {
+            cluster.publish_range(node, number..number + 1).await;
+        }
+        let stopped = if restarts_all { (0..5).collect() } else { vec![node] };
+        stopped.iter().for_each(|node| cluster.crash_node(*node));
+        cluster.disks[&node].roll_back(&snapshot);
+        for node in stopped {
+            cluster.start_node(node).await;
+        }
+        wait_for_swap(&cluster, node).await;
+        cluster.assert_published(0..5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_node_does_not_complete_a_majority_that_lacks_an_entry() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.crash_node(2);
+    cluster.publish_range(0, 0..1).await;
+    cluster.crash_node(0);
+    cluster.crash_node(1);
+    cluster.disks[&0].wipe();
+    cluster.start_node(0).await;
+    cluster.start_node(2).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.find_leader(), None);
+    assert!(!cluster.get_control(0).is_ready() && !cluster.get_control(2).is_ready());
+    cluster.start_node(1).await;
+    wait_for_swap(&cluster, 0).await;
+    cluster.assert_published(0..1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_node_that_lost_its_log_does_not_found_a_new_cluster() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish_range(0, 0..1000).await;
+    cluster.crash_node(0);
+    for _ in 0..200 {
+        cluster.disks[&0].flip_random_bit("control-log").unwrap();
+    }
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(!cluster.get_control(0).is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn seventh_voter_waits_until_accepted_jobs_are_packed() {
+    let mut cluster = Cluster::start(6).await;
+    let control = cluster.get_control(0).clone();
+    let replicas = Coverage::Replicas { disks: control.get_voters() };
+    control.propose(create_start(1, 0, Some(replicas))).await.unwrap();
+    cluster.start_node(6).await;
+    wait_until("the job blocks", || control.list_blocking_jobs() == [derive_job(1)]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.get_view(0).members()[6].role, MemberRole::Learner);
+    assert!(cluster.get_control(6).is_ready());
+
+    let (holders, manifest) = (control.get_pending_voters(), Default::default());
+    let coverage = Coverage::Packs { holders, required_count: 4, renewed_at_ms: 0, manifest };
+    control.propose(Command::Accept { job: derive_job(1), coverage }).await.unwrap();
+    cluster.wait_until_settled().await;
+    assert_eq!(control.get_voters().len(), 7);
+}
