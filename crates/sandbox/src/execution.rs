@@ -21,10 +21,10 @@ use wasmtime::{
 
 /// The data of a Wasmtime store.
 pub struct State {
-    process: Process<'static>,
-    limiter: Limiter,
-    memory: Option<Memory>,
-    fuel_counter: Option<Global>,
+    pub process: Process<'static>,
+    pub limiter: Limiter,
+    pub memory: Option<Memory>,
+    pub fuel_counter: Option<Global>,
 }
 
 /// Charges a host call, and returns what it operates on.
@@ -190,7 +190,7 @@ fn classify_link_error(error: Error) -> Error {
 }
 
 /// Only the traps that the WebAssembly specification defines are outcomes.
-fn classify_error(error: Error) -> Termination {
+pub fn classify_error(error: Error) -> Termination {
     let error = match error.downcast::<Termination>() {
         Ok(termination) => return termination,
         Err(error) => error,

@@ -10,6 +10,7 @@ mod compiler;
 mod execution;
 mod file_system;
 mod float_mode;
+mod golden;
 mod guest_memory;
 mod handles;
 mod limiter;
@@ -22,6 +23,7 @@ mod sandbox;
 mod slots;
 mod wasi;
 
+pub use golden::{SelfTestError, run_self_test};
 pub use options::{Backend, NanCanonicalization, SandboxOptions};
 pub use sandbox::{Sandbox, SandboxError};
 

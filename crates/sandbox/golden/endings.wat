@@ -1,0 +1,38 @@
+;; Ends in the way that argument 1, a letter, selects. Pins each failure and its fuel.
+(module
+  (import "wasi_snapshot_preview1" "args_get" (func $get_args (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+  (memory (export "memory") 1 3)
+  (table 20 24 funcref)
+  (elem (i32.const 0) $a $b $c $d $e $f $g $h $i $j $k $l $m $n)
+  (data $passive "0123456789abcdef")
+  (global $status (mut i32) (i32.const 0))
+  (func $initialize (global.set $status (i32.const 42)))
+  (start $initialize)
+  (func $a (call $exit (global.get $status)) (drop (i32.const 0)))
+  (func $b unreachable)
+  (func $c (drop (i32.load (i32.const 65533))) (drop (i32.const 0)))
+  (func $d (drop (i32.div_u (i32.const 1) (i32.load (i32.const 1000)))))
+  (func $e (drop (i64.div_s (i64.const 0x8000000000000000) (i64.const -1))))
+  (func $f (drop (i32.trunc_f32_s (f32.const nan))))
+  (func $g (drop (i32.trunc_f64_u (f64.const 4294967296))))
+  (func $h (call_indirect (i32.const 19)))
+  (func $i (call_indirect (i32.const 20)))
+  (func $j (call_indirect (param i32) (i32.const 0) (i32.const 0)))
+  (func $k (memory.fill (i32.const 1) (i32.const 0) (i32.const 65536)))
+  (func $l
+    (memory.init $passive (i32.const 0) (i32.const 0) (i32.const 16))
+    (data.drop $passive)
+    (memory.init $passive (i32.const 0) (i32.const 0) (i32.const 1)))
+  ;; Growth fails only beyond the declared maximum. The exit status is the final size.
+  (func $m
+    (loop (br_if 0 (i32.ne (memory.grow (i32.const 1)) (i32.const -1))))
+    (call $exit (memory.size)))
+  (func $n
+    (loop (br_if 0 (i32.ne (table.grow (ref.null func) (i32.const 1)) (i32.const -1))))
+    (table.copy (i32.const 10) (i32.const 0) (i32.const 14))
+    (table.fill (i32.const 0) (ref.func $a) (i32.const 5))
+    (call $exit (table.size)))
+  (func (export "_start")
+    (drop (call $get_args (i32.const 0) (i32.const 64)))
+    (call_indirect (i32.sub (i32.load8_u (i32.load (i32.const 4))) (i32.const 97)))))

@@ -1,0 +1,33 @@
+;; Throws NaNs through several frames, rethrows and catches them. With an argument, the last
+;; exception is not caught.
+(module
+  (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "args_sizes_get" (func $get_sizes (param i32 i32) (result i32)))
+  (memory (export "memory") 1)
+  (tag $error (param f32 f32))
+  (func $descend (param $depth i32)
+    (if (i32.eqz (local.get $depth))
+      (then (throw $error (f32.div (f32.const 0) (f32.const 0)) (f32.const -nan:0x1234))))
+    (block (result exnref)
+      (try_table (catch_all_ref 0) (call $descend (i32.sub (local.get $depth) (i32.const 1))))
+      unreachable)
+    throw_ref)
+  (func (export "_start") (local $count i32) (local $copied f32) (local $pending f32)
+    (loop
+      (i32.const 16)
+      (block (result f32 f32)
+        (try_table (catch $error 0)
+          (local.set $pending (f32.sqrt (f32.const -1)))
+          (call $descend (local.get $count))
+          (local.set $pending (f32.const 1)))
+        unreachable)
+      (local.set $copied)
+      f32.store
+      (local.set $count (i32.add (local.get $count) (i32.const 1)))
+      (br_if 0 (i32.lt_u (local.get $count) (i32.const 50))))
+    (f32.store (i32.const 20) (local.get $copied))
+    (f32.store (i32.const 24) (local.get $pending))
+    (drop (call $get_sizes (i32.const 0) (i32.const 4)))
+    (if (i32.gt_u (i32.load (i32.const 0)) (i32.const 1)) (then (call $descend (i32.const 2))))
+    (i64.store (i32.const 0) (i64.const 0x0c_00000010))
+    (drop (call $write (i32.const 1) (i32.const 0) (i32.const 1) (i32.const 8)))))

@@ -1,0 +1,37 @@
+;; Reads the input through the handle ABI, builds each kind of object, and ends in a tail call
+;; whose hash depends on all of them.
+(module
+  (import "hashfold" "find_argument" (func $find_argument (param i32 i32) (result i32)))
+  (import "hashfold" "find_entry" (func $find_entry (param i32 i32 i32) (result i32)))
+  (import "hashfold" "get_hash" (func $get_hash (param i32 i32)))
+  (import "hashfold" "read_blob" (func $read_blob (param i32 i64 i32 i32) (result i32)))
+  (import "hashfold" "create_blob" (func $create_blob (param i32 i32) (result i32)))
+  (import "hashfold" "create_tree" (func $create_tree (param i32 i32) (result i32)))
+  (import "hashfold" "create_application" (func $apply (param i32) (result i32)))
+  (import "hashfold" "create_path_selection" (func $select_path (param i32 i32 i32) (result i32)))
+  (import "hashfold" "create_range_selection" (func $select_range (param i32 i64 i64) (result i32)))
+  (import "hashfold" "create_collection" (func $collect (param i32 i32) (result i32)))
+  (import "hashfold" "set_result" (func $set_result (param i32)))
+  (memory (export "memory") 1)
+  (data (i32.const 0) "/in" "ramp" "text")
+  ;; Two entries: the address and length of a name, and a handle.
+  (data (i32.const 16) (i32 7 4 0 3 4 0))
+  ;; A binding: the address and length of a path, a handle and an access mode.
+  (data (i32.const 48) (i32 0 3 0 0))
+  ;; An application: procedure, args, env, bindings, salt and result mode.
+  (data (i32.const 64) (i32 0 16 1 0 0 48 1 3 4 0))
+  (func (export "_start") (local $input i32) (local $ramp i32) (local $tree i32)
+    (local.set $input (call $find_argument (i32.const 0) (i32.const 3)))
+    (local.set $ramp (call $find_entry (local.get $input) (i32.const 3) (i32.const 4)))
+    (call $get_hash (local.get $input) (i32.const 128))
+    (i32.store (i32.const 160) (local.get $ramp))
+    (i32.store (i32.const 164)
+      (call $read_blob (local.get $ramp) (i64.const 990) (i32.const 168) (i32.const 24)))
+    (i32.store (i32.const 24) (call $create_blob (i32.const 128) (i32.const 64)))
+    (i32.store (i32.const 36) (local.get $ramp))
+    (local.set $tree (call $create_tree (i32.const 16) (i32.const 2)))
+    (i32.store (i32.const 56) (call $select_range (local.get $ramp) (i64.const 5) (i64.const 9)))
+    (i32.store (i32.const 64) (local.get $ramp))
+    (i32.store (i32.const 24) (call $apply (i32.const 64)))
+    (i32.store (i32.const 36) (call $select_path (local.get $tree) (i32.const 7) (i32.const 4)))
+    (call $set_result (call $collect (i32.const 16) (i32.const 2)))))

@@ -1,0 +1,21 @@
+;; Mutual tail recursion, deeper than any stack, with several results.
+(module
+  (import "wasi_snapshot_preview1" "fd_write" (func $write (param i32 i32 i32 i32) (result i32)))
+  (memory (export "memory") 1)
+  (type $step (func (param i32 f64) (result f64 f64)))
+  (table funcref (elem $accumulate))
+  (func $accumulate (type $step)
+    (if (i32.eqz (local.get 0))
+      (then (return (local.get 1) (f64.sqrt (f64.neg (local.get 1))))))
+    (return_call $decrement (local.get 0)
+      (f64.add (local.get 1) (f64.div (f64.const 1) (f64.convert_i32_u (local.get 0))))))
+  (func $decrement (type $step)
+    (return_call_indirect (type $step)
+      (i32.sub (local.get 0) (i32.const 1)) (local.get 1) (i32.const 0)))
+  (func (export "_start") (local $root f64)
+    (i32.const 16)
+    (local.set $root (call $accumulate (i32.const 1000000) (f64.const 0)))
+    f64.store
+    (f64.store (i32.const 24) (local.get $root))
+    (i64.store (i32.const 0) (i64.const 0x10_00000010))
+    (drop (call $write (i32.const 1) (i32.const 0) (i32.const 1) (i32.const 8)))))

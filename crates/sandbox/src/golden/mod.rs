@@ -1,0 +1,145 @@
+//! The golden corpus, which defines the semantics version, and the part that a node runs at start.
+//!
+//! `golden/semantics-1.txt` lists the cases. Every case has the same small tree mounted at `/in`.
+
+#[cfg(test)]
+mod specification;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod wasmi_engine;
+
+use bytes::Bytes;
+use hashfold_model::{
+    Abort, Application, Completion, Engine, Handle, Hash, Host, Limits, Map, Object, Outcome,
+    Request, ResultMode, Tree, TreeEntry, Usage, Value,
+};
+use std::sync::Arc;
+
+const MANIFEST: &str = include_str!("../../golden/semantics-1.txt");
+/// The module of the manifest's first case.
+const QUICK_MODULE: &[u8] = include_bytes!("../../golden/quick.wasm");
+const SEPARATOR: &str = " => ";
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "engine {engine:?} failed the determinism self-test with use_alternate_backend = \
+     {use_alternate_backend}: expected {expected:?}, found {actual:?}"
+)]
+pub struct SelfTestError {
+    engine: String,
+    use_alternate_backend: bool,
+    expected: &'static str,
+    actual: String,
+}
+
+/// Executes one case of the golden corpus on both of the engine's back ends, in a few milliseconds.
+/// After an error, the engine's results must not be recorded.
+pub fn run_self_test(engine: &dyn Engine) -> Result<(), SelfTestError> {
+    let case = list_cases().next().expect("the manifest has a case");
+    for use_alternate_backend in [false, true] {
+        let (expected, actual) =
+            (case.expected, case.execute_module(QUICK_MODULE, engine, use_alternate_backend));
+        if actual != expected {
+            let engine = engine.get_description();
+            return Err(SelfTestError { engine, use_alternate_backend, expected, actual });
+        }
+    }
+    Ok(())
+}
+
+struct Case {
+    /// The module's file name, the result mode and the arguments, separated by spaces.
+    command: &'static str,
+    expected: &'static str,
+}
+
+fn list_cases() -> impl Iterator<Item = Case> {
+    MANIFEST.lines().filter(|line| !line.starts_with('#')).map(|line| {
+        let (command, expected) = line.split_once(SEPARATOR).expect("a case has an expectation");
+        Case { command, expected }
+    })
+}
+
+impl Case {
+    /// Returns the outcome and the usage in the format of `expected`.
+    fn execute_module(
+        &self,
+        wasm: &[u8],
+        engine: &dyn Engine,
+        use_alternate_backend: bool,
+    ) -> String {
+        let mut words = self.command.split(' ').skip(1);
+        let is_directory = words.next() == Some("directory");
+        let application = Application {
+            args: words.map(String::from).collect(),
+            env: vec![("CORPUS".into(), "golden".into())],
+            paths: vec!["/in".into()],
+            salt: String::new(),
+            result: if is_directory { ResultMode::Directory } else { ResultMode::default() },
+        };
+        let mut host = MemoryHost::default();
+        let arguments = [host.add_blob(wasm.to_vec()), host.add_input_tree()].map(Value::Object);
+        let request = Request {
+            application: &application,
+            arguments: &arguments,
+            limits: Limits::default(),
+            cancellation_group: 0,
+            use_alternate_backend,
+        };
+        let execution = engine.execute(&request, &mut host);
+        let outcome = match execution.result {
+            Ok(Completion::Outcome(Outcome::Value(handle))) => format!("value {}", handle.hash),
+            Ok(Completion::Outcome(Outcome::Failure(failure))) => format!("{failure:?}"),
+            Ok(Completion::TailCall { thunk, .. }) => format!("tail call {thunk}"),
+            Err(abort) => format!("abort: {abort}"),
+        };
+        let Usage { fuel, input_bytes, output_bytes, .. } = execution.usage;
+        format!("{outcome} fuel={fuel} input_bytes={input_bytes} output_bytes={output_bytes}")
+    }
+}
+
+#[derive(Default)]
+struct MemoryHost(Map<Hash, Object>);
+
+impl MemoryHost {
+    fn add_object(&mut self, object: Object) -> Handle {
+        self.0.entry(object.handle().hash).or_insert(object).handle()
+    }
+
+    fn add_blob(&mut self, bytes: Vec<u8>) -> Handle {
+        self.add_object(Object::from_blob(bytes))
+    }
+
+    fn add_input_tree(&mut self) -> Handle {
+        let ramp = (0..1000).map(|index| index as u8).collect();
+        let files = [("empty", Vec::new()), ("ramp", ramp), ("text", b"golden\n".to_vec())];
+        let entries = files
+            .map(|(name, bytes)| TreeEntry { name: name.into(), handle: self.add_blob(bytes) });
+        self.add_object(Object::from_tree(&Tree::new(entries.into()).expect("the names are valid")))
+    }
+
+    fn get_bytes(&self, handle: &Handle) -> Result<&Bytes, Abort> {
+        self.0.get(&handle.hash).map(Object::bytes).ok_or(Abort::MissingObject(*handle))
+    }
+}
+
+impl Host for MemoryHost {
+    fn read_blob(&mut self, blob: &Handle, offset: u64, _: u64) -> Result<Bytes, Abort> {
+        Ok(self.get_bytes(blob)?.slice(offset as usize..))
+    }
+
+    fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
+        let decoded = Tree::decode(self.get_bytes(tree)?);
+        decoded.map(Arc::new).map_err(|error| Abort::Transient(error.to_string()))
+    }
+
+    fn store_object(&mut self, object: Object) -> Result<(), Abort> {
+        self.add_object(object);
+        Ok(())
+    }
+
+    fn await_thunks(&mut self, _: &[Hash], _: &[Handle]) -> Result<Vec<Outcome>, Abort> {
+        Err(Abort::Suspended)
+    }
+}
