@@ -58,7 +58,7 @@ fn unsupported_or_invalid_call_has_a_fixed_errno() {
     let (badf, fault, inval, notsock, notsup) = (8, 21, 28, 57, 58);
     assert_eq!(call_import("sched_yield", &[]), 0);
     assert_eq!(call_import("proc_raise", &[9]), notsup);
-    assert_eq!(call_import("sock_accept", &[3, 0, 0]), notsock);
+    assert_eq!(call_import("sock_accept", &[1, 0, 0]), notsock);
     assert_eq!(call_import("sock_shutdown", &[9, 0]), badf);
     assert_eq!(call_import("fd_close", &[-1]), badf);
     assert_eq!(call_import("random_get", &[65_530, 7]), fault);

@@ -1,6 +1,7 @@
 //! Arguments, environment variables, the random source, and calls that have nothing to act on.
 
 use super::Errno;
+use super::descriptors::Target;
 use crate::guest_memory::GuestMemory;
 use crate::process::{CallResult, Process};
 
@@ -117,7 +118,10 @@ impl<'a> Process<'a> {
     }
 
     pub fn reject_socket_call(&mut self, _: &mut GuestMemory<'_>, fd: u32) -> CallResult {
-        self.descriptors.get(fd)?;
-        Err(Errno::Notsock.into())
+        match self.descriptors.get(fd)?.target {
+            // As for every other transfer of data on a directory's descriptor.
+            Target::Directory(_) => Err(Errno::Badf.into()),
+            _ => Err(Errno::Notsock.into()),
+        }
     }
 }

@@ -59,7 +59,8 @@ pub const RIGHT_WRITE: u64 = 1 << 6;
 /// The rights that apply to a regular file: those named `fd_*` but `fd_readdir`, and polling.
 pub const FILE_RIGHTS: u64 = 0x1ff | 0x7 << 21 | 1 << 27;
 /// The rights that apply to a directory: those named `path_*`, `fd_readdir`, and file status.
-pub const DIRECTORY_RIGHTS: u64 = 0x1fff << 9 | 0xf << 23;
+/// Bit 19, `path_filestat_set_size`, names no call, and Wasmtime omits it too.
+pub const DIRECTORY_RIGHTS: u64 = (0x1fff << 9 | 0xf << 23) & !(1 << 19);
 
 pub const DESCRIPTOR_FLAG_APPEND: u16 = 1;
 pub const ALL_DESCRIPTOR_FLAGS: u16 = 0x1f;
