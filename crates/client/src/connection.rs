@@ -131,6 +131,7 @@ fn create_tls_configuration(options: &ClientOptions) -> Result<rustls::ClientCon
     } else if options.endpoints.iter().any(|url| url.trim().starts_with("https:")) {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
+    #[expect(deprecated, reason = "the post-quantum provider needs a large C build")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let builder = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()

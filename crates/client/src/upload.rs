@@ -13,9 +13,7 @@ use crate::placement::plan_positions;
 use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use hashfold_model::{
-    ClusterView, Handle, Hash, Kind, Map, NodeIndex, Object, Position, Set, Tree,
-};
+use hashfold_model::{ClusterView, Handle, Hash, Kind, Map, NodeIndex, Object, Position, Set};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{Method, body::Frame};
 use parking_lot::Mutex;
@@ -83,27 +81,6 @@ fn create_batches(
     }
     batches.sort_by_key(|(rank, _)| *rank);
     batches.into_iter().map(|(_, batch)| batch).collect()
-}
-
-/// Groups `trees`, which are ordered after their entries, so that each group needs only earlier ones.
-fn group_by_height(trees: Vec<LocalObject>) -> Result<Vec<Vec<(LocalObject, Position)>>> {
-    let mut heights: Map<Hash, usize> = Map::default();
-    let mut levels = Vec::new();
-    for tree in trees {
-        let hash = tree.handle.hash;
-        let decoded = match &tree.source {
-            Source::Memory(bytes) => Tree::decode(bytes).ok(),
-            Source::File(_) => None,
-        };
-        let decoded = decoded
-            .ok_or_else(|| ClientError::InvalidInput(format!("object {hash} is no valid tree")))?;
-        let entries = decoded.entries().iter().filter_map(|entry| heights.get(&entry.handle.hash));
-        let height = entries.max().map_or(0, |height| height + 1);
-        heights.insert(hash, height);
-        levels.resize_with(levels.len().max(height + 1), Vec::new);
-        levels[height].push((tree, hash.get_prefix()));
-    }
-    Ok(levels)
 }
 
 /// Appends `length` bytes of `source` from `offset`. It blocks.
@@ -214,17 +191,23 @@ impl Client {
         let is_missing = |object: &LocalObject| missing_hashes.contains(&object.handle.hash);
         let total_bytes = objects.iter().filter(|object| is_missing(object)).map(get_length).sum();
         self.report_progress(Progress::UploadStarted { total_bytes });
-        let (blobs, mut trees): (Vec<_>, Vec<_>) =
+        let (blobs, trees): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|object| object.handle.kind == Kind::Blob);
         let positions = plan_positions(&blobs, &view);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
-        trees.retain(is_missing);
-        for level in std::iter::once(blobs).chain(group_by_height(trees)?) {
-            let batches = create_batches(level, &view, reaches_members).into_iter();
-            let requests = batches.map(|batch| self.clone().send_batch(Arc::new(batch))).collect();
-            run_concurrently(requests, CONCURRENT_REQUEST_COUNT).await?;
-        }
-        Ok(())
+        let batches = create_batches(blobs, &view, reaches_members);
+        self.send_batches(batches, CONCURRENT_REQUEST_COUNT).await?;
+        // A tree is accepted only with or after its entries, so trees form one sequence.
+        let trees = trees.into_iter().filter(is_missing).map(|tree| {
+            let position = tree.handle.hash.get_prefix();
+            (tree, position)
+        });
+        self.send_batches(create_batches(trees.collect(), &ClusterView::default(), false), 1).await
+    }
+
+    async fn send_batches(&self, batches: Vec<Batch>, concurrency: usize) -> Result<()> {
+        let requests = batches.into_iter().map(|batch| self.clone().send_batch(Arc::new(batch)));
+        run_concurrently(requests.collect(), concurrency).await.map(drop)
     }
 
     /// Those of `hashes` that the tenant has not stored.

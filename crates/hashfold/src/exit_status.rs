@@ -1,5 +1,8 @@
 //! The process's exit statuses.
 
+use hashfold_client::ClientError;
+use hashfold_client::api::{Answer, AnswerStatus};
+
 /// Ordered by precedence: a command with several results exits with the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExitStatus {
@@ -12,9 +15,20 @@ pub enum ExitStatus {
 }
 
 impl ExitStatus {
-    /// The status attached to `error` as context, or else `InvalidInput`.
+    /// The status attached to `error` as context, or else the one that its cause implies.
     pub fn from_error(error: &anyhow::Error) -> Self {
-        error.downcast_ref().copied().unwrap_or(Self::InvalidInput)
+        let is_retryable = error.downcast_ref().is_some_and(ClientError::is_retryable);
+        let default = if is_retryable { Self::Unavailable } else { Self::InvalidInput };
+        error.downcast_ref().copied().unwrap_or(default)
+    }
+
+    pub fn from_answers(answers: &[Answer]) -> Self {
+        let statuses = answers.iter().map(|answer| match answer.status {
+            AnswerStatus::Ok(_) | AnswerStatus::NotFound => Self::Success,
+            AnswerStatus::Failed(_) => Self::StepFailed,
+            AnswerStatus::DeterminismFault(_) => Self::DeterminismFault,
+        });
+        statuses.max().unwrap_or(Self::Success)
     }
 }
 

@@ -1,8 +1,13 @@
 //! The `hashfold` command as a library, so that the Python package can ship it too.
 
 mod arguments;
+mod client_commands;
+mod connection;
 mod demo;
 mod exit_status;
+mod graph_source;
+mod output;
+mod progress;
 
 use arguments::{Arguments, Command};
 use clap::Parser;
@@ -21,15 +26,18 @@ pub fn run_cli(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         }
     };
     let status = run_command(arguments).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", output::escape_control_characters(&format!("{error:#}")));
         ExitStatus::from_error(&error)
     });
     status as u8
 }
 
-fn run_command(Arguments { global: _global, command }: Arguments) -> anyhow::Result<ExitStatus> {
+fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<ExitStatus> {
+    global.apply_environment();
     match command {
         Command::Demo => demo::run_demo(),
+        Command::Client(command) => client_commands::run_client_command(&global, command),
+        Command::Hash { graph } => graph_source::print_hashes(&graph, global.json),
         Command::Completions { shell } => arguments::print_completions(shell),
     }
 }

@@ -168,11 +168,10 @@ pub struct JobUsage {
     pub procedures: Vec<ProcedureUsage>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProcedureUsage {
-    /// The hash of the module.
-    #[schema(value_type = String)]
-    pub procedure: Hash,
+    /// The hash of the module, or its first 16 digits if the module was computed.
+    pub procedure: String,
     pub execution_count: u64,
     pub fuel: u64,
     pub input_bytes: u64,

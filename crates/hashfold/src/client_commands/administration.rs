@@ -1,0 +1,119 @@
+//! `token` and `tenant`.
+
+use super::Context;
+use clap::{Subcommand, ValueEnum};
+use hashfold_client::api::{Quotas, Role, TenantRecord, TokenRecord, TokenRequest};
+use hashfold_model::{Hash, Kind};
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum RoleName {
+    /// A submitter that also manages its tenant's tokens
+    Admin,
+    /// Uploads and runs jobs
+    Submitter,
+    /// Reads and verifies, and changes nothing
+    Auditor,
+}
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Print a new token
+    Create {
+        /// The tenant, which is created if necessary [default: the caller's]
+        #[arg(long, value_name = "NAME")]
+        tenant: Option<String>,
+        #[arg(long, value_enum, ignore_case = true)]
+        role: RoleName,
+    },
+    /// List the tokens' IDs
+    List,
+    /// Revoke a token
+    Revoke {
+        /// The token, or its ID
+        token: String,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum TenantCommand {
+    /// List tenants with their quotas and totals
+    List,
+    /// Replace a tenant's quotas; an omitted quota is unlimited
+    SetQuotas {
+        name: String,
+        /// The most bytes of uploads
+        #[arg(long, value_name = "N")]
+        storage_bytes: Option<u64>,
+        /// The most unfinished jobs
+        #[arg(long, value_name = "N")]
+        unfinished_job_count: Option<u32>,
+        /// The most steps in unfinished jobs
+        #[arg(long, value_name = "N")]
+        queued_step_count: Option<u64>,
+    },
+}
+
+fn format_token(record: &TokenRecord) -> String {
+    record.token.clone().unwrap_or_else(|| {
+        let state = if record.is_revoked { "revoked" } else { "active" };
+        format!("{}  {}  {}  {state}", record.id, record.tenant, record.role.as_str())
+    })
+}
+
+fn format_tenant(TenantRecord { name, quotas, job_count, price, .. }: &TenantRecord) -> String {
+    let format_quota = |quota: Option<u64>| quota.map_or("unlimited".into(), |n| n.to_string());
+    format!(
+        "{name}: {job_count} jobs, {price} credits; quotas: storage_bytes {}, \
+         unfinished_job_count {}, queued_step_count {}",
+        format_quota(quotas.storage_bytes),
+        format_quota(quotas.unfinished_job_count.map(u64::from)),
+        format_quota(quotas.queued_step_count),
+    )
+}
+
+impl Context {
+    pub(super) async fn manage_tokens(&mut self, command: TokenCommand) -> anyhow::Result<()> {
+        let records = match command {
+            TokenCommand::Create { tenant, role } => {
+                let role = match role {
+                    RoleName::Admin => Role::Admin,
+                    RoleName::Submitter => Role::Submitter,
+                    RoleName::Auditor => Role::Auditor,
+                };
+                vec![self.client.create_token(&TokenRequest { tenant, role }).await?]
+            }
+            TokenCommand::List => self.client.list_tokens().await?,
+            TokenCommand::Revoke { token } => {
+                let id = token.parse().unwrap_or_else(|_| compute_token_id(&token));
+                vec![self.client.revoke_token(id).await?]
+            }
+        };
+        for record in &records {
+            self.output.write_record(record, || format_token(record))?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn manage_tenants(&mut self, command: TenantCommand) -> anyhow::Result<()> {
+        let records = match command {
+            TenantCommand::List => self.client.list_tenants().await?,
+            TenantCommand::SetQuotas {
+                name,
+                storage_bytes,
+                unfinished_job_count,
+                queued_step_count,
+            } => {
+                let quotas = Quotas { storage_bytes, unfinished_job_count, queued_step_count };
+                vec![self.client.set_quotas(&name, &quotas).await?]
+            }
+        };
+        for record in &records {
+            self.output.write_record(record, || format_tenant(record))?;
+        }
+        Ok(())
+    }
+}
+
+fn compute_token_id(token: &str) -> Hash {
+    Kind::Blob.hash_bytes(token.as_bytes())
+}

@@ -1,0 +1,96 @@
+//! `estimate` and `usage`.
+
+use super::{Context, jobs::GraphArguments};
+use crate::{graph_source::GraphSource, output::format_status};
+use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage};
+use indicatif::HumanBytes;
+use serde_json::json;
+use std::io::Write;
+
+const CSV_COLUMNS: [&str; 9] = [
+    "job",
+    "state",
+    "submitted_at_ms",
+    "procedure",
+    "execution_count",
+    "fuel",
+    "input_bytes",
+    "output_bytes",
+    "price",
+];
+
+/// No column holds a user's text, so no cell can be a formula. A job that executed nothing has one
+/// row without a procedure.
+fn write_csv(usage: &[JobUsage], output: impl Write) -> csv::Result<()> {
+    let mut writer = csv::Writer::from_writer(output);
+    writer.write_record(CSV_COLUMNS)?;
+    let empty_usage = [ProcedureUsage::default()];
+    for JobUsage { status, procedures } in usage {
+        for item in if procedures.is_empty() { &empty_usage[..] } else { procedures } {
+            let job = (status.job.to_string(), status.state.as_str(), status.submitted_at_ms);
+            let counts = [item.execution_count, item.fuel, item.input_bytes, item.output_bytes];
+            writer.serialize((job, &item.procedure, counts, item.price))?;
+        }
+    }
+    Ok(writer.flush()?)
+}
+
+fn format_usage(usage: &JobUsage) -> String {
+    let lines = usage.procedures.iter().map(|item| {
+        format!(
+            "\n  procedure {:.16}: {} executions, {} fuel, {} read, {} written, {} credits",
+            item.procedure,
+            item.execution_count,
+            item.fuel,
+            HumanBytes(item.input_bytes),
+            HumanBytes(item.output_bytes),
+            item.price,
+        )
+    });
+    format_status(&usage.status) + &lines.collect::<String>()
+}
+
+impl Context {
+    pub(super) async fn print_usage(&mut self, is_csv: bool, is_json: bool) -> anyhow::Result<()> {
+        let usage = self.client.get_usage().await?;
+        if is_csv {
+            return Ok(write_csv(&usage, &mut self.output)?);
+        }
+        usage.iter().try_for_each(|job| self.output.write_record(job, || format_usage(job)))?;
+        if !is_json {
+            let price: u64 = usage.iter().map(|job| job.status.price).sum();
+            writeln!(self.output, "total: {} jobs, {price} credits", usage.len())?;
+        }
+        Ok(())
+    }
+
+    /// Uploads nothing.
+    pub(super) async fn estimate_graph(
+        &mut self,
+        arguments: &GraphArguments,
+    ) -> anyhow::Result<()> {
+        let source = GraphSource::read(&arguments.graph)?;
+        let graph = source.build_offline(arguments.get_retention())?;
+        let estimate = self.client.estimate_graph(&graph).await;
+        let Estimate { steps, estimated_price, unpriced_step_count } =
+            estimate.map_err(|error| source.explain_error(error))?;
+        for step in &steps {
+            let state = if step.is_answered { "answered  " } else { "unanswered" };
+            self.output.write_record(step, || format!("{state}  {}", step.name))?;
+        }
+        let step_count = steps.len();
+        let answered_step_count = steps.iter().filter(|step| step.is_answered).count();
+        let summary = json!({
+            "step_count": step_count,
+            "answered_step_count": answered_step_count,
+            "estimated_price": estimated_price,
+            "unpriced_step_count": unpriced_step_count,
+        });
+        Ok(self.output.write_record(&summary, || {
+            format!(
+                "{answered_step_count} of {step_count} steps are answered; the rest cost about \
+                 {estimated_price} credits, plus {unpriced_step_count} steps of unknown cost"
+            )
+        })?)
+    }
+}

@@ -1,0 +1,121 @@
+//! `run`, `submit` and `wait`.
+
+use super::Context;
+use crate::{ExitStatus, graph_source::GraphSource};
+use anyhow::ensure;
+use clap::{Args, ValueEnum};
+use hashfold_client::api::{JobOptions, JobReport, JobState};
+use hashfold_client::graph_file::Retention;
+use hashfold_client::validate_output_names;
+use hashfold_model::Graph;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RetainedSteps {
+    /// The steps marked "output", or else those that nothing consumes
+    Outputs,
+    /// Every step
+    All,
+}
+
+#[derive(Args)]
+pub struct GraphArguments {
+    /// A graph file, or - for standard input
+    pub graph: PathBuf,
+    /// The steps to return
+    #[arg(long, value_enum, default_value = "outputs", value_name = "STEPS")]
+    retain: RetainedSteps,
+}
+
+impl GraphArguments {
+    pub fn get_retention(&self) -> Retention {
+        match self.retain {
+            RetainedSteps::Outputs => Retention::Outputs,
+            RetainedSteps::All => Retention::All,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct SubmissionArguments {
+    #[command(flatten)]
+    graph: GraphArguments,
+    /// Execute every step on two nodes before anything is returned
+    #[arg(long)]
+    execute_twice: bool,
+    /// Stop the job when its price reaches this many credits
+    #[arg(long, value_name = "CREDITS")]
+    budget: Option<u64>,
+}
+
+impl SubmissionArguments {
+    fn get_options(&self) -> JobOptions {
+        JobOptions { execute_twice: self.execute_twice, budget: self.budget }
+    }
+}
+
+impl Context {
+    /// Reads the graph and uploads its files.
+    async fn prepare_graph(
+        &self,
+        arguments: &GraphArguments,
+    ) -> anyhow::Result<(GraphSource, Graph)> {
+        let source = GraphSource::read(&arguments.graph)?;
+        let mut file = source.parse()?;
+        let path = arguments.graph.display();
+        ensure!(file.step_count() > 0, r#"{path}: the graph has no "procedure" or "select" line"#);
+        let upload = self.client.upload_files(&mut file, &source.directory).await;
+        upload.map_err(|error| source.explain_error(error))?;
+        let graph = source.convert_file(file, arguments.get_retention())?;
+        Ok((source, graph))
+    }
+
+    pub(super) async fn run_job(
+        &mut self,
+        arguments: &SubmissionArguments,
+        output_directory: Option<&Path>,
+    ) -> anyhow::Result<ExitStatus> {
+        let (source, graph) = self.prepare_graph(&arguments.graph).await?;
+        if output_directory.is_some() {
+            let outputs = graph.labels().iter().filter(|label| label.is_output);
+            validate_output_names(outputs.map(|label| &*label.name))?;
+        }
+        let report = self.client.run_graph(&graph, &arguments.get_options()).await;
+        self.finish_job(&report.map_err(|error| source.explain_error(error))?, output_directory)
+            .await
+    }
+
+    pub(super) async fn submit_job(
+        &mut self,
+        arguments: &SubmissionArguments,
+    ) -> anyhow::Result<()> {
+        let (source, graph) = self.prepare_graph(&arguments.graph).await?;
+        let status = self.client.submit_graph(&graph, &arguments.get_options()).await;
+        let status = status.map_err(|error| source.explain_error(error))?;
+        Ok(self.output.write_record(&status, || status.job.to_string())?)
+    }
+
+    /// Downloads and prints the outputs. They are printed even if the download fails.
+    pub(super) async fn finish_job(
+        &mut self,
+        report: &JobReport,
+        output_directory: Option<&Path>,
+    ) -> anyhow::Result<ExitStatus> {
+        let mut download = Ok(());
+        if let Some(directory) = output_directory {
+            let outputs = report.outputs.iter();
+            let outputs =
+                outputs.filter_map(|answer| answer.name.as_deref().zip(answer.get_result()));
+            download = self.client.download_outputs(&outputs.collect::<Vec<_>>(), directory).await;
+        }
+        self.progress.clear();
+        self.output.write_answers(&report.outputs)?;
+        self.output.write_status(&report.status)?;
+        download?;
+        let job_status = match report.status.state {
+            JobState::Succeeded => ExitStatus::Success,
+            _ => ExitStatus::StepFailed,
+        };
+        Ok(job_status.max(ExitStatus::from_answers(&report.outputs)))
+    }
+}

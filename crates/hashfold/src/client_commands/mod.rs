@@ -1,0 +1,170 @@
+//! The commands that talk to a cluster.
+
+mod administration;
+mod billing;
+mod jobs;
+mod objects;
+mod results;
+
+use crate::{ExitStatus, arguments::GlobalOptions, output::Output, progress::ProgressDisplay};
+use administration::{TenantCommand, TokenCommand};
+use clap::Subcommand;
+use hashfold_client::Client;
+use hashfold_model::{Hash, JobId};
+use jobs::{GraphArguments, SubmissionArguments};
+use std::{io::Write, path::PathBuf};
+
+/// Enough to fill a fast link with TLS, and few enough to start quickly.
+const WORKER_THREAD_COUNT: usize = 4;
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Submit a graph and wait for its outputs
+    Run {
+        #[command(flatten)]
+        submission: SubmissionArguments,
+        /// Download each output to DIR/NAME
+        #[arg(long, value_name = "DIR")]
+        output_directory: Option<PathBuf>,
+    },
+    /// Submit a graph, and return once the job is accepted
+    Submit(SubmissionArguments),
+    /// Wait for a job's outputs
+    Wait {
+        job: JobId,
+        /// Download each output to DIR/NAME
+        #[arg(long, value_name = "DIR")]
+        output_directory: Option<PathBuf>,
+    },
+    /// Print a job's state and counters
+    Status { job: JobId },
+    /// Stop a job
+    Cancel { job: JobId },
+    /// List the tenant's jobs, newest first
+    Jobs {
+        /// The most jobs to list
+        #[arg(long, default_value_t = 50)]
+        limit: usize,
+        /// The number of newer jobs to omit
+        #[arg(long, default_value_t = 0)]
+        skip: u64,
+    },
+    /// Store files or directories durably
+    Put {
+        #[arg(required = true, value_name = "PATH")]
+        paths: Vec<PathBuf>,
+    },
+    /// Download and verify a blob or tree
+    Get {
+        hash: Hash,
+        /// The file or directory to write [default: standard output]
+        #[arg(short, long, value_name = "PATH")]
+        output: Option<PathBuf>,
+    },
+    /// Store a graph's files, and write the graph with their hashes
+    Upload {
+        graph: PathBuf,
+        /// The graph file to write
+        #[arg(short, long, value_name = "NEW_GRAPH")]
+        output: PathBuf,
+    },
+    /// Find results that were returned before, without running anything
+    Lookup {
+        /// Computation hashes [default: one on each line of standard input]
+        #[arg(value_name = "COMPUTATION")]
+        computations: Vec<Hash>,
+    },
+    /// Return the result of any step of an earlier graph
+    Eval { computation: Hash },
+    /// Execute a step again on another node, and compare the results
+    Verify {
+        computation: Hash,
+        /// Also execute every step that it depends on
+        #[arg(long)]
+        ancestry: bool,
+    },
+    /// List determinism faults with their evidence and affected outputs
+    Faults,
+    /// Show which steps are already answered, and what the rest would cost
+    Estimate(GraphArguments),
+    /// Print the tenant's bill, by job and procedure
+    Usage {
+        /// Write CSV with one row for each job and procedure
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
+    },
+    /// Create, list and revoke tokens
+    #[command(subcommand)]
+    Token(TokenCommand),
+    /// List tenants and set their quotas
+    #[command(subcommand)]
+    Tenant(TenantCommand),
+}
+
+/// What every client command uses.
+struct Context {
+    client: Client,
+    output: Output,
+    progress: ProgressDisplay,
+}
+
+pub fn run_client_command(
+    global: &GlobalOptions,
+    command: ClientCommand,
+) -> anyhow::Result<ExitStatus> {
+    let (progress, client) = ProgressDisplay::attach(&crate::connection::connect(global)?);
+    let mut context = Context { client, output: Output::new(global.json), progress };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKER_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let status = runtime.block_on(context.dispatch_command(command, global.json));
+    runtime.shutdown_background();
+    context.progress.clear();
+    context.output.flush()?;
+    status
+}
+
+impl Context {
+    async fn dispatch_command(
+        &mut self,
+        command: ClientCommand,
+        is_json: bool,
+    ) -> anyhow::Result<ExitStatus> {
+        use ClientCommand::*;
+        match command {
+            Run { submission, output_directory } => {
+                return self.run_job(&submission, output_directory.as_deref()).await;
+            }
+            Wait { job, output_directory } => {
+                let report = self.client.wait_for_report(job).await?;
+                return self.finish_job(&report, output_directory.as_deref()).await;
+            }
+            Lookup { computations } => return self.lookup_results(computations).await,
+            Eval { computation } => {
+                let result = self.client.evaluate_step(computation).await;
+                return self.print_answer(computation, result);
+            }
+            Verify { computation, ancestry } => {
+                let result = self.client.verify_step(computation, ancestry).await;
+                return self.print_answer(computation, result);
+            }
+            Submit(submission) => self.submit_job(&submission).await?,
+            Status { job } => self.output.write_status(&self.client.get_job_status(job).await?)?,
+            Cancel { job } => self.output.write_status(&self.client.cancel_job(job).await?)?,
+            Jobs { limit, skip } => {
+                let jobs = self.client.list_jobs(skip, limit).await?;
+                jobs.iter().try_for_each(|status| self.output.write_status(status))?;
+            }
+            Put { paths } => self.put_paths(&paths).await?,
+            Get { hash, output } => self.get_object(hash, output.as_deref(), is_json).await?,
+            Upload { graph, output } => self.upload_graph(&graph, &output).await?,
+            Faults => self.list_faults().await?,
+            Estimate(graph) => self.estimate_graph(&graph).await?,
+            Usage { csv } => self.print_usage(csv, is_json).await?,
+            Token(command) => self.manage_tokens(command).await?,
+            Tenant(command) => self.manage_tenants(command).await?,
+        }
+        Ok(ExitStatus::Success)
+    }
+}

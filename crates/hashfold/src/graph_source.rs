@@ -1,0 +1,81 @@
+//! Reads the graph file that a command names, and attributes errors to its lines.
+
+use crate::{ExitStatus, output::Output};
+use anyhow::{Context, anyhow};
+use hashfold_client::api::ErrorCode;
+use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file};
+use hashfold_client::{ClientError, hash_paths, resolve_files};
+use hashfold_model::{Graph, Hash};
+use serde::Serialize;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+pub struct GraphSource {
+    path: PathBuf,
+    /// The base of relative paths in `file` lines.
+    pub directory: PathBuf,
+    bytes: Vec<u8>,
+}
+
+impl GraphSource {
+    /// `-` is standard input. The paths in a pipe are relative to the working directory.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let path = if path == "-" { Path::new("/dev/stdin") } else { path };
+        let bytes =
+            read_graph_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let has_directory = path.is_file() && !path.starts_with("/dev");
+        let directory = path.parent().filter(|_| has_directory).unwrap_or(Path::new(""));
+        Ok(Self { path: path.into(), directory: directory.into(), bytes })
+    }
+
+    pub fn parse(&self) -> anyhow::Result<GraphFile<'_>> {
+        GraphFile::parse(&self.bytes).map_err(|error| self.explain_error(error.into()))
+    }
+
+    pub fn convert_file(&self, file: GraphFile<'_>, retention: Retention) -> anyhow::Result<Graph> {
+        file.into_graph(retention).map_err(|error| self.explain_error(error.into()))
+    }
+
+    /// Builds the graph with the hashes of its files, which are not uploaded.
+    pub fn build_offline(&self, retention: Retention) -> anyhow::Result<Graph> {
+        let mut file = self.parse()?;
+        let files = file.list_files();
+        let paths: Vec<_> = files.iter().map(|file| self.directory.join(file.path)).collect();
+        resolve_files(&mut file, hash_paths(&paths, &|_| {}))
+            .map_err(|error| self.explain_error(error))?;
+        self.convert_file(file, retention)
+    }
+
+    /// Adds the file's path to an error about a line, and the line to an unknown hash.
+    pub fn explain_error(&self, error: ClientError) -> anyhow::Error {
+        let line_error = match &error {
+            ClientError::GraphFile(error) => Some(error.clone()),
+            ClientError::Rejected(body) if body.code == ErrorCode::UnknownObjects => {
+                let file = GraphFile::parse(&self.bytes).ok();
+                file.zip(body.hashes.first()).and_then(|(file, hash)| {
+                    let message = format!("unknown hash {hash}: the tenant has no such object");
+                    Some(file.create_error(file.find_hash_line(*hash)?, &message))
+                })
+            }
+            _ => None,
+        };
+        line_error.map_or_else(|| error.into(), |error| anyhow!("{}: {error}", self.path.display()))
+    }
+}
+
+pub fn print_hashes(path: &Path, is_json: bool) -> anyhow::Result<ExitStatus> {
+    #[derive(Serialize)]
+    struct Record<'a> {
+        name: &'a str,
+        computation: Hash,
+    }
+    let graph = GraphSource::read(path)?.build_offline(Retention::Outputs)?;
+    let hashes = graph.compute_hashes();
+    let mut output = Output::new(is_json);
+    for label in graph.labels() {
+        let (name, computation) = (&*label.name, hashes[label.step as usize]);
+        output.write_record(&Record { name, computation }, || format!("{computation}  {name}"))?;
+    }
+    output.flush()?;
+    Ok(ExitStatus::Success)
+}

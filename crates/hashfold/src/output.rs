@@ -1,0 +1,118 @@
+//! Standard output, as JSON Lines or as text.
+
+use hashfold_client::api::{Answer, AnswerStatus, JobStatus};
+use indicatif::HumanBytes;
+use serde::Serialize;
+use std::borrow::Cow;
+use std::io::{self, BufWriter, Write};
+
+/// Buffered. Once the reader has closed the pipe, as `head` does, further output is discarded.
+pub struct Output {
+    writer: BufWriter<PipeWriter>,
+    is_json: bool,
+}
+
+struct PipeWriter(io::Stdout);
+
+fn ignore_closed_pipe<T>(result: io::Result<T>, value: T) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(value),
+        result => result,
+    }
+}
+
+impl Write for PipeWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        ignore_closed_pipe(self.0.write(bytes), bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        ignore_closed_pipe(self.0.flush(), ())
+    }
+}
+
+impl Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
+}
+
+/// Escapes control characters other than newlines and tabs, so that names and a step's standard
+/// error cannot control the terminal.
+pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
+    let is_unsafe = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+    if !text.contains(is_unsafe) {
+        return text.into();
+    }
+    let escape = |character: char| match is_unsafe(character) {
+        true => character.escape_default().to_string(),
+        false => character.to_string(),
+    };
+    text.chars().map(escape).collect::<String>().into()
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { writer: BufWriter::with_capacity(64 << 10, PipeWriter(io::stdout())), is_json }
+    }
+
+    /// Writes `record` with `--json`, and otherwise the result of `format_text`.
+    pub fn write_record(
+        &mut self,
+        record: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> io::Result<()> {
+        if self.is_json {
+            serde_json::to_writer(&mut self.writer, record)?;
+        } else {
+            self.writer.write_all(escape_control_characters(&format_text()).as_bytes())?;
+        }
+        self.writer.write_all(b"\n")
+    }
+
+    pub fn write_answers(&mut self, answers: &[Answer]) -> io::Result<()> {
+        answers
+            .iter()
+            .try_for_each(|answer| self.write_record(&answer.to_record(), || format_answer(answer)))
+    }
+
+    pub fn write_status(&mut self, status: &JobStatus) -> io::Result<()> {
+        self.write_record(status, || format_status(status))
+    }
+}
+
+fn format_answer(Answer { name, computation, status }: &Answer) -> String {
+    let label = name.clone().unwrap_or_else(|| computation.to_string());
+    let indent = |error: &str| error.trim_end().replace('\n', "\n    ");
+    match status {
+        AnswerStatus::Ok(result) => {
+            let text = format!("{label}  ok  result {}  {}", result.hash, HumanBytes(result.size));
+            if name.is_some() { format!("{text}  computation {computation}") } else { text }
+        }
+        AnswerStatus::Failed(error) => format!("{label}  failed: {}", indent(error)),
+        AnswerStatus::DeterminismFault(error) => {
+            format!("{label}  determinism fault: {}", indent(error))
+        }
+        AnswerStatus::NotFound => format!("{label}  not found"),
+    }
+}
+
+pub fn format_status(status: &JobStatus) -> String {
+    let JobStatus { job, state, step_count, execution_count, memo_hit_count, price, .. } = status;
+    let steps = match state.is_finished() {
+        true => step_count.to_string(),
+        false => format!("{}/{step_count}", status.finished_step_count),
+    };
+    let waiting = status.waiting_for.as_ref().map(|cause| format!("; waiting for {cause}"));
+    format!(
+        "job {job} {}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
+         {} transferred, {price} credits{}",
+        state.as_str(),
+        HumanBytes(status.transferred_bytes),
+        waiting.unwrap_or_default(),
+    )
+}
