@@ -106,6 +106,13 @@ impl ClusterView {
         if segment == self.ring.len() { 0 } else { segment }
     }
 
+    /// The first and last position of the segment of `position`, cut at the ends of the ring.
+    pub fn get_segment_bounds(&self, position: Position) -> (Position, Position) {
+        let segment = self.ring.partition_point(|(point, _)| *point < position);
+        let first = segment.checked_sub(1).map_or(0, |previous| self.ring[previous].0 + 1);
+        (first, self.ring.get(segment).map_or(Position::MAX, |(point, _)| *point))
+    }
+
     pub fn segment_count(&self) -> usize {
         self.ring.len()
     }

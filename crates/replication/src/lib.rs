@@ -1,0 +1,295 @@
+//! Replicated records and objects, transfers between nodes, and repair.
+//!
+//! This crate does not depend on the control log: it follows a [`ClusterView`] and reports
+//! conflicts to a [`FaultReporter`]. `docs/replication.md` describes the protocols.
+
+mod messages;
+mod objects;
+mod placement;
+mod quorum;
+mod records;
+mod repair;
+mod state;
+#[cfg(test)]
+mod tests;
+mod transfer;
+mod types;
+
+pub use transfer::TransferMeter;
+pub use types::{
+    DeletionPlan, DeletionStatus, Effort, FaultReporter, Health, LocateError, Location, Missing,
+    PersistError, QuotaExceeded, ReplicationOptions, Revocation, StoreError, Unavailable,
+};
+
+use bytes::Bytes;
+use futures::Stream;
+use hashfold_model::{
+    ClusterView, Handle, Hash, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
+};
+use hashfold_store::{Disk, ObjectStore};
+use hashfold_transport::{Tasks, Transport};
+use objects::Offer;
+use parking_lot::Mutex;
+use placement::PlacementHistory;
+use records::RecordTable;
+use state::State;
+use std::sync::Arc;
+use tokio::sync::{broadcast, watch};
+
+const UPLOAD_EVENT_CAPACITY: usize = 1024;
+
+/// One node's access to the cluster's records and objects. Every method is cancel-safe, and
+/// methods that take a list return one result for each item, in the same order.
+#[derive(Clone)]
+pub struct Replication {
+    state: Arc<State>,
+}
+
+impl Replication {
+    pub fn start(
+        options: ReplicationOptions,
+        disk: Arc<dyn Disk>,
+        store: Arc<ObjectStore>,
+        transport: Transport,
+        tasks: Tasks,
+        view: watch::Receiver<Arc<ClusterView>>,
+        reporter: Arc<dyn FaultReporter>,
+    ) -> hashfold_store::Result<Self> {
+        let placement_history = Mutex::new(PlacementHistory::new(view.borrow().clone()));
+        let state = Arc::new(State {
+            options,
+            local_index: transport.get_local_index(),
+            step_table: RecordTable::open(disk.clone(), "step_records", &tasks)?,
+            object_table: RecordTable::open(disk, "object_records", &tasks)?,
+            transport,
+            tasks,
+            store,
+            view,
+            placement_history,
+            reporter,
+            reported_keys: Mutex::default(),
+            incoming_uploads: Default::default(),
+            inventory: Default::default(),
+            upload_events: broadcast::Sender::new(UPLOAD_EVENT_CAPACITY),
+            transfers: Default::default(),
+            repair: Default::default(),
+        });
+        records::register_handlers(&state);
+        objects::register_handlers(&state);
+        transfer::register_handlers(&state);
+        repair::start_tasks(&state);
+        Ok(Self { state })
+    }
+
+    /// The state, for a call that background work should yield to.
+    fn begin_foreground_work(&self) -> &Arc<State> {
+        self.state.repair.note_foreground_work();
+        &self.state
+    }
+
+    /// An unreachable record is a miss. A record that is read may not be acknowledged yet.
+    pub async fn read_step_records(
+        &self,
+        keys: &[Hash],
+        effort: Effort,
+    ) -> Vec<Option<StepRecord>> {
+        let state = self.begin_foreground_work();
+        match effort {
+            Effort::Fast => state.read_records(keys).await,
+            Effort::Thorough => {
+                let has_outcome = |record: &StepRecord| !record.evidence.is_empty();
+                let results = state.search_records(keys, has_outcome).await;
+                results.into_iter().map(|(record, _)| record).collect()
+            }
+        }
+    }
+
+    /// Syncs each record on three replicas (I6, I8), and returns the union of their sets. A
+    /// conflict is reported before it returns.
+    pub async fn write_step_records(
+        &self,
+        records: Vec<(Hash, StepRecord)>,
+    ) -> Result<Vec<StepRecord>, Unavailable> {
+        self.begin_foreground_work().write_records(records).await
+    }
+
+    /// Finds durable objects. With a `tenant`, only those that are granted to it.
+    pub async fn locate_objects(
+        &self,
+        tenant: Option<TenantId>,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        self.begin_foreground_work().locate_objects(tenant, hashes).await
+    }
+
+    /// Stores an upload at one position. See [`Self::store_placed_objects`].
+    pub async fn store_objects(
+        &self,
+        tenant: TenantId,
+        position: Position,
+        objects: Vec<Object>,
+    ) -> Result<(), StoreError> {
+        let objects = objects.into_iter().map(|object| (object, position));
+        self.store_placed_objects(tenant, objects.collect()).await
+    }
+
+    /// Stores an upload on three nodes, and grants it to `tenant` (I8). Each entry of a tree must
+    /// be granted already or be among `objects`, in any order.
+    pub async fn store_placed_objects(
+        &self,
+        tenant: TenantId,
+        objects: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        self.begin_foreground_work().store_objects(tenant, objects).await
+    }
+
+    /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
+    /// `expected_hash`.
+    pub async fn store_stream(
+        &self,
+        tenant: TenantId,
+        position: Position,
+        expected_hash: Option<Hash>,
+        body: impl Stream<Item = std::io::Result<Bytes>>,
+    ) -> Result<Handle, StoreError> {
+        self.begin_foreground_work().store_stream(tenant, position, expected_hash, body).await
+    }
+
+    /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.
+    pub async fn restore_objects(
+        &self,
+        tenant: TenantId,
+        objects: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        let offers =
+            objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
+        self.state.store_offers(tenant, offers.collect(), &Map::default()).await.map(drop)
+    }
+
+    /// Yields the uploads that this node has acknowledged. A slow receiver misses some.
+    pub fn subscribe_uploads(&self) -> broadcast::Receiver<Arc<Vec<Location>>> {
+        self.state.upload_events.subscribe()
+    }
+
+    /// Confirms each result, with everything that it reaches, on three voters, and grants it to
+    /// `tenant` permanently. An object that is not durable yet is fetched to this node first.
+    pub async fn persist_objects(
+        &self,
+        tenant: TenantId,
+        objects: Vec<Location>,
+    ) -> Vec<Result<(), PersistError>> {
+        self.begin_foreground_work().persist_objects(tenant, objects, true).await
+    }
+
+    /// Like [`Self::persist_objects`] for objects that are already granted to `tenant`, and stay
+    /// deletable. It restores three copies at once, without waiting for repair.
+    pub async fn confirm_objects(
+        &self,
+        tenant: TenantId,
+        objects: Vec<Location>,
+    ) -> Vec<Result<(), PersistError>> {
+        self.state.persist_objects(tenant, objects, false).await
+    }
+
+    /// Brings objects into the local cache, each once however many callers ask. Pin an object
+    /// first if it must not be evicted before it is read.
+    pub async fn fetch_objects(
+        &self,
+        objects: Vec<Location>,
+        meter: &TransferMeter,
+    ) -> Vec<Result<(), Missing>> {
+        self.begin_foreground_work().fetch_objects(objects, meter).await
+    }
+
+    /// Like [`Self::fetch_objects`], with everything that a tree reaches. An error names one
+    /// missing object.
+    pub async fn fetch_closures(
+        &self,
+        objects: Vec<Location>,
+        meter: &TransferMeter,
+    ) -> Vec<Result<(), Missing>> {
+        self.begin_foreground_work().fetch_closures(objects, meter).await
+    }
+
+    /// Returns a tree, a thunk or a blob of at most one chunk, by its hash alone.
+    pub async fn fetch_by_hash(
+        &self,
+        hash: Hash,
+        hints: NodeList,
+        meter: &TransferMeter,
+    ) -> Result<Object, Missing> {
+        self.begin_foreground_work().fetch_by_hash(hash, hints, meter).await
+    }
+
+    /// Returns verified bytes of `blob`, cut at its end. Only the covering chunks move, with
+    /// read-ahead when consecutive calls are sequential. Reads aligned to chunks are not copied.
+    pub async fn read_range(
+        &self,
+        blob: &Location,
+        offset: u64,
+        length: u64,
+        meter: &TransferMeter,
+    ) -> Result<Bytes, Missing> {
+        self.begin_foreground_work().read_range(blob, offset, length, meter).await
+    }
+
+    /// The total size of the distinct blobs that are granted to `tenant`, uploads and results.
+    /// It asks every node.
+    pub async fn measure_stored_bytes(&self, tenant: TenantId) -> Result<u64, Unavailable> {
+        Ok(self.state.read_inventory(tenant, false).await?.blob_bytes)
+    }
+
+    /// Admits an upload of `size_bytes` under a quota, usually without a message. Uploads through
+    /// other nodes are counted some seconds late.
+    pub async fn reserve_storage(
+        &self,
+        tenant: TenantId,
+        limit_bytes: u64,
+        size_bytes: u64,
+    ) -> Result<(), QuotaExceeded> {
+        self.state.reserve_storage(tenant, limit_bytes, size_bytes).await
+    }
+
+    /// Decides which of `hashes` can be deleted, and changes nothing. `used_hashes` are the objects
+    /// that the tenant's unfinished jobs and publications name. With `is_recursive`, the entries
+    /// of trees are candidates too.
+    pub async fn plan_deletion(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        is_recursive: bool,
+        used_hashes: &Set<Hash>,
+    ) -> Result<DeletionPlan, Unavailable> {
+        self.state.plan_deletion(tenant, hashes, is_recursive, used_hashes).await
+    }
+
+    /// Applies a plan, and removes the bytes for which no grant remains. It is idempotent.
+    pub async fn revoke_grants(
+        &self,
+        tenant: TenantId,
+        revocations: &[Revocation],
+    ) -> Result<(), Unavailable> {
+        self.state.revoke_grants(tenant, revocations).await
+    }
+
+    /// Requires a grant, outside `pending_revocations`, for everything that `roots` reach. Unlike
+    /// [`Self::locate_objects`] it is not misled by one replica that missed a deletion, or by a
+    /// tree that was uploaded while its entry was deleted. An error names one object.
+    pub async fn authorize_closures(
+        &self,
+        tenant: TenantId,
+        roots: Vec<Location>,
+        pending_revocations: &[Revocation],
+    ) -> Result<(), (Hash, LocateError)> {
+        self.begin_foreground_work().authorize_closures(tenant, roots, pending_revocations).await
+    }
+
+    pub fn get_health(&self) -> Health {
+        self.state.get_health()
+    }
+
+    /// Resolves once this node is draining and has handed off every record and durable object.
+    pub async fn wait_until_drained(&self) {
+        self.state.wait_until_drained().await;
+    }
+}

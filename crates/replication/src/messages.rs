@@ -1,0 +1,184 @@
+//! Every message of this crate. A reply of `None` is a refusal, which the caller treats as a
+//! failed call.
+
+use crate::records::{PackedEntries, PackedKeys, TableId};
+use bytes::Bytes;
+use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, Position, TenantId};
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+
+/// Methods from 250 are the same requests on the bulk lane.
+macro_rules! declare_rpcs {
+    ($($method:literal: $request:ty => $reply:ty,)*) => {$(
+        impl Rpc for $request {
+            const METHOD: u16 = $method;
+            const LANE: Lane = Lane::Small;
+            type Reply = Option<$reply>;
+        }
+    )*};
+}
+
+declare_rpcs! {
+    200: WriteRecords => PackedEntries,
+    201: ReadRecords => PackedEntries,
+    202: CompareRecords => Comparison,
+    210: StoreReplicas => Vec<u32>,
+    211: WriteUploadChunk => (),
+    212: FinishUpload => Vec<(NodeIndex, Handle)>,
+    213: AbortUpload => (),
+    214: ReadInventory => Inventory,
+    215: ReclaimObjects => (),
+    220: ReadObjects => Vec<Content>,
+    221: ReadChunk => Bytes,
+    222: FindObjects => Vec<u32>,
+    230: RequestRepair => (),
+}
+
+/// Merges and syncs records. The reply lists only those that differ from the request afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct WriteRecords {
+    pub table: TableId,
+    pub keys: PackedKeys,
+    pub records: PackedEntries,
+}
+
+/// The reply lists the records that exist.
+#[derive(Serialize, Deserialize)]
+pub struct ReadRecords {
+    pub table: TableId,
+    pub keys: PackedKeys,
+}
+
+/// Compares the records whose keys are in `first_key..=last_key`.
+#[derive(Serialize, Deserialize)]
+pub struct CompareRecords {
+    pub table: TableId,
+    pub first_key: Hash,
+    pub last_key: Hash,
+    /// The wrapping sum of the sender's fingerprints.
+    pub digest: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    /// The fingerprints of the receiver's records.
+    Different(Vec<u64>),
+}
+
+/// Makes the receiver hold synced copies. The reply lists the offsets of those that it does not.
+#[derive(Serialize, Deserialize)]
+pub struct StoreReplicas {
+    pub replicas: Vec<ReplicaOffer>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaOffer {
+    pub handle: Handle,
+    pub position: Position,
+    pub source: ReplicaSource,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ReplicaSource {
+    Inline(Bytes),
+    /// Nodes to fetch from if the receiver has no copy. With none, the offer only confirms a copy.
+    Nodes(NodeList),
+}
+
+/// Chosen at random by the node that receives the upload from a client.
+pub type UploadId = u128;
+
+/// Stores a chunk and passes it along `successors`. It is refused if no node stored it.
+#[derive(Serialize, Deserialize)]
+pub struct WriteUploadChunk {
+    pub upload: UploadId,
+    pub successors: NodeList,
+    pub index: u64,
+    pub bytes: Bytes,
+}
+
+/// The reply lists the nodes of the chain that synced the blob, with the handle that each computed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FinishUpload {
+    pub upload: UploadId,
+    pub successors: NodeList,
+    pub chunk_count: u64,
+    pub expected_hash: Option<Hash>,
+    pub position: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AbortUpload {
+    pub upload: UploadId,
+}
+
+/// The reply has one entry for each hash.
+#[derive(Serialize, Deserialize)]
+pub struct ReadObjects {
+    pub hashes: Vec<Hash>,
+    pub mode: ReadMode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// The receiver serves the object, or redirects to an earlier reader.
+    Redirectable,
+    /// The reader was redirected here, so the receiver waits for its own download.
+    Forwarded,
+    /// The receiver serves the object if it has all of it.
+    Direct,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Content {
+    Absent,
+    Object(Kind, Bytes),
+    /// The chunk hashes of a large blob, whose chunks are read with [`ReadChunk`].
+    ChunkHashes(Bytes),
+    /// The reader's nearest ancestors in the object's broadcast tree, parent first.
+    Redirect(NodeList),
+    /// The reply was full or the object is still arriving. The reader asks again.
+    Deferred,
+}
+
+/// Waits for the chunk if the receiver is downloading the blob.
+#[derive(Serialize, Deserialize)]
+pub struct ReadChunk {
+    pub hash: Hash,
+    pub index: u64,
+}
+
+/// The reply lists the offsets of the objects that the receiver has, cached or durable.
+#[derive(Serialize, Deserialize)]
+pub struct FindObjects {
+    pub hashes: PackedKeys,
+}
+
+/// The sender may lack records or replicas that it shares with the receiver.
+#[derive(Serialize, Deserialize)]
+pub struct RequestRepair {
+    /// The sender knows that it lost data, so the repair starts without a grace period.
+    pub has_lost_data: bool,
+}
+
+/// Counts the segments of which the receiver is the first holder outside `excluded_nodes`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadInventory {
+    pub tenant: TenantId,
+    pub lists_trees: bool,
+    pub excluded_nodes: Vec<NodeIndex>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    pub blob_bytes: u64,
+    /// Every tree that the receiver's records grant to the tenant.
+    pub trees: Vec<Hash>,
+}
+
+/// Makes the receiver remove its copies, after it has checked that no grant remains.
+#[derive(Serialize, Deserialize)]
+pub struct ReclaimObjects {
+    pub hashes: PackedKeys,
+}

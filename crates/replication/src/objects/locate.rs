@@ -1,0 +1,53 @@
+//! Finds objects by their records.
+
+use super::ObjectRecord;
+use crate::placement::Router;
+use crate::{LocateError, Location, state::State};
+use hashfold_model::{Hash, NodeList, TenantId};
+use std::sync::Arc;
+
+/// The recorded holders that are up or, if there are none, the nodes that repair would choose.
+fn create_location(router: &Router, hash: Hash, record: &ObjectRecord) -> Location {
+    let view = router.view();
+    let mut holders: NodeList =
+        record.placement.holders.iter().copied().filter(|node| view.is_up(*node)).collect();
+    if holders.is_empty() {
+        holders = view.select_holders(record.placement.position);
+    }
+    Location { handle: record.get_handle(hash), holders }
+}
+
+impl State {
+    pub async fn locate_objects(
+        self: &Arc<Self>,
+        tenant: Option<TenantId>,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let records = self.find_object_records(tenant, hashes).await;
+        let router = self.create_router();
+        let locations = hashes.iter().zip(records);
+        locations.map(|(hash, record)| Ok(create_location(&router, *hash, &record?))).collect()
+    }
+
+    /// Reads one replica of each record, and searches further unless it shows a grant.
+    pub async fn find_object_records(
+        self: &Arc<Self>,
+        tenant: Option<TenantId>,
+        hashes: &[Hash],
+    ) -> Vec<Result<ObjectRecord, LocateError>> {
+        let is_granted = |record: &ObjectRecord| record.is_granted(tenant);
+        let records = self.read_records(hashes).await.into_iter();
+        let mut results: Vec<_> =
+            records.map(|record| record.filter(is_granted).ok_or(LocateError::NotFound)).collect();
+        let misses = hashes.iter().zip(&mut results).filter(|(_, result)| result.is_err());
+        let (missed_hashes, misses): (Vec<Hash>, Vec<_>) = misses.unzip();
+        if !misses.is_empty() {
+            let searched = self.search_records(&missed_hashes, is_granted).await;
+            for (result, (record, status)) in misses.into_iter().zip(searched) {
+                let error = status.map_or(LocateError::Unavailable, |()| LocateError::NotFound);
+                *result = record.filter(is_granted).ok_or(error);
+            }
+        }
+        results
+    }
+}

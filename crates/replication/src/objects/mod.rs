@@ -1,0 +1,31 @@
+//! Durable objects: their replicas, and the records that locate them and grant them to tenants.
+//!
+//! A record is written only after its object's replicas are synced, and a tree's record only after
+//! its entries' records. So a crash can leave copies without a record, but never the reverse.
+
+mod deletion;
+mod inventory;
+mod locate;
+mod persist;
+mod record;
+mod replicas;
+mod stream;
+mod upload;
+
+pub use inventory::InventoryState;
+pub use record::{ObjectRecord, Placement};
+pub use replicas::Offer;
+pub use stream::IncomingUploads;
+pub use upload::group_by_height;
+
+use crate::state::State;
+use std::sync::Arc;
+
+pub fn register_handlers(state: &Arc<State>) {
+    state.serve(replicas::handle_store_replicas);
+    state.serve(stream::handle_write_chunk);
+    state.serve(stream::handle_finish);
+    state.serve(stream::handle_abort);
+    state.serve(inventory::handle_read_inventory);
+    state.serve(deletion::handle_reclaim);
+}

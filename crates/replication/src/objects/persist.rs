@@ -1,0 +1,168 @@
+//! Makes results durable: every object that they reach is confirmed on three voters, and granted.
+
+use super::upload::group_by_height;
+use super::{ObjectRecord, Offer, Placement};
+use crate::placement::SegmentCache;
+use crate::transfer::estimate_length;
+use crate::{Location, PersistError, TransferMeter, state::State};
+use hashfold_model::{ClusterView, Handle, Hash, Map, NodeList, Position, TenantId};
+use std::sync::Arc;
+
+/// Up to this length, sending the bytes again costs less than asking for a record. Such an object
+/// is placed by its hash, so that every node that persists it chooses the same holders.
+const MAX_TINY_OBJECT_BYTES: u64 = 4096;
+
+fn is_tiny(handle: &Handle) -> bool {
+    estimate_length(handle) <= MAX_TINY_OBJECT_BYTES
+}
+
+struct Replicas {
+    position: Position,
+    generation: u32,
+    holders: Result<NodeList, PersistError>,
+}
+
+impl State {
+    pub async fn persist_objects(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        roots: Vec<Location>,
+        is_result: bool,
+    ) -> Vec<Result<(), PersistError>> {
+        let root_hashes: Vec<Hash> = roots.iter().map(|root| root.handle.hash).collect();
+        let closure = self.expand_closure(roots, &TransferMeter::default()).await;
+        let mut errors: Map<Hash, PersistError> = closure
+            .missing_trees
+            .iter()
+            .map(|tree| (tree.hash, PersistError::Missing(*tree)))
+            .collect();
+        let mut objects = closure.objects;
+        objects.retain(|object| !errors.contains_key(&object.handle.hash));
+        let replicas = self.ensure_replicas(&objects, is_result).await;
+
+        let hashes = objects.iter().map(|object| object.handle.hash);
+        for indexes in group_by_height(hashes, &closure.trees) {
+            let mut records = Vec::new();
+            for index in indexes {
+                let (handle, replicas) = (objects[index].handle, &replicas[index]);
+                let mut entries =
+                    closure.trees.get(&handle.hash).into_iter().flat_map(|tree| tree.entries());
+                let entry_error = entries.find_map(|entry| errors.get(&entry.handle.hash).copied());
+                match entry_error.map_or_else(|| replicas.holders.clone(), Err) {
+                    Ok(holders) => {
+                        let mut record = ObjectRecord::new(handle, replicas.position, holders);
+                        record.placement.generation = replicas.generation;
+                        records.push((handle.hash, record.with_grant(tenant, is_result)));
+                    }
+                    Err(error) => _ = errors.insert(handle.hash, error),
+                }
+            }
+            let create_offer = |(hash, record): &(Hash, ObjectRecord)| {
+                let Placement { position, holders, .. } = record.placement.clone();
+                Offer::from_nodes(record.get_handle(*hash), position, holders)
+            };
+            let offers: Vec<Offer> = records.iter().map(create_offer).collect();
+            if self.write_object_records(records, |offset| offers[offset].clone()).await.is_err() {
+                errors.extend(
+                    offers.iter().map(|offer| (offer.handle.hash, PersistError::Unavailable)),
+                );
+            }
+        }
+        root_hashes
+            .iter()
+            .map(|hash| errors.get(hash).map_or(Ok(()), |error| Err(*error)))
+            .collect()
+    }
+
+    /// Confirms the copies of objects that are already durable, and replicates the others.
+    async fn ensure_replicas(
+        self: &Arc<Self>,
+        objects: &[Location],
+        is_result: bool,
+    ) -> Vec<Replicas> {
+        let mut replicas: Vec<Replicas> = objects
+            .iter()
+            .map(|object| Replicas {
+                position: self.choose_position(&object.handle),
+                generation: 0,
+                holders: Err(PersistError::Missing(object.handle)),
+            })
+            .collect();
+        let mut locations = objects.to_vec();
+        self.confirm_recorded_replicas(&mut locations, &mut replicas, is_result).await;
+
+        let indexes: Vec<usize> =
+            (0..objects.len()).filter(|i| replicas[*i].holders.is_err()).collect();
+        let _pins: Vec<_> =
+            indexes.iter().map(|i| self.store.pin(objects[*i].handle.hash)).collect();
+        let downloads = indexes.iter().map(|index| locations[*index].clone()).collect();
+        let fetched = self.fetch_objects(downloads, &TransferMeter::default()).await;
+        let indexes: Vec<usize> = indexes
+            .into_iter()
+            .zip(fetched)
+            .filter(|(_, result)| result.is_ok())
+            .map(|(i, _)| i)
+            .collect();
+        let offers = indexes
+            .iter()
+            .map(|i| Offer::from_local_store(objects[*i].handle, replicas[*i].position));
+        let acknowledgements = self.replicate_objects(offers.collect()).await;
+        for (offset, index) in indexes.into_iter().enumerate() {
+            // The local copy is gone if reading it revealed corruption.
+            if let Some(holders) = acknowledgements.get_holders(offset) {
+                replicas[index].holders = Ok(holders.clone());
+            } else if self.store.find_handle(&objects[index].handle.hash).is_some() {
+                replicas[index].holders = Err(PersistError::Unavailable);
+            }
+        }
+        replicas
+    }
+
+    fn choose_position(&self, handle: &Handle) -> Position {
+        match self.store.find_replica(&handle.hash) {
+            Some(replica) => replica.position,
+            None if is_tiny(handle) => handle.hash.get_prefix(),
+            None => ClusterView::find_owned_position(self.local_index, handle.hash.get_prefix()),
+        }
+    }
+
+    /// Adopts the placement of each object that has a record, and adds its holders to the hints.
+    async fn confirm_recorded_replicas(
+        self: &Arc<Self>,
+        objects: &mut [Location],
+        replicas: &mut [Replicas],
+        is_result: bool,
+    ) {
+        let needs_record = |handle: &Handle| {
+            !is_result || !is_tiny(handle) || self.store.find_handle(&handle.hash).is_none()
+        };
+        let indexes: Vec<usize> =
+            (0..objects.len()).filter(|i| needs_record(&objects[*i].handle)).collect();
+        if indexes.is_empty() {
+            return;
+        }
+        let hashes: Vec<Hash> = indexes.iter().map(|index| objects[*index].handle.hash).collect();
+        let records = self.read_records::<ObjectRecord>(&hashes).await;
+        let router = self.create_router();
+        let mut targets =
+            SegmentCache::new(router.view(), |position| router.select_write_targets(position));
+        let (mut recorded_indexes, mut queries) = (Vec::new(), Vec::new());
+        for (index, record) in indexes.into_iter().zip(records) {
+            let Some(ObjectRecord { placement, .. }) = record else { continue };
+            replicas[index].position = placement.position;
+            replicas[index].generation = placement.generation;
+            objects[index].holders.extend(placement.holders);
+            recorded_indexes.push(index);
+            let nodes = targets.get(placement.position).clone();
+            queries.push((objects[index].handle, placement.position, nodes));
+        }
+        let confirmations = self.confirm_replicas(&queries).await;
+        for ((index, holders), (_, _, nodes)) in
+            recorded_indexes.into_iter().zip(confirmations).zip(&queries)
+        {
+            if holders.len() >= router.get_required_count(nodes.len()) {
+                replicas[index].holders = Ok(holders);
+            }
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Places synced copies of objects on other nodes, and accepts theirs.
+
+use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas};
+use crate::placement::SegmentCache;
+use crate::quorum::{Acknowledgements, QuorumWrite, split_by_size};
+use crate::state::{State, log_storage_error};
+use crate::transfer::{estimate_length, is_large_blob};
+use crate::{Location, TransferMeter};
+use futures::{StreamExt, stream};
+use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, Set};
+use smallvec::smallvec;
+use std::sync::Arc;
+
+/// An offer without its object's bytes.
+const OFFER_BYTES: u64 = 64;
+const MAX_CONFIRMATION_BYTES: u64 = 512 << 10;
+const CONCURRENT_CONFIRMATION_COUNT: usize = 256;
+/// The receiver fetches a larger object in chunks.
+const MAX_INLINE_BYTES: usize = 32 << 20;
+
+/// An object to replicate.
+#[derive(Clone)]
+pub struct Offer {
+    pub handle: Handle,
+    pub position: Position,
+    pub source: Source,
+}
+
+#[derive(Clone)]
+pub enum Source {
+    Memory(Object),
+    LocalStore,
+    /// Nodes that have the object.
+    Nodes(NodeList),
+}
+
+impl Offer {
+    pub fn from_memory(object: Object, position: Position) -> Self {
+        Self { handle: object.handle(), position, source: Source::Memory(object) }
+    }
+
+    pub fn from_local_store(handle: Handle, position: Position) -> Self {
+        Self { handle, position, source: Source::LocalStore }
+    }
+
+    pub fn from_nodes(handle: Handle, position: Position, nodes: NodeList) -> Self {
+        Self { handle, position, source: Source::Nodes(nodes) }
+    }
+
+    fn estimate_size_bytes(&self) -> u64 {
+        OFFER_BYTES
+            + match &self.source {
+                Source::Memory(object) => object.bytes().len() as u64,
+                _ => estimate_length(&self.handle),
+            }
+    }
+
+    /// Reads a small local object, which saves the receiver a round trip.
+    fn encode(&self, state: &State) -> ReplicaOffer {
+        let object = match &self.source {
+            Source::Memory(object) => Some(object.clone()),
+            Source::LocalStore if !is_large_blob(&self.handle) => {
+                log_storage_error(state.store.read_object(&self.handle.hash)).flatten()
+            }
+            _ => None,
+        };
+        let source = match (object, &self.source) {
+            (Some(object), _) if object.bytes().len() <= MAX_INLINE_BYTES => {
+                ReplicaSource::Inline(object.bytes().clone())
+            }
+            (_, Source::Nodes(nodes)) => ReplicaSource::Nodes(nodes.clone()),
+            _ => ReplicaSource::Nodes(smallvec![state.local_index]),
+        };
+        ReplicaOffer { handle: self.handle, position: self.position, source }
+    }
+}
+
+/// A received offer whose inline bytes, if any, were verified.
+enum VerifiedOffer {
+    Object(Object, Position),
+    Location(Location, Position),
+    Invalid,
+}
+
+impl VerifiedOffer {
+    fn new(ReplicaOffer { handle, position, source }: ReplicaOffer) -> Self {
+        match source {
+            ReplicaSource::Nodes(holders) => Self::Location(Location { handle, holders }, position),
+            ReplicaSource::Inline(bytes) => match Object::new(handle.kind, bytes) {
+                Ok(object) if object.handle() == handle => Self::Object(object, position),
+                _ => Self::Invalid,
+            },
+        }
+    }
+}
+
+impl State {
+    /// Stores each object on the first three nodes in its order that accept it.
+    pub async fn replicate_objects(self: &Arc<Self>, offers: Arc<[Offer]>) -> Acknowledgements {
+        let mut pins = Vec::new();
+        for offer in offers.iter() {
+            if let Source::Memory(object) = &offer.source
+                && object.bytes().len() > MAX_INLINE_BYTES
+            {
+                pins.push(self.store.pin(offer.handle.hash));
+                let object = object.clone();
+                self.run_blocking(move |state| state.store.insert_cached(object)).await;
+            }
+        }
+        let items = offers.iter().map(|offer| (offer.position, offer.estimate_size_bytes()));
+        let write = QuorumWrite::new(self.create_router(), items, false);
+        write.run(self, |node, indexes| self.send_offers(node, offers.clone(), indexes)).await
+    }
+
+    /// Returns the offsets into `indexes` that `node` did not store.
+    pub async fn send_offers(
+        self: &Arc<Self>,
+        node: NodeIndex,
+        offers: Arc<[Offer]>,
+        indexes: Arc<[u32]>,
+    ) -> Option<Vec<u32>> {
+        let selected = indexes.iter().map(|index| &offers[*index as usize]);
+        if node == self.local_index {
+            let offers = selected.map(|offer| {
+                let holders = match &offer.source {
+                    Source::Memory(object) => {
+                        return VerifiedOffer::Object(object.clone(), offer.position);
+                    }
+                    Source::LocalStore => NodeList::new(),
+                    Source::Nodes(nodes) => nodes.clone(),
+                };
+                VerifiedOffer::Location(Location { handle: offer.handle, holders }, offer.position)
+            });
+            let offers = offers.collect();
+            return self.store_replicas(offers).await;
+        }
+        let (mut size_bytes, mut read_bytes) = (0, 0);
+        for offer in selected {
+            size_bytes += offer.estimate_size_bytes();
+            if matches!(offer.source, Source::LocalStore) {
+                read_bytes += offer.estimate_size_bytes();
+            }
+        }
+        let encode_offers = move |state: &Arc<Self>| {
+            indexes.iter().map(|index| offers[*index as usize].encode(state)).collect()
+        };
+        let replicas = self.run_work(read_bytes, encode_offers).await;
+        self.call(node, StoreReplicas { replicas }, size_bytes).await
+    }
+
+    /// Asks the listed nodes of each object whether they hold a synced copy. Moves no bytes, and
+    /// returns the nodes that do.
+    pub async fn confirm_replicas(
+        self: &Arc<Self>,
+        objects: &[(Handle, Position, NodeList)],
+    ) -> Vec<NodeList> {
+        let mut assignments = Map::<NodeIndex, Vec<usize>>::default();
+        for (index, (_, _, nodes)) in objects.iter().enumerate() {
+            nodes.iter().for_each(|node| assignments.entry(*node).or_default().push(index));
+        }
+        let mut calls = Vec::new();
+        for (node, indexes) in &assignments {
+            for (indexes, size_bytes) in
+                split_by_size(indexes, MAX_CONFIRMATION_BYTES, |_| OFFER_BYTES)
+            {
+                calls.push(async move {
+                    let replicas = indexes.iter().map(|index| {
+                        let (handle, position, _) = objects[*index];
+                        ReplicaOffer { handle, position, source: ReplicaSource::Nodes(smallvec![]) }
+                    });
+                    let request = StoreReplicas { replicas: replicas.collect() };
+                    (*node, indexes, self.call(*node, request, size_bytes).await)
+                });
+            }
+        }
+        let mut replies = stream::iter(calls).buffer_unordered(CONCURRENT_CONFIRMATION_COUNT);
+        let mut confirmed_nodes = vec![NodeList::new(); objects.len()];
+        while let Some((node, indexes, reply)) = replies.next().await {
+            let Some(rejected_offsets) = reply else { continue };
+            let rejected_offsets = Set::from_iter(rejected_offsets);
+            for (offset, index) in (0..).zip(indexes) {
+                if !rejected_offsets.contains(&offset) {
+                    confirmed_nodes[*index].push(node);
+                }
+            }
+        }
+        confirmed_nodes
+    }
+
+    /// Returns the offsets of the offers for which this node has no synced copy afterwards.
+    async fn store_replicas(self: &Arc<Self>, offers: Vec<VerifiedOffer>) -> Option<Vec<u32>> {
+        if !self.is_voter() {
+            return None;
+        }
+        let mut rejected_offsets = Vec::new();
+        let mut objects = Vec::new();
+        let mut promotions = Vec::new();
+        let mut downloads = Vec::new();
+        let mut pins = Vec::new();
+        let view = self.get_view();
+        let mut is_holder = SegmentCache::new(&view, |position| {
+            view.select_holders(position).contains(&self.local_index)
+        });
+        let mut has_misplaced_copy = false;
+        for (offset, offer) in (0..).zip(offers) {
+            let (hash, position) = match &offer {
+                VerifiedOffer::Object(object, position) => (object.handle().hash, *position),
+                VerifiedOffer::Location(location, position) => (location.handle.hash, *position),
+                VerifiedOffer::Invalid => {
+                    rejected_offsets.push(offset);
+                    continue;
+                }
+            };
+            // A copy that is being dropped must not justify another node's drop (I8).
+            if self.repair.is_dropping_object(&hash) {
+                rejected_offsets.push(offset);
+                continue;
+            }
+            has_misplaced_copy |= !*is_holder.get(position);
+            match offer {
+                VerifiedOffer::Object(object, _) => objects.push((object, position)),
+                VerifiedOffer::Location(location, _) => {
+                    if !location.holders.is_empty() && !self.store.is_durable(&hash) {
+                        pins.push(self.store.pin(hash));
+                        downloads.push(location);
+                    }
+                    promotions.push((offset, hash, position));
+                }
+                VerifiedOffer::Invalid => {}
+            }
+        }
+        let insert_objects = async {
+            if objects.is_empty() { Ok(()) } else { self.store.insert_durable(objects).await }
+        };
+        let promote_objects = async {
+            if promotions.is_empty() {
+                return Ok(Vec::new());
+            }
+            self.fetch_objects(downloads, &TransferMeter::default()).await;
+            let objects = promotions.iter().map(|(_, hash, position)| (*hash, *position));
+            self.store.promote_objects(objects.collect()).await
+        };
+        let (inserted, absent_hashes) = futures::join!(insert_objects, promote_objects);
+        if has_misplaced_copy {
+            self.repair.request_object_handoff();
+        }
+        log_storage_error(inserted)?;
+        let absent_hashes: Set<Hash> = log_storage_error(absent_hashes)?.into_iter().collect();
+        let absent = promotions.iter().filter(|(_, hash, _)| absent_hashes.contains(hash));
+        rejected_offsets.extend(absent.map(|(offset, _, _)| *offset));
+        Some(rejected_offsets)
+    }
+}
+
+pub async fn handle_store_replicas(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: StoreReplicas,
+) -> Option<Vec<u32>> {
+    let inline_lengths = request.replicas.iter().map(|offer| match &offer.source {
+        ReplicaSource::Inline(bytes) => bytes.len() as u64,
+        ReplicaSource::Nodes(_) => 0,
+    });
+    let size_bytes = inline_lengths.sum();
+    let verify = |_: &Arc<State>| request.replicas.into_iter().map(VerifiedOffer::new).collect();
+    let offers = state.run_work(size_bytes, verify).await;
+    state.store_replicas(offers).await
+}

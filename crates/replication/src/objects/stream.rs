@@ -1,0 +1,272 @@
+//! Stores a blob of any size by passing its chunks along a chain of its three holders.
+//!
+//! Each link carries one copy, and memory is bounded by the chunks in flight. A node that fails
+//! midway is left out, and a substitute afterwards fetches the blob from the nodes that remain.
+
+use super::Offer;
+use crate::StoreError;
+use crate::messages::{AbortUpload, FinishUpload, UploadId, WriteUploadChunk};
+use crate::state::{State, log_storage_error};
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream};
+use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, TenantId};
+use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{io, pin::pin, sync::Arc, time::Duration};
+
+const CHUNKS_IN_FLIGHT: usize = 16;
+/// A holder discards an upload that received no chunk for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_INCOMING_UPLOAD_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub struct IncomingUploads {
+    uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
+    started_count: AtomicU64,
+}
+
+struct IncomingUpload {
+    /// `None` after a storage error. The node then only forwards.
+    writer: Mutex<Option<BlobWriter>>,
+    has_successor_failed: AtomicBool,
+    is_active: AtomicBool,
+}
+
+/// Tells the chain to discard the upload, unless it finished.
+struct AbortGuard {
+    state: Arc<State>,
+    upload: UploadId,
+    chain: NodeList,
+}
+
+impl Drop for AbortGuard {
+    fn drop(&mut self) {
+        let (state, upload, chain) = (self.state.clone(), self.upload, self.chain.clone());
+        if !chain.is_empty() {
+            self.state.tasks.spawn(async move {
+                join_all(chain.iter().map(|node| state.call(*node, AbortUpload { upload }, 0)))
+                    .await;
+            });
+        }
+    }
+}
+
+/// Regroups a body into chunks of `CHUNK_BYTES`.
+struct ChunkReader<S> {
+    body: stream::Fuse<S>,
+    remainder: Bytes,
+}
+
+impl<S: Stream<Item = io::Result<Bytes>> + Unpin> ChunkReader<S> {
+    /// A shorter chunk is the last one.
+    async fn read_chunk(&mut self) -> Result<Bytes, StoreError> {
+        let chunk_bytes = CHUNK_BYTES as usize;
+        let mut chunk = BytesMut::new();
+        while chunk.len() < chunk_bytes {
+            if self.remainder.is_empty() {
+                let Some(bytes) = self.body.next().await else { break };
+                self.remainder = bytes.map_err(StoreError::Body)?;
+            }
+            if chunk.is_empty() && self.remainder.len() >= chunk_bytes {
+                return Ok(self.remainder.split_to(chunk_bytes));
+            }
+            let length = self.remainder.len().min(chunk_bytes - chunk.len());
+            if !chunk.is_empty() {
+                chunk.reserve(chunk_bytes - chunk.len());
+            }
+            chunk.extend_from_slice(&self.remainder.split_to(length));
+        }
+        Ok(chunk.freeze())
+    }
+}
+
+fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, StoreError> {
+    match expected {
+        Some(expected) if expected != handle.hash => {
+            Err(StoreError::HashMismatch { expected, actual: handle.hash })
+        }
+        _ => Ok(handle),
+    }
+}
+
+impl State {
+    pub async fn store_stream(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        position: Position,
+        expected_hash: Option<Hash>,
+        body: impl Stream<Item = io::Result<Bytes>>,
+    ) -> Result<Handle, StoreError> {
+        let body = pin!(body);
+        let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
+        let first_chunk = reader.read_chunk().await?;
+        if (first_chunk.len() as u64) < CHUNK_BYTES {
+            let size_bytes = first_chunk.len() as u64;
+            let object = self.run_work(size_bytes, |_| Object::from_blob(first_chunk)).await;
+            let handle = check_hash(expected_hash, object.handle())?;
+            return self.store_objects(tenant, vec![(object, position)]).await.map(|()| handle);
+        }
+
+        let router = self.create_router();
+        let mut chain = router.select_write_targets(position);
+        if chain.is_empty() {
+            chain.extend(router.select_substitute(position, &[]));
+        }
+        chain.sort_by_key(|node| *node != self.local_index);
+        let (&head, successors) = chain.split_first().ok_or(StoreError::Unavailable)?;
+        let successors = NodeList::from_slice(successors);
+        let upload = self.create_upload_id();
+        let mut guard = AbortGuard { state: self.clone(), upload, chain };
+
+        let later_chunks = stream::try_unfold(reader, |mut reader| async {
+            let chunk = reader.read_chunk().await?;
+            Ok((!chunk.is_empty()).then_some((chunk, reader)))
+        });
+        let mut chunk_count = 0;
+        let writes = stream::iter([Ok(first_chunk)]).chain(later_chunks).map_ok(|bytes| {
+            let successors = successors.clone();
+            let request = WriteUploadChunk { upload, successors, index: chunk_count, bytes };
+            chunk_count += 1;
+            self.send_upload_chunk(head, request)
+        });
+        writes.try_buffer_unordered(CHUNKS_IN_FLIGHT).try_collect::<()>().await?;
+
+        let request = FinishUpload { upload, successors, chunk_count, expected_hash, position };
+        let replies = self.call(head, request, chunk_count * CHUNK_BYTES).await.unwrap_or_default();
+        guard.chain.retain(|node| replies.iter().all(|(finished, _)| finished != node));
+        let &(_, handle) = replies.first().ok_or(StoreError::Unavailable)?;
+        // Each node hashed what it received, so a difference means damage on the way.
+        if replies.iter().any(|(_, other)| *other != handle) {
+            return Err(StoreError::Unavailable);
+        }
+        check_hash(expected_hash, handle)?;
+        let holders = replies.iter().map(|(node, _)| *node).collect();
+        let offers = Arc::new([Offer::from_nodes(handle, position, holders)]);
+        let locations = self.store_offers(tenant, offers, &Map::default()).await?;
+        // An error means that nothing subscribes.
+        _ = self.upload_events.send(Arc::new(locations));
+        Ok(handle)
+    }
+
+    async fn send_upload_chunk(
+        &self,
+        node: NodeIndex,
+        request: WriteUploadChunk,
+    ) -> Result<(), StoreError> {
+        let size_bytes = CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
+        self.call(node, request, size_bytes).await.ok_or(StoreError::Unavailable)
+    }
+
+    fn create_upload_id(&self) -> UploadId {
+        let ordinal = self.incoming_uploads.started_count.fetch_add(1, Relaxed);
+        let mut hasher = blake3::Hasher::new();
+        for value in [self.options.seed, self.local_index.into(), ordinal] {
+            hasher.update(&value.to_le_bytes());
+        }
+        let mut bytes = [0; 16];
+        hasher.finalize_xof().fill(&mut bytes);
+        UploadId::from_le_bytes(bytes)
+    }
+
+    fn open_upload(self: &Arc<Self>, id: UploadId) -> Option<Arc<IncomingUpload>> {
+        let mut uploads = self.incoming_uploads.uploads.lock();
+        if let Some(upload) = uploads.get(&id) {
+            upload.is_active.store(true, Relaxed);
+            return Some(upload.clone());
+        }
+        if uploads.len() >= MAX_INCOMING_UPLOAD_COUNT {
+            return None;
+        }
+        let writer = self.is_voter().then(|| self.store.create_blob_writer(None));
+        let upload = Arc::new(IncomingUpload {
+            writer: Mutex::new(writer.and_then(log_storage_error)),
+            has_successor_failed: AtomicBool::new(false),
+            is_active: AtomicBool::new(true),
+        });
+        uploads.insert(id, upload.clone());
+        let (state, weak_upload) = (self.clone(), Arc::downgrade(&upload));
+        self.tasks.spawn(async move {
+            while weak_upload.upgrade().is_some_and(|upload| upload.is_active.swap(false, Relaxed))
+            {
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+            }
+            state.close_upload(id);
+        });
+        Some(upload)
+    }
+
+    fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
+        self.incoming_uploads.uploads.lock().remove(&id)
+    }
+}
+
+impl IncomingUpload {
+    /// The next node of the chain and its own successors, unless it has failed.
+    fn find_successor(&self, successors: &[NodeIndex]) -> Option<(NodeIndex, NodeList)> {
+        let (next, rest) = successors.split_first()?;
+        (!self.has_successor_failed.load(Relaxed)).then(|| (*next, rest.into()))
+    }
+}
+
+pub async fn handle_write_chunk(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: WriteUploadChunk,
+) -> Option<()> {
+    let upload = state.open_upload(request.upload)?;
+    let forward_chunk = async {
+        let (next, successors) = upload.find_successor(&request.successors)?;
+        let request = WriteUploadChunk { successors, bytes: request.bytes.clone(), ..request };
+        let result = state.send_upload_chunk(next, request).await;
+        upload.has_successor_failed.fetch_or(result.is_err(), Relaxed);
+        result.ok()
+    };
+    let write_chunk = async {
+        let writer = upload.writer.lock().clone()?;
+        let (index, bytes) = (request.index, request.bytes.clone());
+        let result = state.tasks.run_blocking(move || writer.write_chunk(index, &bytes)).await;
+        if result.is_err() {
+            *upload.writer.lock() = None;
+        }
+        log_storage_error(result)
+    };
+    let (forwarded, written) = futures::join!(forward_chunk, write_chunk);
+    forwarded.or(written)
+}
+
+pub async fn handle_finish(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: FinishUpload,
+) -> Option<Vec<(NodeIndex, Handle)>> {
+    let upload = state.close_upload(request.upload)?;
+    let size_bytes = request.chunk_count.checked_mul(CHUNK_BYTES)?;
+    let finish_successors = async {
+        let (next, successors) = upload.find_successor(&request.successors)?;
+        state.call(next, FinishUpload { successors, ..request.clone() }, size_bytes).await
+    };
+    let finish_locally = async {
+        let writer = upload.writer.lock().take()?;
+        // The writer detects a gap, but not a missing tail.
+        writer.has_chunk(request.chunk_count.checked_sub(1)?).then_some(())?;
+        match writer.finish(request.expected_hash, Retention::Durable(request.position)).await {
+            // Nothing was stored. The uploading node reports the mismatch.
+            Err(Error::HashMismatch { actual, .. }) => {
+                Some(Handle { kind: hashfold_model::Kind::Blob, size: 0, hash: actual })
+            }
+            result => log_storage_error(result),
+        }
+    };
+    let (replies, handle) = futures::join!(finish_successors, finish_locally);
+    let reply = handle.map(|handle| (state.local_index, handle));
+    Some(reply.into_iter().chain(replies.into_iter().flatten()).collect())
+}
+
+pub async fn handle_abort(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: AbortUpload,
+) -> Option<()> {
+    state.close_upload(request.upload).map(drop)
+}

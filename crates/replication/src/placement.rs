@@ -1,0 +1,231 @@
+//! Chooses the nodes that a write or a read contacts.
+//!
+//! Routing combines the control log's view with the transport's local opinion, so it never waits
+//! for a node to be marked down.
+
+use hashfold_model::{
+    ClusterView, Map, Member, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT,
+};
+use hashfold_transport::Transport;
+use smallvec::SmallVec;
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// A smaller cluster is for development, and acknowledges with the nodes that are live.
+const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
+/// A view that was replaced sooner, as while a cluster starts, received too few writes to matter.
+const MIN_VIEW_LIFETIME: Duration = Duration::from_secs(5);
+/// How long the holders of a replaced view are still consulted.
+const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
+const MAX_PREVIOUS_VIEW_COUNT: usize = 3;
+/// How long writes avoid a node that was slow or could not store a batch.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
+/// The live nodes that a search asks: the holders, and the substitutes for six failures.
+const SEARCH_WIDTH: usize = 3 * REPLICA_COUNT;
+
+/// What this node remembers in addition to the current view.
+pub struct PlacementHistory {
+    view: Arc<ClusterView>,
+    view_changed_at: Instant,
+    /// Replaced views with their expiry times, oldest first.
+    previous_views: SmallVec<[(Arc<ClusterView>, Instant); MAX_PREVIOUS_VIEW_COUNT]>,
+    avoided_nodes: SmallVec<[(NodeIndex, Instant); 4]>,
+}
+
+impl PlacementHistory {
+    pub fn new(view: Arc<ClusterView>) -> Self {
+        Self {
+            view,
+            view_changed_at: Instant::now(),
+            previous_views: SmallVec::new(),
+            avoided_nodes: SmallVec::new(),
+        }
+    }
+
+    pub fn avoid_node(&mut self, node: NodeIndex) {
+        self.avoided_nodes.retain(|(avoided, _)| *avoided != node);
+        self.avoided_nodes.push((node, Instant::now() + AVOIDANCE_DURATION));
+    }
+
+    /// Makes `view` the current view, and returns a router for one batch.
+    pub fn create_router(&mut self, view: &Arc<ClusterView>, transport: Transport) -> Router {
+        let now = Instant::now();
+        if !Arc::ptr_eq(view, &self.view) {
+            let replaced = std::mem::replace(&mut self.view, view.clone());
+            if now - self.view_changed_at >= MIN_VIEW_LIFETIME {
+                if self.previous_views.len() == MAX_PREVIOUS_VIEW_COUNT {
+                    // The oldest view placed the most data, so it stays.
+                    self.previous_views.remove(1);
+                }
+                self.previous_views.push((replaced, now + PREVIOUS_VIEW_RETENTION));
+            }
+            self.view_changed_at = now;
+        }
+        self.previous_views.retain(|(_, expiry)| *expiry > now);
+        self.avoided_nodes.retain(|(_, expiry)| *expiry > now);
+        Router {
+            view: view.clone(),
+            previous_views: self.previous_views.iter().map(|(view, _)| view.clone()).collect(),
+            avoided_nodes: self.avoided_nodes.iter().map(|(node, _)| *node).collect(),
+            transport,
+        }
+    }
+}
+
+pub struct Router {
+    view: Arc<ClusterView>,
+    previous_views: SmallVec<[Arc<ClusterView>; MAX_PREVIOUS_VIEW_COUNT]>,
+    avoided_nodes: NodeList,
+    transport: Transport,
+}
+
+/// The nodes to ask before a key is reported absent.
+#[derive(Clone)]
+pub struct Search {
+    /// The live holders.
+    pub holders: NodeList,
+    /// The live nodes that may have the record as substitutes or previous holders.
+    pub other_nodes: NodeList,
+    /// Sets that may hold the only replicas. Absence needs an answer from one node of each.
+    pub replica_sets: SmallVec<[NodeList; 2]>,
+}
+
+fn is_voting(member: &Member) -> bool {
+    member.role != MemberRole::Learner
+}
+
+impl Router {
+    pub fn view(&self) -> &Arc<ClusterView> {
+        &self.view
+    }
+
+    pub fn is_development_cluster(&self) -> bool {
+        self.view.members().len() < MIN_PRODUCTION_MEMBER_COUNT
+    }
+
+    /// The confirmations that make an item durable when `candidate_count` nodes could hold it.
+    pub fn get_required_count(&self, candidate_count: usize) -> usize {
+        if self.is_development_cluster() { candidate_count.max(1) } else { REPLICA_COUNT }
+    }
+
+    pub fn is_live(&self, node: NodeIndex) -> bool {
+        self.view.is_up(node) && self.transport.is_reachable(node)
+    }
+
+    /// Makes this router pass over `node` while other nodes remain.
+    pub fn avoid_node(&mut self, node: NodeIndex) {
+        if !self.avoided_nodes.contains(&node) {
+            self.avoided_nodes.push(node);
+        }
+    }
+
+    fn is_preferred(&self, member: &Member) -> bool {
+        member.can_hold_replicas()
+            && !self.avoided_nodes.contains(&member.index)
+            && self.transport.is_reachable(member.index)
+    }
+
+    /// The first nodes in the order that are expected to acknowledge promptly. May be fewer than 3.
+    pub fn select_write_targets(&self, position: Position) -> NodeList {
+        self.view.select_nodes(position, REPLICA_COUNT, |member| self.is_preferred(member))
+    }
+
+    /// Adds a previous holder where no target was one, so that a write meets the earlier record.
+    pub fn add_previous_holders(&self, position: Position, targets: &mut NodeList) {
+        for view in &self.previous_views {
+            let holders = view.select_holders(position);
+            if !holders.iter().any(|holder| targets.contains(holder)) {
+                targets.extend(holders.into_iter().find(|holder| self.is_live(*holder)));
+            }
+        }
+    }
+
+    /// The best node for a replica among those not in `tried_nodes`.
+    pub fn select_substitute(
+        &self,
+        position: Position,
+        tried_nodes: &[NodeIndex],
+    ) -> Option<NodeIndex> {
+        let select = |predicate: &dyn Fn(&Member) -> bool| {
+            // Selecting past the tried nodes keeps their failure domains out of the choice.
+            let nodes = self.view.select_nodes(position, tried_nodes.len() + 1, predicate);
+            nodes.into_iter().find(|node| !tried_nodes.contains(node))
+        };
+        // Both the view and the transport's opinion may be stale, so neither excludes a voter.
+        select(&|member| self.is_preferred(member))
+            .or_else(|| select(&|member| is_voting(member) && self.is_live(member.index)))
+            .or_else(|| {
+                let is_required = !self.is_development_cluster() || tried_nodes.is_empty();
+                is_required.then(|| {
+                    select(&|member| is_voting(member) && self.transport.is_reachable(member.index))
+                        .or_else(|| select(&is_voting))
+                })?
+            })
+    }
+
+    /// The live holder that most likely has a record: one that stayed a holder through recent
+    /// views, and this node if it is one.
+    pub fn select_reader(&self, position: Position) -> Option<NodeIndex> {
+        let mut nodes = self.view.select_nodes(position, REPLICA_COUNT, |member| {
+            member.can_hold_replicas() && self.transport.is_reachable(member.index)
+        });
+        if nodes.iter().any(|node| !self.avoided_nodes.contains(node)) {
+            nodes.retain(|node| !self.avoided_nodes.contains(node));
+        }
+        let holder_sets = std::iter::once(&self.view).chain(&self.previous_views);
+        for holders in holder_sets.map(|view| view.select_holders(position)) {
+            if nodes.iter().any(|node| holders.contains(node)) {
+                nodes.retain(|node| holders.contains(node));
+            }
+        }
+        let local = self.transport.get_local_index();
+        if nodes.contains(&local) {
+            return Some(local);
+        }
+        nodes.get(local as usize % nodes.len().max(1)).copied()
+    }
+
+    pub fn plan_search(&self, position: Position) -> Search {
+        let is_reachable = |node| self.transport.is_reachable(node);
+        let mut nodes = self.view.select_nodes(position, SEARCH_WIDTH, |member| {
+            is_voting(member) && member.is_up && is_reachable(member.index)
+        });
+        let mut replica_sets: SmallVec<[NodeList; 2]> = SmallVec::new();
+        replica_sets.push(self.view.select_nodes(position, REPLICA_COUNT, |_| true));
+        for view in std::iter::once(&self.view).chain(&self.previous_views) {
+            let holders = view.select_holders(position);
+            if !replica_sets.contains(&holders) {
+                replica_sets.push(holders);
+            }
+        }
+        // Nodes that left the cluster handed over their records first.
+        replica_sets.retain(|set| set.iter().any(|node| self.view.find_member(*node).is_some()));
+        for node in replica_sets.iter().flatten() {
+            if !nodes.contains(node) && self.is_live(*node) {
+                nodes.push(*node);
+            }
+        }
+        let mut holders = self.view.select_holders(position);
+        holders.retain(|node| nodes.contains(node));
+        nodes.retain(|node| !holders.contains(node));
+        Search { holders, other_nodes: nodes, replica_sets }
+    }
+}
+
+/// Computes a routing decision once for each ring segment that a batch touches.
+pub struct SegmentCache<'a, T, F> {
+    view: &'a ClusterView,
+    compute: F,
+    values: Map<Position, T>,
+}
+
+impl<'a, T, F: FnMut(Position) -> T> SegmentCache<'a, T, F> {
+    pub fn new(view: &'a ClusterView, compute: F) -> Self {
+        Self { view, compute, values: Map::default() }
+    }
+
+    pub fn get(&mut self, position: Position) -> &T {
+        let (_, segment_end) = self.view.get_segment_bounds(position);
+        self.values.entry(segment_end).or_insert_with(|| (self.compute)(position))
+    }
+}

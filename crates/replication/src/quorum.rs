@@ -1,0 +1,244 @@
+//! Drives a batch of writes until three nodes have acknowledged each item.
+//!
+//! Records and objects share this driver. It sends each node its items in pipelined messages,
+//! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
+
+use crate::placement::{Router, SegmentCache};
+use crate::state::State;
+use futures::{StreamExt, stream::FuturesUnordered};
+use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT};
+use std::{collections::BTreeMap, future::Future, sync::Arc, time::Duration};
+use tokio::{sync::Semaphore, time::Instant};
+
+const MAX_MESSAGE_BYTES: u64 = 2 << 20;
+const MESSAGES_IN_FLIGHT_PER_NODE: usize = 4;
+/// Bounds the walk along the preference order in a large, mostly unreachable cluster.
+const MAX_ATTEMPTS_PER_ITEM: usize = 24;
+/// After this long without an acknowledgement, no further node is tried.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node is slow when it has not answered for this long after the others have.
+const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Sets timeouts and hedge delays in proportion to the bytes that a message moves.
+const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
+
+/// The time that a healthy but loaded node may need to receive or read `size_bytes`.
+pub fn compute_transfer_allowance(size_bytes: u64) -> Duration {
+    Duration::from_millis(size_bytes / (MIN_BYTES_PER_SECOND / 1000))
+}
+
+struct Item {
+    position: Position,
+    size_bytes: u64,
+    tried_nodes: NodeList,
+    acknowledged_nodes: NodeList,
+    /// Messages with this item that are neither answered nor hedged.
+    pending_count: u8,
+}
+
+struct Message {
+    node: NodeIndex,
+    indexes: Arc<[u32]>,
+    size_bytes: u64,
+    /// Substitutes were chosen for its items. Its acknowledgement still counts.
+    is_hedged: bool,
+}
+
+/// The progress of one batch. Routing a large batch is CPU-heavy, so it is a separate step.
+pub struct QuorumWrite {
+    router: Router,
+    items: Vec<Item>,
+    unsent_indexes: BTreeMap<NodeIndex, Vec<u32>>,
+}
+
+impl QuorumWrite {
+    /// `items` yields each item's position and size in bytes.
+    pub fn new(
+        router: Router,
+        items: impl Iterator<Item = (Position, u64)>,
+        reaches_previous_holders: bool,
+    ) -> Self {
+        let view = router.view().clone();
+        let mut targets = SegmentCache::new(&view, |position| {
+            let mut targets = router.select_write_targets(position);
+            while targets.len() < REPLICA_COUNT
+                && let Some(node) = router.select_substitute(position, &targets)
+            {
+                targets.push(node);
+            }
+            if reaches_previous_holders {
+                router.add_previous_holders(position, &mut targets);
+            }
+            targets
+        });
+        let mut unsent_indexes = Map::<NodeIndex, Vec<u32>>::default();
+        let items = (0..).zip(items).map(|(index, (position, size_bytes))| {
+            let tried_nodes = NodeList::from_slice(targets.get(position));
+            for node in &tried_nodes {
+                unsent_indexes.entry(*node).or_default().push(index);
+            }
+            let pending_count = tried_nodes.len() as u8;
+            let acknowledged_nodes = NodeList::new();
+            Item { position, size_bytes, tried_nodes, acknowledged_nodes, pending_count }
+        });
+        let items = items.collect();
+        Self { router, items, unsent_indexes: unsent_indexes.into_iter().collect() }
+    }
+
+    /// Calls `send` with a node and the indexes of its items. `send` returns the offsets into
+    /// those indexes that the node rejected, or `None` if the node failed.
+    pub async fn run<F: Future<Output = Option<Vec<u32>>>>(
+        mut self,
+        state: &State,
+        send: impl Fn(NodeIndex, Arc<[u32]>) -> F,
+    ) -> Acknowledgements {
+        let send = &send;
+        let started_at = Instant::now();
+        let mut acknowledged_at: Option<Instant> = None;
+        let mut hedged_at = started_at;
+        let mut windows = Map::<NodeIndex, Arc<Semaphore>>::default();
+        let mut messages = BTreeMap::<usize, Message>::new();
+        let mut replies = FuturesUnordered::new();
+        let mut message_ids = 0..;
+        loop {
+            for (message, id) in self.take_messages().into_iter().zip(&mut message_ids) {
+                let (node, indexes) = (message.node, message.indexes.clone());
+                let create_window = || Arc::new(Semaphore::new(MESSAGES_IN_FLIGHT_PER_NODE));
+                let window = windows.entry(node).or_insert_with(create_window).clone();
+                messages.insert(id, message);
+                replies.push(async move {
+                    let Ok(_permit) = window.acquire().await else { return (id, None) };
+                    let reply = send(node, indexes).await;
+                    if reply.is_none() {
+                        window.close();
+                    }
+                    (id, reply)
+                });
+            }
+            let awaited_bytes = messages.values().filter(|message| !message.is_hedged);
+            let awaited_bytes = awaited_bytes.map(|message| message.size_bytes).max();
+            if messages.is_empty() || awaited_bytes.is_none() && self.is_complete() {
+                break;
+            }
+            // Slowness is relative: when no node has answered, all are equally loaded.
+            let hedge_time = acknowledged_at.zip(awaited_bytes).map(|(time, size_bytes)| {
+                let delay = MIN_HEDGE_DELAY + compute_transfer_allowance(size_bytes) / 4;
+                time.max(hedged_at) + delay.max(time - started_at)
+            });
+            let reply = match hedge_time {
+                Some(time) => tokio::time::timeout_at(time, replies.next()).await.ok().flatten(),
+                None => replies.next().await,
+            };
+            let can_retry = acknowledged_at.unwrap_or(started_at).elapsed() < PROGRESS_TIMEOUT;
+            let Some((id, rejected_offsets)) = reply else {
+                for message in messages.values_mut().filter(|message| !message.is_hedged) {
+                    state.avoid_node(message.node);
+                    self.finish_message(message, None, true);
+                    message.is_hedged = true;
+                }
+                hedged_at = Instant::now();
+                continue;
+            };
+            let message = messages.remove(&id).expect("each message has one reply");
+            if rejected_offsets.is_some() {
+                acknowledged_at = Some(Instant::now());
+            }
+            self.finish_message(&message, rejected_offsets, can_retry);
+        }
+        let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
+        Acknowledgements { items: self.items, required_count }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.items.iter().all(|item| item.acknowledged_nodes.len() >= REPLICA_COUNT)
+    }
+
+    /// Interleaves the nodes' messages, so that all nodes start at once.
+    fn take_messages(&mut self) -> Vec<Message> {
+        let mut messages = Vec::new();
+        for (node, indexes) in std::mem::take(&mut self.unsent_indexes) {
+            let batches = split_by_size(&indexes, MAX_MESSAGE_BYTES, |index| {
+                self.items[*index as usize].size_bytes
+            });
+            messages.extend(batches.enumerate().map(|(ordinal, (indexes, size_bytes))| {
+                (ordinal, Message { node, indexes: indexes.into(), size_bytes, is_hedged: false })
+            }));
+        }
+        messages.sort_by_key(|(ordinal, _)| *ordinal);
+        messages.into_iter().map(|(_, message)| message).collect()
+    }
+
+    fn finish_message(
+        &mut self,
+        message: &Message,
+        rejected_offsets: Option<Vec<u32>>,
+        can_retry: bool,
+    ) {
+        if rejected_offsets.is_none() {
+            self.router.avoid_node(message.node);
+        }
+        let mut is_accepted = vec![rejected_offsets.is_some(); message.indexes.len()];
+        for offset in rejected_offsets.unwrap_or_default() {
+            if let Some(is_accepted) = is_accepted.get_mut(offset as usize) {
+                *is_accepted = false;
+            }
+        }
+        let mut substitutes = Map::default();
+        for (index, is_accepted) in message.indexes.iter().zip(is_accepted) {
+            let item = &mut self.items[*index as usize];
+            item.pending_count -= u8::from(!message.is_hedged);
+            if is_accepted {
+                item.acknowledged_nodes.push(message.node);
+            } else if can_retry
+                && item.acknowledged_nodes.len() + usize::from(item.pending_count) < REPLICA_COUNT
+                && item.tried_nodes.len() < MAX_ATTEMPTS_PER_ITEM
+            {
+                let segment = self.router.view().find_segment(item.position);
+                let substitute =
+                    *substitutes.entry((segment, item.tried_nodes.clone())).or_insert_with(|| {
+                        self.router.select_substitute(item.position, &item.tried_nodes)
+                    });
+                if let Some(node) = substitute {
+                    item.tried_nodes.push(node);
+                    item.pending_count += 1;
+                    self.unsent_indexes.entry(node).or_default().push(*index);
+                }
+            }
+        }
+    }
+}
+
+pub struct Acknowledgements {
+    items: Vec<Item>,
+    required_count: usize,
+}
+
+impl Acknowledgements {
+    /// The nodes that synced the item, if they are enough for it to be durable (I8).
+    pub fn get_holders(&self, index: usize) -> Option<&NodeList> {
+        let nodes = &self.items[index].acknowledged_nodes;
+        (nodes.len() >= self.required_count).then_some(nodes)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        (0..self.items.len()).all(|index| self.get_holders(index).is_some())
+    }
+}
+
+/// Splits `items` into runs of at most `max_bytes`, or of one larger item, with their sizes.
+pub fn split_by_size<T>(
+    mut items: &[T],
+    max_bytes: u64,
+    get_size: impl Fn(&T) -> u64,
+) -> impl Iterator<Item = (&[T], u64)> {
+    std::iter::from_fn(move || {
+        let mut size_bytes = get_size(items.first()?);
+        let mut count = 1;
+        while let Some(item) = items.get(count)
+            && size_bytes.saturating_add(get_size(item)) <= max_bytes
+        {
+            size_bytes += get_size(item);
+            count += 1;
+        }
+        Some((items.split_off(..count)?, size_bytes))
+    })
+}

@@ -1,0 +1,226 @@
+//! Writes records to three replicas, and reads them from one or several.
+
+use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record};
+use crate::Unavailable;
+use crate::messages::{ReadRecords, WriteRecords};
+use crate::placement::SegmentCache;
+use crate::quorum::QuorumWrite;
+use crate::state::State;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use hashfold_model::{Hash, Map, NodeIndex, REPLICA_COUNT, Set};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+const MAX_KEYS_PER_READ: usize = 8192;
+
+/// For each node, the indexes of the keys to read from it.
+type Assignments = Map<NodeIndex, Vec<u32>>;
+
+/// Records that were encoded once for all their replicas.
+#[derive(Default)]
+struct EncodedRecords {
+    keys: Vec<Hash>,
+    bytes: Vec<u8>,
+    end_offsets: Vec<usize>,
+}
+
+impl EncodedRecords {
+    fn get_value(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
+        &self.bytes[start..self.end_offsets[index]]
+    }
+
+    fn create_request<R: Record>(&self, indexes: &[u32]) -> WriteRecords {
+        let capacity_bytes = indexes.len() * (16 + self.bytes.len() / self.keys.len());
+        let mut packer = EntryPacker::with_capacity(capacity_bytes);
+        for (offset, index) in indexes.iter().enumerate() {
+            packer.push(offset, self.get_value(*index as usize));
+        }
+        let keys = indexes.iter().map(|index| &self.keys[*index as usize]).collect();
+        WriteRecords { table: R::TABLE, keys, records: packer.finish() }
+    }
+}
+
+/// Pairs each record of `reply` with the index of its key.
+fn decode_reply<R: Record>(reply: &PackedEntries, indexes: &[u32]) -> Option<Vec<(usize, R)>> {
+    let entries = reply.unpack(indexes.len())?;
+    let mut records = Vec::with_capacity(entries.len());
+    for (offset, value) in entries {
+        records.push((indexes[offset] as usize, R::decode(value)?));
+    }
+    Some(records)
+}
+
+fn merge_into<R: Record>(slot: &mut Option<R>, record: R) {
+    match slot {
+        Some(known) => _ = known.merge_from(&record),
+        None => *slot = Some(record),
+    }
+}
+
+impl State {
+    /// Returns each record merged with its replicas' sets, after conflicts were reported.
+    pub async fn write_records<R: Record>(
+        self: &Arc<Self>,
+        records: Vec<(Hash, R)>,
+    ) -> Result<Vec<R>, Unavailable> {
+        let size_bytes = records.len() as u64 * ESTIMATED_RECORD_BYTES;
+        let prepare_write = move |state: &Arc<Self>| {
+            let mut encoded = EncodedRecords::default();
+            encoded.bytes.reserve(size_bytes as usize);
+            let records = records.into_iter().map(|(key, record)| {
+                record.encode_into(&mut encoded.bytes);
+                encoded.keys.push(key);
+                encoded.end_offsets.push(encoded.bytes.len());
+                record
+            });
+            let records: Vec<R> = records.collect();
+            let items = encoded.keys.iter().enumerate().map(|(index, key)| {
+                (key.get_prefix(), (size_of::<Hash>() + encoded.get_value(index).len()) as u64)
+            });
+            (QuorumWrite::new(state.create_router(), items, true), Arc::new(encoded), records)
+        };
+        let (write, encoded, records) = self.run_work(size_bytes, prepare_write).await;
+
+        let records = Mutex::new(records);
+        let send_records = |node, indexes: Arc<[u32]>| {
+            let (encoded, records) = (encoded.clone(), &records);
+            async move {
+                let size_bytes = indexes.len() as u64 * ESTIMATED_RECORD_BYTES;
+                let request_indexes = indexes.clone();
+                let create_request =
+                    move |_: &Arc<Self>| encoded.create_request::<R>(&request_indexes);
+                // Copying is many times cheaper than decoding the same bytes.
+                let request = self.run_work(size_bytes / 16, create_request).await;
+                let size_bytes = request.records.size_bytes() + 32 * indexes.len() as u64;
+                let reply = self.call(node, request, size_bytes).await?;
+                let size_bytes = reply.size_bytes();
+                let decode = move |_: &Arc<Self>| decode_reply::<R>(&reply, &indexes);
+                let replies = self.run_work(size_bytes, decode).await?;
+                let mut records = records.lock();
+                for (index, mut record) in replies {
+                    // The replica's order of entries is the older one, so it stays.
+                    record.merge_from(&records[index]);
+                    records[index] = record;
+                }
+                Some(Vec::new())
+            }
+        };
+        let acknowledgements = write.run(self, send_records).await;
+
+        let records = records.into_inner();
+        let reports = encoded.keys.iter().zip(&records).filter_map(|(key, record)| {
+            Some(self.reporter.report_conflict(*key, record.find_conflict()?.clone()))
+        });
+        join_all(reports.collect::<Vec<_>>()).await;
+        if acknowledgements.is_complete() { Ok(records) } else { Err(Unavailable) }
+    }
+
+    /// Reads each key from one live replica. A key whose replicas all fail is a miss.
+    pub async fn read_records<R: Record>(self: &Arc<Self>, keys: &[Hash]) -> Vec<Option<R>> {
+        let mut records = vec![None; keys.len()];
+        let mut pending_indexes: Vec<u32> = (0..keys.len() as u32).collect();
+        let mut router = self.create_router();
+        for _ in 0..REPLICA_COUNT {
+            let mut assignments = Assignments::default();
+            {
+                let mut readers =
+                    SegmentCache::new(router.view(), |position| router.select_reader(position));
+                for index in pending_indexes {
+                    if let Some(node) = readers.get(keys[index as usize].get_prefix()) {
+                        assignments.entry(*node).or_default().push(index);
+                    }
+                }
+            }
+            let failures = self.query_replicas(keys, assignments, &mut records).await;
+            if failures.is_empty() {
+                break;
+            }
+            failures.keys().for_each(|node| router.avoid_node(*node));
+            pending_indexes = failures.into_values().flatten().collect();
+        }
+        records
+    }
+
+    /// Merges the records of the holders, their substitutes and the previous holders. Unless the
+    /// result `is_sufficient`, it is `Unavailable` if silent nodes may hold the only replicas.
+    pub async fn search_records<R: Record>(
+        self: &Arc<Self>,
+        keys: &[Hash],
+        is_sufficient: impl Fn(&R) -> bool,
+    ) -> Vec<(Option<R>, Result<(), Unavailable>)> {
+        let router = self.create_router();
+        let mut searches =
+            SegmentCache::new(router.view(), |position| router.plan_search(position));
+        let mut records: Vec<Option<R>> = vec![None; keys.len()];
+        let mut failed_nodes = Set::default();
+        // A handoff copies to the holders before it drops, so reading them last cannot miss it.
+        for asks_holders in [false, true] {
+            let mut assignments = Assignments::default();
+            for (index, key) in (0..).zip(keys) {
+                let search = searches.get(key.get_prefix());
+                for node in if asks_holders { &search.holders } else { &search.other_nodes } {
+                    assignments.entry(*node).or_default().push(index);
+                }
+            }
+            failed_nodes
+                .extend(self.query_replicas(keys, assignments, &mut records).await.into_keys());
+        }
+        let results = keys.iter().zip(records).map(|(key, record)| {
+            let search = searches.get(key.get_prefix());
+            let has_answered = |node| {
+                (search.holders.contains(node) || search.other_nodes.contains(node))
+                    && !failed_nodes.contains(node)
+            };
+            let is_conclusive = record.as_ref().is_some_and(&is_sufficient)
+                || !search.replica_sets.is_empty()
+                    && search.replica_sets.iter().all(|set| set.iter().any(has_answered));
+            (record, if is_conclusive { Ok(()) } else { Err(Unavailable) })
+        });
+        results.collect()
+    }
+
+    /// Merges the replies into `records`, and returns the assignments that failed.
+    async fn query_replicas<R: Record>(
+        self: &Arc<Self>,
+        keys: &[Hash],
+        assignments: Assignments,
+        records: &mut [Option<R>],
+    ) -> Assignments {
+        let mut replies = FuturesUnordered::new();
+        for (node, indexes) in &assignments {
+            for indexes in indexes.chunks(MAX_KEYS_PER_READ) {
+                replies.push(async move {
+                    (*node, indexes, self.query_replica(*node, keys, indexes).await)
+                });
+            }
+        }
+        let mut failures = Assignments::default();
+        while let Some((node, indexes, reply)) = replies.next().await {
+            let Some(reply): Option<Vec<(usize, R)>> = reply else {
+                failures.entry(node).or_default().extend(indexes);
+                continue;
+            };
+            for (index, record) in reply {
+                merge_into(&mut records[index], record);
+                if let Some(conflict) = records[index].as_ref().and_then(R::find_conflict) {
+                    self.report_in_background(keys[index], conflict);
+                }
+            }
+        }
+        failures
+    }
+
+    async fn query_replica<R: Record>(
+        self: &Arc<Self>,
+        node: NodeIndex,
+        keys: &[Hash],
+        indexes: &[u32],
+    ) -> Option<Vec<(usize, R)>> {
+        let keys = indexes.iter().map(|index| &keys[*index as usize]).collect();
+        let size_bytes = indexes.len() as u64 * ESTIMATED_RECORD_BYTES;
+        let reply = self.call(node, ReadRecords { table: R::TABLE, keys }, size_bytes).await?;
+        let indexes = indexes.to_vec();
+        self.run_work(reply.size_bytes(), move |_| decode_reply(&reply, &indexes)).await
+    }
+}

@@ -1,0 +1,140 @@
+//! One node's replica of a record table. A write is acknowledged only after it is synced.
+
+use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, PopulatedRanges, Record, TableId};
+use crate::messages::{ReadRecords, WriteRecords};
+use crate::objects::ObjectRecord;
+use crate::placement::SegmentCache;
+use crate::state::{State, log_storage_error};
+use hashfold_model::{Hash, NodeIndex, Set, StepRecord};
+use hashfold_store::{Disk, Table, TableOptions, Update};
+use hashfold_transport::Tasks;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+pub struct RecordTable {
+    pub table: Table,
+    /// The keys that this node is handing off. A write removes its keys and so cancels their drop,
+    /// because its acknowledgement may let another node drop its own copy (I8).
+    pub dropping_keys: Mutex<Set<Hash>>,
+    pub populated_ranges: Mutex<PopulatedRanges>,
+}
+
+impl RecordTable {
+    pub fn open(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> hashfold_store::Result<Self> {
+        let options = TableOptions { tolerates_data_loss: true, ..Default::default() };
+        let table = Table::open(disk, name, options, tasks)?;
+        let populated_ranges = Mutex::new(PopulatedRanges::new(table.is_new()));
+        Ok(Self { table, dropping_keys: Mutex::default(), populated_ranges })
+    }
+}
+
+pub fn register_handlers(state: &Arc<State>) {
+    state.serve(handle_write);
+    state.serve(handle_read);
+}
+
+async fn handle_write(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: WriteRecords,
+) -> Option<PackedEntries> {
+    if !state.is_voter() {
+        return None;
+    }
+    let table = request.table;
+    let merge = match table {
+        TableId::Steps => merge_records::<StepRecord>,
+        TableId::Objects => merge_records::<ObjectRecord>,
+    };
+    let size_bytes = request.records.size_bytes();
+    let reply = state.run_work(size_bytes, move |state| merge(state, &request)).await?;
+    // Also for unchanged records, whose earlier write may not be synced yet.
+    log_storage_error(state.get_table(table).table.sync().await)?;
+    Some(reply)
+}
+
+fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Option<PackedEntries> {
+    let keys = request.keys.unpack()?;
+    let values = request.records.unpack(keys.len())?;
+    if !values.iter().map(|(offset, _)| *offset).eq(0..keys.len()) {
+        return None;
+    }
+    let replica = state.get_table(R::TABLE);
+    let mut dropping_keys = replica.dropping_keys.lock();
+    if !dropping_keys.is_empty() {
+        keys.iter().for_each(|key| _ = dropping_keys.remove(key));
+    }
+    drop(dropping_keys);
+
+    let mut reply = EntryPacker::default();
+    let mut conflicts = Vec::new();
+    let mut merge_record = |offset: usize, stored: Option<&[u8]>| {
+        let value = values[offset].1;
+        if stored == Some(value) {
+            return Some(Update::Keep);
+        }
+        let received = R::decode(value)?;
+        let mut note_conflict = |record: &R| {
+            conflicts.extend(record.find_conflict().map(|record| (keys[offset], record.clone())));
+        };
+        let Some(stored) = stored else {
+            note_conflict(&received);
+            return Some(Update::Put(value.to_vec()));
+        };
+        let mut merged = R::decode(stored)?;
+        let is_changed = merged.merge_from(&received);
+        note_conflict(&merged);
+        if !is_changed {
+            reply.push(offset, stored);
+            return Some(Update::Keep);
+        }
+        let mut encoded = Vec::with_capacity(stored.len() + value.len());
+        merged.encode_into(&mut encoded);
+        if encoded != value {
+            reply.push(offset, &encoded);
+        }
+        Some(Update::Put(encoded))
+    };
+    let mut is_valid = true;
+    log_storage_error(replica.table.update_batch(&keys, |offset, stored| {
+        merge_record(offset, stored).unwrap_or_else(|| {
+            is_valid = false;
+            Update::Keep
+        })
+    }))?;
+    for (key, conflict) in conflicts {
+        state.report_in_background(key, &conflict);
+    }
+
+    let view = state.get_view();
+    let mut segments = SegmentCache::new(&view, |position| {
+        replica.populated_ranges.lock().insert(view.get_segment_bounds(position));
+        if !view.select_holders(position).contains(&state.local_index) {
+            state.repair.request_record_handoff();
+        }
+    });
+    keys.iter().for_each(|key| *segments.get(key.get_prefix()));
+    is_valid.then(|| reply.finish())
+}
+
+async fn handle_read(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: ReadRecords,
+) -> Option<PackedEntries> {
+    if !state.is_voter() {
+        return None;
+    }
+    let size_bytes = request.keys.key_count() as u64 * ESTIMATED_RECORD_BYTES;
+    let read_records = move |state: &Arc<State>| {
+        let mut reply = EntryPacker::default();
+        let table = &state.get_table(request.table).table;
+        log_storage_error(table.read_batch(&request.keys.unpack()?, |offset, value| {
+            if let Some(value) = value {
+                reply.push(offset, value);
+            }
+        }))?;
+        Some(reply.finish())
+    };
+    state.run_work(size_bytes, read_records).await
+}

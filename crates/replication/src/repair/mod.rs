@@ -1,0 +1,289 @@
+//! Background work that returns records and objects to three holders.
+//!
+//! - *Handoff* moves what this node holds but should not, and then drops it. It forwards a
+//!   substitute's writes (I6), and rebalances after a join, a drain or a return.
+//! - *Repair* compares what this node holds with the other holders after one of them changed.
+//! - *Scrub* finds corrupt copies that nobody reads.
+//!
+//! All of it is triggered by events, and its state is soft: a restarted node checks everything.
+//!
+//! # Dropping a copy (I8)
+//!
+//! A node marks a copy before it asks the three holders to confirm theirs, and confirms nothing
+//! that it goes on to drop under that mark. Of all completed drops, take the one marked last. Its
+//! three confirmers answered after that mark, so any drop of theirs would be marked later still.
+//! Three copies therefore remain, whatever views the nodes have. `tests/drop_model.rs` checks this.
+
+mod changes;
+mod objects;
+mod records;
+mod scrub;
+
+use crate::messages::RequestRepair;
+use crate::placement::Router;
+use crate::records::TableId;
+use crate::state::State;
+use crate::{Health, TransferMeter};
+use changes::{Cause, Changes};
+use hashfold_model::{Hash, Map, MemberRole, NodeIndex};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+const TABLES: [TableId; 2] = [TableId::Steps, TableId::Objects];
+/// Requests that arrive within these intervals share one pass. A pass over the objects lists all.
+const RECORD_HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
+const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// While jobs use the node, background work runs at this fraction of its rate.
+const BUSY_RATE_DIVISOR: u64 = 8;
+
+#[derive(Default)]
+pub struct RepairState {
+    record_handoff_request: Notify,
+    object_handoff_request: Notify,
+    repair_request: Notify,
+    changes: Mutex<Changes>,
+    /// The number of live `DropMarks` for each object.
+    mark_counts: Mutex<Map<Hash, u32>>,
+    /// Set by foreground work, and cleared by each pacing decision.
+    is_busy: AtomicBool,
+    copied_bytes: TransferMeter,
+    /// The counts that passes maintain.
+    health: Mutex<Health>,
+}
+
+impl RepairState {
+    pub fn request_record_handoff(&self) {
+        self.record_handoff_request.notify_one();
+    }
+
+    pub fn request_object_handoff(&self) {
+        self.object_handoff_request.notify_one();
+    }
+
+    pub fn is_dropping_object(&self, hash: &Hash) -> bool {
+        self.mark_counts.lock().contains_key(hash)
+    }
+
+    pub fn note_foreground_work(&self) {
+        if !self.is_busy.load(Relaxed) {
+            self.is_busy.store(true, Relaxed);
+        }
+    }
+}
+
+/// While it exists, this node confirms none of the objects.
+pub struct DropMarks<'a> {
+    repair: &'a RepairState,
+    hashes: Vec<Hash>,
+}
+
+impl Drop for DropMarks<'_> {
+    fn drop(&mut self) {
+        let mut mark_counts = self.repair.mark_counts.lock();
+        for hash in &self.hashes {
+            match mark_counts.get_mut(hash) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = mark_counts.remove(hash),
+            }
+        }
+    }
+}
+
+/// Limits the average rate of one background task.
+struct Pacer {
+    next_start: Instant,
+    busy_until: Instant,
+}
+
+impl Pacer {
+    fn new() -> Self {
+        Self { next_start: Instant::now(), busy_until: Instant::now() }
+    }
+
+    /// Waits until earlier work is paid for, and charges `size_bytes` to the next call.
+    async fn reserve_bytes(&mut self, state: &State, size_bytes: u64) {
+        if self.next_start > Instant::now() {
+            sleep_until(self.next_start).await;
+        }
+        let now = Instant::now();
+        if state.repair.is_busy.swap(false, Relaxed) {
+            self.busy_until = now + Duration::from_secs(1);
+        }
+        let divisor = if self.busy_until > now { BUSY_RATE_DIVISOR } else { 1 };
+        let bytes_per_second = (state.options.repair_bytes_per_second / divisor).max(1);
+        self.next_start =
+            now + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
+    }
+}
+
+pub fn start_tasks(state: &Arc<State>) {
+    state.serve(handle_repair_request);
+    state.serve(records::handle_compare);
+    state.tasks.spawn(watch_view(state.clone()));
+    state.tasks.spawn(run_repairs(state.clone()));
+    state.tasks.spawn(run_handoffs(
+        state.clone(),
+        |repair| &repair.record_handoff_request,
+        RECORD_HANDOFF_INTERVAL,
+        records::hand_off_records,
+    ));
+    state.tasks.spawn(run_handoffs(
+        state.clone(),
+        |repair| &repair.object_handoff_request,
+        OBJECT_HANDOFF_INTERVAL,
+        objects::hand_off_objects,
+    ));
+    scrub::start_tasks(state);
+}
+
+impl State {
+    pub fn mark_objects(&self, hashes: Vec<Hash>) -> DropMarks<'_> {
+        let mut mark_counts = self.repair.mark_counts.lock();
+        hashes.iter().for_each(|hash| *mark_counts.entry(*hash).or_default() += 1);
+        DropMarks { repair: &self.repair, hashes }
+    }
+
+    fn is_empty(&self) -> bool {
+        TABLES.into_iter().all(|table| self.get_table(table).populated_ranges.lock().is_empty())
+            && self.store.get_usage().durable_count == 0
+    }
+
+    fn schedule_repair(&self, node: NodeIndex, cause: Cause) {
+        // As while a cluster forms: this node has nothing that another could lack.
+        if self.is_empty() {
+            return;
+        }
+        let delay = match cause {
+            Cause::Absence | Cause::Return => self.options.repair_grace_period,
+            Cause::DataLoss | Cause::NewPlacement => MIN_RETRY_DELAY,
+        };
+        self.repair.changes.lock().insert(node, cause, Instant::now() + delay);
+        self.repair.repair_request.notify_one();
+    }
+
+    /// A node that its own view calls down, or a learner, cannot tell what it should hold.
+    fn create_repair_router(&self) -> Option<Router> {
+        let router = self.create_router();
+        (self.is_voter() && router.view().is_up(self.local_index)).then_some(router)
+    }
+
+    pub fn get_health(&self) -> Health {
+        let usage = self.store.get_usage();
+        Health {
+            durable_object_count: usage.durable_count,
+            durable_bytes: usage.durable_bytes,
+            pending_repair_count: self.repair.changes.lock().get_count(),
+            repair_bytes: self.repair.copied_bytes.get_byte_count(),
+            sent_bytes: self.transfers.sent_bytes.get_byte_count(),
+            received_bytes: self.transfers.received_bytes.get_byte_count(),
+            ..*self.repair.health.lock()
+        }
+    }
+
+    pub async fn wait_until_drained(&self) {
+        let mut view = self.view.clone();
+        loop {
+            let role =
+                view.borrow_and_update().find_member(self.local_index).map(|member| member.role);
+            if role != Some(MemberRole::Draining) {
+                if view.changed().await.is_err() {
+                    std::future::pending::<()>().await;
+                }
+            } else if self.is_empty() {
+                return;
+            } else {
+                sleep(RECORD_HANDOFF_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn handle_repair_request(
+    state: Arc<State>,
+    sender: NodeIndex,
+    request: RequestRepair,
+) -> Option<()> {
+    let cause = if request.has_lost_data { Cause::DataLoss } else { Cause::Return };
+    state.schedule_repair(sender, cause);
+    Some(())
+}
+
+async fn watch_view(state: Arc<State>) {
+    let mut receiver = state.view.clone();
+    let mut view = receiver.borrow_and_update().clone();
+    loop {
+        // Dates the view in the placement history.
+        state.create_router();
+        state.repair.request_record_handoff();
+        state.repair.request_object_handoff();
+        if receiver.changed().await.is_err() {
+            return;
+        }
+        let previous_view = std::mem::replace(&mut view, receiver.borrow_and_update().clone());
+        for (node, cause) in changes::compare_views(&previous_view, &view) {
+            state.schedule_repair(node, cause);
+        }
+    }
+}
+
+/// Runs `hand_off` after each request, and again with a growing delay until it returns `true`.
+async fn run_handoffs<F: Future<Output = bool>>(
+    state: Arc<State>,
+    get_request: fn(&RepairState) -> &Notify,
+    interval: Duration,
+    hand_off: fn(Arc<State>, Router) -> F,
+) {
+    let request = get_request(&state.repair);
+    loop {
+        request.notified().await;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            sleep(interval).await;
+            // A change of this node's own state is a new request.
+            let Some(router) = state.create_repair_router() else { break };
+            if hand_off(state.clone(), router).await {
+                break;
+            }
+            _ = timeout(retry_delay, request.notified()).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+    }
+}
+
+async fn run_repairs(state: Arc<State>) {
+    let request = &state.repair.repair_request;
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let due_time = state.repair.changes.lock().find_next_due_time();
+        let Some(due_time) = due_time else {
+            request.notified().await;
+            continue;
+        };
+        if due_time > Instant::now() && timeout_at(due_time, request.notified()).await.is_ok() {
+            continue;
+        }
+        let due_changes = state.repair.changes.lock().select_due(Instant::now());
+        let mut is_complete = false;
+        if let Some(router) = state.create_repair_router() {
+            // Records first: they are small, and objects are found through them.
+            is_complete = records::repair_records(&state, &router, &due_changes).await;
+            is_complete &= objects::repair_objects(&state, &router, &due_changes).await;
+        }
+        if is_complete {
+            state.repair.changes.lock().remove_unchanged(&due_changes);
+            retry_delay = MIN_RETRY_DELAY;
+            // Those passes also count what is still under-replicated.
+            state.repair.request_record_handoff();
+            state.repair.request_object_handoff();
+        } else {
+            _ = timeout(retry_delay, request.notified()).await;
+            sleep(MIN_RETRY_DELAY).await;
+            retry_delay = (10 * MAX_RETRY_DELAY).min(2 * retry_delay);
+        }
+    }
+}

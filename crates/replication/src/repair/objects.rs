@@ -1,0 +1,246 @@
+//! Hands off and repairs durable objects.
+//!
+//! Every holder checks its own copies, and the node that lacks one fetches it. That node merges
+//! concurrent requests, so the holders need not agree on who repairs.
+
+use super::Pacer;
+use super::changes::Changes;
+use crate::objects::{ObjectRecord, Offer, Placement};
+use crate::placement::{Router, SegmentCache};
+use crate::quorum::split_by_size;
+use crate::state::{State, log_storage_error};
+use crate::transfer::estimate_length;
+use hashfold_model::{Handle, Hash, NodeIndex, NodeList, Position, Set};
+use hashfold_store::Replica;
+use std::{collections::BTreeMap, sync::Arc};
+
+const PAGE_OBJECT_COUNT: usize = 4096;
+/// What listing one object, and checking it with its holders, count toward the rate limit.
+const LISTING_COST_BYTES: u64 = 64;
+const CHECKING_COST_BYTES: u64 = 1024;
+const MAX_COPY_BATCH_BYTES: u64 = 8 << 20;
+
+/// Lists the local durable copies in pages.
+pub struct ReplicaScanner {
+    next_hash: Option<Hash>,
+    pub has_failed: bool,
+}
+
+impl ReplicaScanner {
+    pub fn new() -> Self {
+        Self { next_hash: Some(Hash::default()), has_failed: false }
+    }
+
+    pub async fn read_page(&mut self, state: &Arc<State>) -> Option<Vec<Replica>> {
+        let start = self.next_hash?;
+        let page = state
+            .run_blocking(move |state| state.store.list_replicas(start, PAGE_OBJECT_COUNT))
+            .await;
+        self.has_failed = page.is_err();
+        let page = log_storage_error(page)?;
+        let last_replica = page.last().filter(|_| page.len() == PAGE_OBJECT_COUNT);
+        self.next_hash = last_replica.and_then(|replica| replica.handle.hash.get_successor());
+        Some(page)
+    }
+}
+
+struct Pass<'a> {
+    state: &'a Arc<State>,
+    router: &'a Router,
+    pacer: Pacer,
+    /// Nodes that failed or were full. The pass sends them nothing more.
+    failed_nodes: Set<NodeIndex>,
+}
+
+/// Returns whether this node has no copy left that it should not hold.
+pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
+    let changes = state.repair.changes.lock().clone();
+    let view = router.view();
+    let mut pass = Pass::new(&state, &router);
+    let mut segments = SegmentCache::new(view, |position| {
+        let holders = view.select_holders(position);
+        let has_enough_holders = holders.len() >= router.get_required_count(holders.len());
+        let is_under_replicated =
+            !has_enough_holders || changes.count_lost_copies(view, position) > 0;
+        let can_hand_off = has_enough_holders && holders.iter().all(|node| router.is_live(*node));
+        (holders.contains(&state.local_index), is_under_replicated, can_hand_off)
+    });
+    let (mut misplaced_count, mut under_replicated_count) = (0, 0);
+    let mut scanner = ReplicaScanner::new();
+    while let Some(mut page) = scanner.read_page(&state).await {
+        pass.pacer.reserve_bytes(&state, page.len() as u64 * LISTING_COST_BYTES).await;
+        page.retain(|replica| {
+            let (is_holder, is_under_replicated, can_hand_off) = *segments.get(replica.position);
+            under_replicated_count += u64::from(is_under_replicated);
+            misplaced_count += u64::from(!is_holder && !can_hand_off);
+            !is_holder && can_hand_off
+        });
+        misplaced_count += pass.restore_placement(page, true).await;
+        if pass.is_view_outdated() {
+            return false;
+        }
+    }
+    let mut health = state.repair.health.lock();
+    health.misplaced_object_count = misplaced_count;
+    health.under_replicated_object_count = under_replicated_count;
+    misplaced_count == 0 && !scanner.has_failed
+}
+
+/// Returns whether every affected local object is now on all its holders.
+pub async fn repair_objects(state: &Arc<State>, router: &Router, changes: &Changes) -> bool {
+    let view = router.view();
+    let all_changes = state.repair.changes.lock().clone();
+    let is_affected = changes.create_filter(&all_changes, view);
+    let mut pass = Pass::new(state, router);
+    let mut lost_copy_counts = SegmentCache::new(view, |position| {
+        is_affected(position).then(|| all_changes.count_lost_copies(view, position))
+    });
+    let mut is_complete = true;
+    // Fewest copies first.
+    for lost_copy_count in [2, 1, 0] {
+        let mut scanner = ReplicaScanner::new();
+        while let Some(mut page) = scanner.read_page(state).await {
+            pass.pacer.reserve_bytes(state, page.len() as u64 * LISTING_COST_BYTES).await;
+            page.retain(|replica| {
+                lost_copy_counts
+                    .get(replica.position)
+                    .is_some_and(|count| count.min(2) == lost_copy_count)
+            });
+            is_complete &= pass.restore_placement(page, false).await == 0;
+            if pass.is_view_outdated() {
+                return false;
+            }
+        }
+        is_complete &= !scanner.has_failed;
+    }
+    is_complete
+}
+
+impl<'a> Pass<'a> {
+    fn new(state: &'a Arc<State>, router: &'a Router) -> Self {
+        Self { state, router, pacer: Pacer::new(), failed_nodes: Set::default() }
+    }
+
+    fn is_view_outdated(&self) -> bool {
+        !Arc::ptr_eq(self.router.view(), &self.state.get_view())
+    }
+
+    /// Copies each object to the holders that lack it, and updates its record. If `drops_copies`,
+    /// then drops the local copy unless this node is a holder. Returns the count of failures.
+    async fn restore_placement(&mut self, replicas: Vec<Replica>, drops_copies: bool) -> u64 {
+        if replicas.is_empty() {
+            return 0;
+        }
+        let state = self.state;
+        self.pacer.reserve_bytes(state, replicas.len() as u64 * CHECKING_COST_BYTES).await;
+        let hashes: Vec<Hash> = replicas.iter().map(|replica| replica.handle.hash).collect();
+        let records = state.read_records::<ObjectRecord>(&hashes).await;
+        let (deleted, kept): (Vec<_>, Vec<_>) =
+            replicas.into_iter().zip(records).partition(|(_, record)| {
+                record.as_ref().is_some_and(|record| !record.is_granted(None))
+            });
+        let deleted_hashes: Vec<Hash> =
+            deleted.iter().map(|(replica, _)| replica.handle.hash).collect();
+        state.reclaim_objects(deleted_hashes.clone()).await;
+        // A copy that stays was granted again, and the next pass checks it.
+        let mut failure_count =
+            deleted_hashes.iter().filter(|hash| state.store.is_durable(hash)).count() as u64;
+        let (replicas, records): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
+
+        let view = self.router.view();
+        let mut holders = SegmentCache::new(view, |position| view.select_holders(position));
+        let objects = replicas.iter().zip(&records).map(|(replica, record)| {
+            // The record decides, so that copies from two uploads converge on one position.
+            let position =
+                record.as_ref().map_or(replica.position, |record| record.placement.position);
+            (replica.handle, position, holders.get(position).clone())
+        });
+        let objects: Vec<(Handle, Position, NodeList)> = objects.collect();
+        let is_dropped = |holders: &NodeList| drops_copies && !holders.contains(&state.local_index);
+        let marked = objects.iter().filter(|(_, _, holders)| is_dropped(holders));
+        let _marks = state.mark_objects(marked.map(|(handle, _, _)| handle.hash).collect());
+
+        let mut confirmations = state.confirm_replicas(&objects).await;
+        self.copy_missing_replicas(&objects, &mut confirmations).await;
+
+        let (mut new_records, mut dropped_hashes) = (Vec::new(), Vec::new());
+        for (((handle, position, holders), mut confirmed), record) in
+            objects.into_iter().zip(confirmations).zip(records)
+        {
+            if confirmed.len() < self.router.get_required_count(holders.len()) {
+                failure_count += 1;
+                continue;
+            }
+            if is_dropped(&holders) {
+                dropped_hashes.push(handle.hash);
+            } else if !holders.contains(&state.local_index) {
+                state.repair.request_object_handoff();
+            }
+            confirmed.sort_unstable();
+            if let Some(mut record) = record.filter(|record| record.placement.holders != confirmed)
+            {
+                let generation = record.placement.generation.saturating_add(1);
+                record.placement = Placement { generation, position, holders: confirmed };
+                new_records.push((handle.hash, record));
+            }
+        }
+        let changed_count = new_records.len() as u64;
+        if state.write_records(new_records).await.is_err() {
+            // The stale records may name only this node.
+            failure_count += changed_count.max(dropped_hashes.len() as u64);
+            dropped_hashes.clear();
+        }
+        if !dropped_hashes.is_empty() {
+            let dropped_count = dropped_hashes.len() as u64;
+            let removed =
+                state.run_blocking(move |state| state.store.remove_objects(&dropped_hashes)).await;
+            failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
+        }
+        failure_count
+    }
+
+    async fn copy_missing_replicas(
+        &mut self,
+        objects: &[(Handle, Position, NodeList)],
+        confirmations: &mut [NodeList],
+    ) {
+        let state = self.state;
+        let mut assignments = BTreeMap::<NodeIndex, Vec<u32>>::new();
+        let mut offers = Vec::new();
+        for (index, ((handle, position, holders), confirmed)) in
+            (0..).zip(objects.iter().zip(&*confirmations))
+        {
+            for node in holders.iter().filter(|node| !confirmed.contains(node)) {
+                assignments.entry(*node).or_default().push(index);
+            }
+            let sources = confirmed.iter().copied().chain([state.local_index]).collect();
+            offers.push(Offer::from_nodes(*handle, *position, sources));
+        }
+        let offers: Arc<[Offer]> = offers.into();
+        let get_size = |index: &u32| estimate_length(&offers[*index as usize].handle);
+        for (node, indexes) in assignments {
+            for (indexes, size_bytes) in split_by_size(&indexes, MAX_COPY_BATCH_BYTES, get_size) {
+                if self.failed_nodes.contains(&node)
+                    || !self.router.is_live(node)
+                    || self.is_view_outdated()
+                {
+                    break;
+                }
+                self.pacer.reserve_bytes(state, size_bytes).await;
+                let Some(rejected_offsets) =
+                    state.send_offers(node, offers.clone(), indexes.into()).await
+                else {
+                    self.failed_nodes.insert(node);
+                    break;
+                };
+                state.repair.copied_bytes.add_bytes(size_bytes as usize);
+                let rejected_offsets = Set::from_iter(rejected_offsets);
+                for (offset, index) in (0..).zip(indexes) {
+                    if !rejected_offsets.contains(&offset) {
+                        confirmations[*index as usize].push(node);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Finds and replaces what this node's own disk has lost (I9).
+
+use super::changes::Cause;
+use super::objects::ReplicaScanner;
+use super::{MAX_RETRY_DELAY, Pacer, TABLES};
+use crate::messages::RequestRepair;
+use crate::objects::Offer;
+use crate::records::TableId;
+use crate::state::{State, log_storage_error};
+use crate::transfer::estimate_length;
+use futures::future::join_all;
+use hashfold_model::{ClusterView, NodeIndex};
+use hashfold_store::Replica;
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tokio::time::sleep;
+
+/// Scrubbing is never urgent, so it runs at this fraction of the repair rate.
+const SCRUB_RATE_DIVISOR: u64 = 8;
+/// A short object costs as much as a disk block.
+const MIN_READ_BYTES: u64 = 4096;
+
+pub fn start_tasks(state: &Arc<State>) {
+    state.tasks.spawn(recover_from_restart(state.clone()));
+    state.tasks.spawn(replace_corrupt_copies(state.clone(), state.store.subscribe_losses()));
+    state.tasks.spawn(run_scrubs(state.clone()));
+    for table in TABLES {
+        state.tasks.spawn(replace_damaged_records(state.clone(), table));
+    }
+}
+
+/// The nodes that share a segment with `local_index`.
+fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<NodeIndex> {
+    let positions = std::iter::successors(Some(0), |position| {
+        view.get_segment_bounds(*position).1.checked_add(1)
+    });
+    let holder_sets = positions.map(|position| view.select_holders(position));
+    let nodes = holder_sets.filter(|holders| holders.contains(&local_index)).flatten();
+    nodes.filter(|node| *node != local_index).collect()
+}
+
+/// Asks every neighbour to compare its data with this node's.
+async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
+    let local_index = state.local_index;
+    let is_holder = |view: &Arc<ClusterView>| {
+        view.find_member(local_index).is_some_and(|m| m.can_hold_replicas())
+    };
+    let Ok(view) = state.view.clone().wait_for(is_holder).await.map(|view| view.clone()) else {
+        return;
+    };
+    let mut nodes = state.tasks.run_blocking(move || list_neighbours(&view, local_index)).await;
+    loop {
+        let send_request = |node: NodeIndex| async move {
+            state.call(node, RequestRepair { has_lost_data }, 0).await.is_none().then_some(node)
+        };
+        let failed_nodes =
+            join_all(nodes.into_iter().map(send_request)).await.into_iter().flatten();
+        // A node that is down compares everything when it returns.
+        let view = state.get_view();
+        nodes = failed_nodes.filter(|node| view.is_up(*node)).collect();
+        if nodes.is_empty() {
+            return;
+        }
+        sleep(MAX_RETRY_DELAY / 4).await;
+    }
+}
+
+/// The disk may be older than the peers know, and the node forgot which repairs were pending.
+async fn recover_from_restart(state: Arc<State>) {
+    state.schedule_repair(state.local_index, Cause::Return);
+    request_repair(&state, state.store.has_lost_data()).await;
+}
+
+async fn replace_damaged_records(state: Arc<State>, table: TableId) {
+    let table = &state.get_table(table).table;
+    let mut data_loss = table.subscribe_data_loss();
+    while data_loss.wait_for(|has_lost_data| *has_lost_data).await.is_ok() {
+        // Cleared first, so that further damage causes another request. Every start sends one too.
+        log_storage_error(table.clear_data_loss().await);
+        request_repair(&state, true).await;
+        sleep(MAX_RETRY_DELAY).await;
+    }
+}
+
+async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>) {
+    loop {
+        let is_replaced = match losses.recv().await {
+            Ok(Replica { handle, position }) => {
+                tracing::warn!(hash = %handle.hash, "replacing a corrupt copy");
+                state.repair.health.lock().corrupt_copy_count += 1;
+                let sources = state.get_view().select_holders(position);
+                let offers = Arc::new([Offer::from_nodes(handle, position, sources)]);
+                let rejected = state.send_offers(state.local_index, offers, Arc::new([0])).await;
+                rejected.is_some_and(|offsets| offsets.is_empty())
+            }
+            Err(RecvError::Lagged(_)) => false,
+            Err(RecvError::Closed) => return,
+        };
+        if !is_replaced || state.store.has_lost_data() {
+            // The neighbours' comparison covers the losses that are still queued.
+            losses = losses.resubscribe();
+            request_repair(&state, true).await;
+        }
+    }
+}
+
+async fn run_scrubs(state: Arc<State>) {
+    let interval = state.options.scrub_interval;
+    // A random phase spreads the nodes, and lets a node that restarts often still scrub.
+    let random_bits = ClusterView::find_owned_position(
+        state.local_index ^ (state.options.seed >> 6) as u32,
+        state.options.seed,
+    );
+    sleep(interval.mul_f64(random_bits as f64 / u64::MAX as f64)).await;
+    loop {
+        let mut pacer = Pacer::new();
+        let mut scanner = ReplicaScanner::new();
+        while let Some(page) = scanner.read_page(&state).await {
+            for Replica { handle, .. } in page {
+                let size_bytes = estimate_length(&handle).max(MIN_READ_BYTES);
+                pacer.reserve_bytes(&state, size_bytes.saturating_mul(SCRUB_RATE_DIVISOR)).await;
+                // The store reports a corrupt copy on its channel of losses.
+                log_storage_error(
+                    state.run_blocking(move |state| state.store.verify_object(&handle.hash)).await,
+                );
+            }
+        }
+        // The comparison reads, and so verifies, every record.
+        state.schedule_repair(state.local_index, Cause::Return);
+        if state.store.has_lost_data() {
+            request_repair(&state, true).await;
+        }
+        sleep(interval).await;
+    }
+}

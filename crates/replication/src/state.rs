@@ -1,0 +1,132 @@
+//! The state that the crate's modules share, and their common way to call and serve peers.
+
+use crate::objects::{IncomingUploads, InventoryState};
+use crate::placement::{PlacementHistory, Router};
+use crate::quorum::compute_transfer_allowance;
+use crate::records::RecordTable;
+use crate::repair::RepairState;
+use crate::transfer::TransferState;
+use crate::{FaultReporter, Location, ReplicationOptions};
+use hashfold_model::{ClusterView, Hash, MemberRole, NodeIndex, Set};
+use hashfold_store::ObjectStore;
+use hashfold_transport::{Lane, Rpc, Tasks, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{future::Future, sync::Arc, time::Duration};
+use tokio::sync::{broadcast, watch};
+
+/// A larger request or reply takes the bulk lane.
+const MAX_SMALL_MESSAGE_BYTES: u64 = 192 << 10;
+/// Bounds the wait for a busy peer. The transport fails a call to a silent peer much sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Less work than this costs less than the switch to a blocking thread.
+const MAX_INLINE_WORK_BYTES: u64 = 32 << 10;
+
+pub struct State {
+    pub options: ReplicationOptions,
+    pub local_index: NodeIndex,
+    pub transport: Transport,
+    pub tasks: Tasks,
+    pub store: Arc<ObjectStore>,
+    pub view: watch::Receiver<Arc<ClusterView>>,
+    pub placement_history: Mutex<PlacementHistory>,
+    pub reporter: Arc<dyn FaultReporter>,
+    /// The keys whose conflicts a background task is reporting.
+    pub reported_keys: Mutex<Set<Hash>>,
+    pub step_table: RecordTable,
+    pub object_table: RecordTable,
+    pub incoming_uploads: IncomingUploads,
+    pub inventory: InventoryState,
+    pub upload_events: broadcast::Sender<Arc<Vec<Location>>>,
+    pub transfers: TransferState,
+    pub repair: RepairState,
+}
+
+/// The same request on the bulk lane.
+#[derive(Serialize, Deserialize)]
+struct Bulk<R>(R);
+
+impl<R: Rpc> Rpc for Bulk<R> {
+    const METHOD: u16 = R::METHOD + 50;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = R::Reply;
+}
+
+impl State {
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        self.view.borrow().clone()
+    }
+
+    pub fn create_router(&self) -> Router {
+        let mut history = self.placement_history.lock();
+        history.create_router(&self.get_view(), self.transport.clone())
+    }
+
+    pub fn avoid_node(&self, node: NodeIndex) {
+        self.placement_history.lock().avoid_node(node);
+    }
+
+    /// Only voters count as replicas (I5).
+    pub fn is_voter(&self) -> bool {
+        let view = self.view.borrow();
+        view.find_member(self.local_index).is_some_and(|member| member.role != MemberRole::Learner)
+    }
+
+    /// Returns `None` if `node` fails or refuses. `size_bytes` estimates the bytes that the call
+    /// moves.
+    pub async fn call<T, R: Rpc<Reply = Option<T>>>(
+        &self,
+        node: NodeIndex,
+        request: R,
+        size_bytes: u64,
+    ) -> Option<T> {
+        let timeout = CALL_TIMEOUT + compute_transfer_allowance(size_bytes);
+        let reply = if size_bytes > MAX_SMALL_MESSAGE_BYTES {
+            self.transport.call(node, Bulk(request), timeout).await
+        } else {
+            self.transport.call(node, request, timeout).await
+        };
+        reply.inspect_err(|error| tracing::debug!(node, method = R::METHOD, %error)).ok().flatten()
+    }
+
+    /// Registers `handler` on both lanes. The transport does not keep the state alive.
+    pub fn serve<T: Send + 'static, R: Rpc<Reply = Option<T>>, F>(
+        self: &Arc<Self>,
+        handler: fn(Arc<Self>, NodeIndex, R) -> F,
+    ) where
+        F: Future<Output = Option<T>> + Send + 'static,
+    {
+        let state = Arc::downgrade(self);
+        let handle_request = move |sender, request| {
+            let reply = state.upgrade().map(|state| handler(state, sender, request));
+            async move { reply?.await }
+        };
+        self.transport.register(handle_request.clone());
+        self.transport.register(move |sender, Bulk(request)| handle_request(sender, request));
+    }
+
+    /// Runs `work`, which processes about `size_bytes`, off the async threads unless it is small.
+    pub async fn run_work<T: Send + 'static>(
+        self: &Arc<Self>,
+        size_bytes: u64,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> T {
+        if size_bytes <= MAX_INLINE_WORK_BYTES {
+            return work(self);
+        }
+        self.run_blocking(work).await
+    }
+
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> T {
+        let state = self.clone();
+        self.tasks.run_blocking(move || work(&state)).await
+    }
+}
+
+/// Logs a local storage error. The caller then refuses the request, and another node serves it.
+pub fn log_storage_error<T>(result: hashfold_store::Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "storage operation failed")).ok()
+}

@@ -1,0 +1,270 @@
+//! A simulated cluster whose view the test controls, and generators of test data.
+
+use crate::records::{Record, TableId};
+use crate::{FaultReporter, Location, Replication, ReplicationOptions, TransferMeter};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use hashfold_model::{
+    ClusterView, Evidence, Hash, Member, MemberRole, NodeIndex, NodeList, Object, Outcome,
+    StepRecord, TenantId, Tree, TreeEntry,
+};
+use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
+use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+pub const TENANT: TenantId = TenantId(1);
+pub const OTHER_TENANT: TenantId = TenantId(2);
+pub const GRACE_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct ConflictLog(pub Mutex<BTreeSet<Hash>>);
+
+impl FaultReporter for ConflictLog {
+    fn report_conflict(&self, key: Hash, record: StepRecord) -> BoxFuture<'static, ()> {
+        assert!(record.has_conflict());
+        self.0.lock().insert(key);
+        Box::pin(async {})
+    }
+}
+
+pub struct TestNode {
+    pub disk: SimulatedDisk,
+    pub tasks: Tasks,
+    pub store: Arc<ObjectStore>,
+    pub replication: Replication,
+}
+
+pub struct TestCluster {
+    pub network: SimulatedNetwork,
+    pub nodes: Vec<TestNode>,
+    pub conflicts: Arc<ConflictLog>,
+    pub options: ReplicationOptions,
+    view: watch::Sender<Arc<ClusterView>>,
+}
+
+impl TestCluster {
+    pub fn start(node_count: u32) -> Self {
+        Self::start_with_options(node_count, ReplicationOptions::new(1))
+    }
+
+    pub fn start_with_options(node_count: u32, options: ReplicationOptions) -> Self {
+        let members = (0..node_count).map(create_member).collect();
+        let mut cluster = Self {
+            network: SimulatedNetwork::new(options.seed),
+            nodes: Vec::new(),
+            conflicts: Arc::default(),
+            options,
+            view: watch::Sender::new(Arc::new(ClusterView::new(1, members))),
+        };
+        for index in 0..node_count {
+            let node = cluster.start_node(index, SimulatedDisk::new(index.into()));
+            cluster.nodes.push(node);
+        }
+        cluster
+    }
+
+    fn start_node(&mut self, index: NodeIndex, disk: SimulatedDisk) -> TestNode {
+        self.options.seed += 1;
+        let tasks = Tasks::simulated();
+        let store =
+            ObjectStore::open(Arc::new(disk.clone()), ObjectStoreOptions::default(), &tasks);
+        let store = Arc::new(store.unwrap());
+        let replication = Replication::start(
+            self.options.clone(),
+            Arc::new(disk.clone()),
+            store.clone(),
+            self.network.attach(index, &tasks),
+            tasks.clone(),
+            self.view.subscribe(),
+            self.conflicts.clone(),
+        );
+        TestNode { disk, tasks, store, replication: replication.unwrap() }
+    }
+
+    pub fn get_node(&self, index: NodeIndex) -> &TestNode {
+        &self.nodes[index as usize]
+    }
+
+    pub fn get_replication(&self, index: NodeIndex) -> &Replication {
+        &self.get_node(index).replication
+    }
+
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        self.view.borrow().clone()
+    }
+
+    /// Cuts the node's power. The view does not change.
+    pub fn crash_node(&self, index: NodeIndex) {
+        self.get_node(index).tasks.shut_down();
+        self.get_node(index).disk.crash();
+    }
+
+    pub fn restart_node(&mut self, index: NodeIndex) {
+        self.get_node(index).disk.fail_next_syncs(0);
+        self.crash_node(index);
+        self.nodes[index as usize] = self.start_node(index, self.get_node(index).disk.clone());
+    }
+
+    pub fn wipe_node(&mut self, index: NodeIndex) {
+        self.crash_node(index);
+        self.get_node(index).disk.wipe();
+        self.update_member(index, |member| member.incarnation += 1);
+        self.restart_node(index);
+    }
+
+    pub fn add_node(&mut self) -> NodeIndex {
+        let index = self.nodes.len() as NodeIndex;
+        let node = self.start_node(index, SimulatedDisk::new(index.into()));
+        self.nodes.push(node);
+        self.update_members(|members| members.push(create_member(index)));
+        index
+    }
+
+    pub fn update_members(&self, update: impl FnOnce(&mut Vec<Member>)) {
+        let view = self.get_view();
+        let mut members = view.members().to_vec();
+        update(&mut members);
+        self.view.send_replace(Arc::new(ClusterView::new(view.version() + 1, members)));
+    }
+
+    pub fn update_member(&self, index: NodeIndex, update: impl FnOnce(&mut Member)) {
+        self.update_members(|members| {
+            update(members.iter_mut().find(|member| member.index == index).unwrap())
+        });
+    }
+
+    pub fn set_up(&self, index: NodeIndex, is_up: bool) {
+        self.update_member(index, |member| member.is_up = is_up);
+    }
+
+    fn list_running_nodes(&self, predicate: impl Fn(&TestNode) -> bool) -> NodeList {
+        let nodes = (0..)
+            .zip(&self.nodes)
+            .filter(|(_, node)| !node.tasks.is_shut_down() && predicate(node));
+        nodes.map(|(index, _)| index).collect()
+    }
+
+    pub fn list_object_holders(&self, hash: &Hash) -> NodeList {
+        self.list_running_nodes(|node| node.store.is_durable(hash))
+    }
+
+    pub fn list_record_holders(&self, table: TableId, key: &Hash) -> NodeList {
+        self.list_running_nodes(|node| {
+            node.replication.state.get_table(table).table.get(key).unwrap().is_some()
+        })
+    }
+
+    pub fn read_local_record<R: Record>(&self, index: NodeIndex, key: &Hash) -> Option<R> {
+        R::decode(&self.get_replication(index).state.get_table(R::TABLE).table.get(key).unwrap()?)
+    }
+
+    /// The holders that the view prescribes, in ascending order.
+    pub fn list_expected_holders(&self, position: u64) -> NodeList {
+        let mut holders = self.get_view().select_holders(position);
+        holders.sort_unstable();
+        holders
+    }
+
+    pub fn is_record_placed(&self, table: TableId, key: &Hash) -> bool {
+        self.list_record_holders(table, key) == self.list_expected_holders(key.get_prefix())
+    }
+
+    /// Whether the object and its record are on exactly their holders.
+    pub fn is_object_placed(&self, (object, position): &(Object, u64)) -> bool {
+        let hash = object.handle().hash;
+        self.list_object_holders(&hash) == self.list_expected_holders(*position)
+            && self.is_record_placed(TableId::Objects, &hash)
+    }
+
+    /// Polls `condition` for ten simulated minutes.
+    pub async fn wait_until(&self, description: &str, condition: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(600);
+        while !condition(self) {
+            assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    /// Fetches `object` to a node with no hints, and compares its bytes.
+    pub async fn assert_fetchable(&self, index: NodeIndex, object: &Object) {
+        let location = create_location(object, &[]);
+        let results = self
+            .get_replication(index)
+            .fetch_objects(vec![location], &TransferMeter::default())
+            .await;
+        assert_eq!(results, [Ok(())]);
+        let stored = self.get_node(index).store.read_object(&object.handle().hash).unwrap();
+        assert!(
+            stored.as_ref() == Some(object),
+            "node {index} has other bytes for {:?}",
+            object.handle()
+        );
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(|node| node.tasks.shut_down());
+    }
+}
+
+fn create_member(index: NodeIndex) -> Member {
+    Member {
+        index,
+        incarnation: 0,
+        address: String::new(),
+        endpoint: String::new(),
+        slot_count: 1,
+        failure_domain: String::new(),
+        role: MemberRole::Voter,
+        is_up: true,
+        is_suspect: false,
+    }
+}
+
+pub fn create_key(seed: u64) -> Hash {
+    blake3::hash(&seed.to_le_bytes()).into()
+}
+
+pub fn create_blob(seed: u64, size_bytes: usize) -> Object {
+    let mut bytes = vec![0; size_bytes];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    Object::from_blob(Bytes::from(bytes))
+}
+
+/// Small blobs at scattered positions.
+pub fn create_placed_blobs(seeds: std::ops::Range<u64>) -> Vec<(Object, u64)> {
+    seeds.map(|seed| (create_blob(seed, 100), create_key(seed).get_prefix())).collect()
+}
+
+pub fn create_tree(entries: &[&Object]) -> Object {
+    let create_entry = |(index, entry): (usize, &&Object)| TreeEntry {
+        name: index.to_string(),
+        handle: entry.handle(),
+    };
+    Object::from_tree(&Tree::new(entries.iter().enumerate().map(create_entry).collect()).unwrap())
+}
+
+pub fn create_location(object: &Object, holders: &[NodeIndex]) -> Location {
+    Location { handle: object.handle(), holders: holders.into() }
+}
+
+pub fn create_step_record(outcome_seed: u64) -> StepRecord {
+    let outcome = Outcome::Value(create_blob(outcome_seed, 8).handle());
+    StepRecord { evidence: [Evidence { outcome, node: 0 }].into(), ..Default::default() }
+}
+
+pub fn create_step_records(seeds: std::ops::Range<u64>) -> Vec<(Hash, StepRecord)> {
+    seeds.map(|seed| (create_key(seed), create_step_record(seed))).collect()
+}
+
+pub fn list_keys<T>(records: &[(Hash, T)]) -> Vec<Hash> {
+    records.iter().map(|(key, _)| *key).collect()
+}
+
+pub fn list_hashes(objects: &[(Object, u64)]) -> Vec<Hash> {
+    objects.iter().map(|(object, _)| object.handle().hash).collect()
+}

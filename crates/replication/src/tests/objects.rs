@@ -1,0 +1,251 @@
+use super::cluster::*;
+use crate::{LocateError, PersistError, StoreError};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use hashfold_model::{Handle, Object, Tree, TreeEntry};
+use std::{io, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// Yields the blob in pieces that are not aligned to chunks.
+fn create_body(blob: &Object) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+    let pieces = blob.bytes().chunks(300_000).map(|piece| Ok(blob.bytes().slice_ref(piece)));
+    stream::iter(pieces.collect::<Vec<_>>())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_durable_and_visible_only_to_its_tenant() {
+    let mut cluster = TestCluster::start(6);
+    let objects = create_placed_blobs(0..300);
+    let mut uploads = cluster.get_replication(0).subscribe_uploads();
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    assert_eq!(uploads.try_recv().unwrap().len(), 300);
+    (0..6).for_each(|index| cluster.restart_node(index));
+    assert!(objects.iter().all(|object| cluster.is_object_placed(object)));
+
+    let (replication, hashes) = (cluster.get_replication(4), list_hashes(&objects));
+    for tenant in [Some(TENANT), None] {
+        for (location, (object, position)) in
+            replication.locate_objects(tenant, &hashes).await.into_iter().zip(&objects)
+        {
+            assert_eq!(
+                location,
+                Ok(create_location(object, &cluster.list_expected_holders(*position)))
+            );
+        }
+    }
+    let locations = replication.locate_objects(Some(OTHER_TENANT), &hashes).await;
+    assert!(locations.iter().all(|location| *location == Err(LocateError::NotFound)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_is_never_reported_as_absence() {
+    let cluster = TestCluster::start(7);
+    let objects = create_placed_blobs(0..300);
+    cluster.get_replication(1).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    cluster.crash_node(4);
+    cluster.crash_node(5);
+    cluster.get_node(6).tasks.pause();
+
+    let unknown_hashes: Vec<_> = (0..300).map(create_key).collect();
+    for (hashes, is_stored) in [(list_hashes(&objects), true), (unknown_hashes, false)] {
+        let started_at = Instant::now();
+        let locations = cluster.get_replication(0).locate_objects(Some(TENANT), &hashes).await;
+        assert!(started_at.elapsed() < Duration::from_secs(3));
+        assert!(locations.contains(&Err(LocateError::Unavailable)));
+        for (hash, location) in hashes.iter().zip(locations) {
+            let expected = match cluster.list_expected_holders(hash.get_prefix())[..] {
+                [4, 5, 6] => Err(LocateError::Unavailable),
+                _ if is_stored => Ok(()),
+                _ => Err(LocateError::NotFound),
+            };
+            assert_eq!(location.map(drop), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_needs_grants_for_its_entries_with_their_true_handles() {
+    let cluster = TestCluster::start(5);
+    let replication = cluster.get_replication(0);
+    let blob = create_blob(0, 10);
+    let inner = create_tree(&[&blob]);
+    let outer = create_tree(&[&inner, &blob]);
+    replication
+        .store_objects(TENANT, 0, vec![outer.clone(), blob.clone(), inner.clone()])
+        .await
+        .unwrap();
+
+    let result = replication.store_objects(OTHER_TENANT, 0, vec![inner]).await;
+    assert!(
+        matches!(result, Err(StoreError::UnknownEntry { entry, .. }) if entry == blob.handle())
+    );
+    let forged_entry = TreeEntry { name: "a".into(), handle: Handle { size: 11, ..blob.handle() } };
+    let forged = Object::from_tree(&Tree::new(vec![forged_entry]).unwrap());
+    let result = replication.store_objects(TENANT, 0, vec![forged.clone()]).await;
+    assert!(matches!(result, Err(StoreError::UnknownEntry { .. })));
+    assert!(cluster.list_object_holders(&forged.handle().hash).is_empty());
+    replication.store_objects(TENANT, 0, vec![create_tree(&[&outer])]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_of_any_size_reach_three_holders() {
+    let mut cluster = TestCluster::start(5);
+    let mut objects = Vec::new();
+    for (index, size_bytes) in (0..).zip([0, 1000, 1 << 20, (1 << 20) + 1, 20 << 20]) {
+        let (blob, position) =
+            (create_blob(index.into(), size_bytes), create_key(index.into()).get_prefix());
+        let stored = cluster
+            .get_replication(index)
+            .store_stream(TENANT, position, None, create_body(&blob))
+            .await;
+        assert_eq!(stored.unwrap(), blob.handle());
+        objects.push((blob, position));
+    }
+    (0..5).for_each(|index| cluster.restart_node(index));
+    for object in &objects {
+        assert!(cluster.is_object_placed(object), "{:?}", object.0.handle());
+        cluster.assert_fetchable(0, &object.0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_stream_stores_nothing() {
+    let cluster = TestCluster::start(5);
+    let replication = cluster.get_replication(0);
+    for blob in [create_blob(0, 100), create_blob(0, 3 << 20)] {
+        let result =
+            replication.store_stream(TENANT, 0, Some(create_key(0)), create_body(&blob)).await;
+        assert!(
+            matches!(result, Err(StoreError::HashMismatch { actual, .. }) if actual == blob.handle().hash)
+        );
+        let failure = stream::once(async {
+            sleep(Duration::from_secs(1)).await;
+            Err(io::Error::other("connection reset"))
+        });
+        let result =
+            replication.store_stream(TENANT, 0, None, create_body(&blob).chain(failure)).await;
+        assert!(matches!(result, Err(StoreError::Body(_))));
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert!(cluster.nodes.iter().all(|node| node.disk.get_used_bytes() < 1 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_survives_the_crash_of_a_later_holder() {
+    for crashed_offset in [1, 2] {
+        let cluster = TestCluster::start(5);
+        let holders = cluster.get_view().select_holders(0);
+        let blob = create_blob(0, 6 << 20);
+        let body = create_body(&blob).enumerate().then(async |(index, piece)| {
+            sleep(Duration::from_millis(10)).await;
+            if index == 10 {
+                cluster.crash_node(holders[crashed_offset]);
+            }
+            piece
+        });
+        cluster.get_replication(holders[0]).store_stream(TENANT, 0, None, body).await.unwrap();
+        assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_passes_over_a_full_disk() {
+    let cluster = TestCluster::start(5);
+    let holders = cluster.get_view().select_holders(0);
+    cluster.get_node(holders[0]).disk.set_capacity(Some(1 << 20));
+    for blob in [create_blob(0, 4 << 20), create_blob(1, (1 << 20) - 1)] {
+        cluster
+            .get_replication(holders[0])
+            .store_stream(TENANT, 0, None, create_body(&blob))
+            .await
+            .unwrap();
+        let stored_holders = cluster.list_object_holders(&blob.handle().hash);
+        assert!(
+            stored_holders.len() == 3 && !stored_holders.contains(&holders[0]),
+            "{stored_holders:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn persisting_covers_the_closure_wherever_its_parts_are_cached() {
+    let mut cluster = TestCluster::start(7);
+    let blobs = [create_blob(0, 10), create_blob(1, 100_000), create_blob(2, 3 << 20)];
+    let inner = create_tree(&[&blobs[0], &blobs[1]]);
+    let outer = create_tree(&[&inner, &blobs[2]]);
+    let objects = [&blobs[0], &blobs[1], &blobs[2], &inner, &outer];
+    for (index, object) in (1..).zip(objects) {
+        cluster.get_node(index).store.insert_cached(object.clone());
+    }
+    let results = cluster
+        .get_replication(0)
+        .persist_objects(TENANT, vec![create_location(&outer, &[5])])
+        .await;
+    assert_eq!(results, [Ok(())]);
+    (0..7).for_each(|index| cluster.restart_node(index));
+
+    // A memo hit of another tenant confirms the copies without moving them.
+    let results = cluster
+        .get_replication(6)
+        .persist_objects(OTHER_TENANT, vec![create_location(&outer, &[])])
+        .await;
+    assert_eq!(results, [Ok(())]);
+    assert!(cluster.get_replication(6).get_health().received_bytes < 1000);
+    for object in objects {
+        let hash = object.handle().hash;
+        assert_eq!(cluster.list_object_holders(&hash).len(), 3);
+        for tenant in [TENANT, OTHER_TENANT] {
+            assert!(
+                cluster.get_replication(1).locate_objects(Some(tenant), &[hash]).await[0].is_ok()
+            );
+        }
+    }
+    assert!(cluster.list_object_holders(&blobs[2].handle().hash).contains(&0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn persisting_names_a_lost_entry_and_grants_no_tree_above_it() {
+    let cluster = TestCluster::start(5);
+    let (kept, lost) = (create_blob(0, 10), create_blob(1, 10));
+    let tree = create_tree(&[&kept, &lost]);
+    cluster.get_node(0).store.insert_cached(kept.clone());
+    cluster.get_node(0).store.insert_cached(tree.clone());
+    let locations = vec![create_location(&tree, &[]), create_location(&kept, &[])];
+    let results = cluster.get_replication(0).persist_objects(TENANT, locations).await;
+    assert_eq!(results, [Err(PersistError::Missing(lost.handle())), Ok(())]);
+    let locations = cluster.get_replication(0).locate_objects(None, &[tree.handle().hash]).await;
+    assert_eq!(locations, [Err(LocateError::NotFound)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn persisting_restores_three_copies_of_an_under_replicated_result() {
+    let cluster = TestCluster::start(6);
+    let blob = create_blob(0, 100_000);
+    cluster.get_replication(0).store_objects(TENANT, 0, vec![blob.clone()]).await.unwrap();
+    let holders = cluster.list_object_holders(&blob.handle().hash);
+    holders[1..].iter().for_each(|index| cluster.crash_node(*index));
+    let index = (0..6).find(|index| !holders.contains(index)).unwrap();
+    let results = cluster
+        .get_replication(index)
+        .persist_objects(TENANT, vec![create_location(&blob, &[])])
+        .await;
+    assert_eq!(results, [Ok(())]);
+    assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn persisting_a_new_small_result_takes_two_syncs() {
+    let cluster = TestCluster::start(5);
+    cluster
+        .get_replication(0)
+        .store_placed_objects(TENANT, create_placed_blobs(0..100))
+        .await
+        .unwrap();
+    cluster.nodes.iter().for_each(|node| node.disk.set_sync_latency(Duration::from_millis(100)));
+    let blob = create_blob(1000, 100);
+    cluster.get_node(0).store.insert_cached(blob.clone());
+    let started_at = Instant::now();
+    let results =
+        cluster.get_replication(0).persist_objects(TENANT, vec![create_location(&blob, &[])]).await;
+    assert_eq!((results, started_at.elapsed().as_millis() / 100), (vec![Ok(())], 2));
+}

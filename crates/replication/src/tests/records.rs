@@ -1,0 +1,165 @@
+use super::cluster::*;
+use crate::records::TableId;
+use crate::{Effort, Unavailable};
+use hashfold_model::{JobId, StepRecord};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_records_survive_a_power_loss_of_every_node() {
+    let mut cluster = TestCluster::start(5);
+    let records = create_step_records(0..20_000);
+    let merged = cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+    assert!(merged.iter().eq(records.iter().map(|(_, record)| record)));
+    (0..5).for_each(|index| cluster.restart_node(index));
+
+    let keys = list_keys(&records);
+    assert!(keys.iter().all(|key| cluster.is_record_placed(TableId::Steps, key)));
+    for effort in [Effort::Fast, Effort::Thorough] {
+        let found = cluster.get_replication(3).read_step_records(&keys, effort).await;
+        assert!(found.into_iter().eq(merged.iter().cloned().map(Some)));
+        let unknown =
+            cluster.get_replication(3).read_step_records(&[create_key(u64::MAX)], effort).await;
+        assert_eq!(unknown, [None]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_takes_one_round_trip_and_one_sync() {
+    let cluster = TestCluster::start(5);
+    cluster.nodes.iter().for_each(|node| node.disk.set_sync_latency(Duration::from_millis(100)));
+    cluster.get_replication(0).write_step_records(create_step_records(0..100)).await.unwrap();
+    let started_at = Instant::now();
+    cluster.get_replication(0).write_step_records(create_step_records(100..101)).await.unwrap();
+    assert_eq!(started_at.elapsed().as_millis() / 100, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_returns_the_union_and_reports_a_conflict() {
+    let cluster = TestCluster::start(5);
+    let key = create_key(0);
+    let claim = |job| StepRecord { claims: [JobId([job; 16])].into(), ..create_step_record(1) };
+    let merged =
+        cluster.get_replication(0).write_step_records(vec![(key, claim(1))]).await.unwrap();
+    assert!(merged[0].is_claimed_only_by(JobId([1; 16])));
+    let merged =
+        cluster.get_replication(1).write_step_records(vec![(key, claim(2))]).await.unwrap();
+    assert_eq!(merged[0].claims.len(), 2);
+    assert!(cluster.conflicts.0.lock().is_empty());
+
+    let merged =
+        cluster.get_replication(2).write_step_records(vec![(key, create_step_record(2))]).await;
+    assert!(merged.unwrap()[0].has_conflict());
+    assert!(cluster.conflicts.0.lock().contains(&key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_pass_over_crashed_paused_full_and_slow_nodes() {
+    let faults: [fn(&TestCluster); 4] = [
+        |cluster| cluster.crash_node(1),
+        |cluster| cluster.get_node(1).tasks.pause(),
+        |cluster| cluster.get_node(1).disk.set_capacity(Some(0)),
+        |cluster| cluster.get_node(1).disk.set_sync_latency(Duration::from_secs(30)),
+    ];
+    for (fault_index, inject_fault) in faults.iter().enumerate() {
+        let cluster = TestCluster::start(5);
+        inject_fault(&cluster);
+        for (seeds, limit) in
+            [(0..200, Duration::from_secs(3)), (200..400, Duration::from_millis(50))]
+        {
+            let (records, started_at) = (create_step_records(seeds), Instant::now());
+            cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+            assert!(
+                started_at.elapsed() < limit,
+                "fault {fault_index}: {:?}",
+                started_at.elapsed()
+            );
+            for key in list_keys(&records) {
+                let holders = cluster.list_record_holders(TableId::Steps, &key);
+                assert!(
+                    holders.iter().filter(|node| **node != 1).count() >= 3,
+                    "fault {fault_index}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_development_cluster_acknowledges_with_fewer_than_three_nodes() {
+    for (node_count, expected) in [(1, Ok(())), (3, Ok(())), (4, Ok(())), (5, Err(Unavailable))] {
+        let cluster = TestCluster::start(node_count);
+        (2..node_count).for_each(|index| cluster.crash_node(index));
+        let result =
+            cluster.get_replication(0).write_step_records(create_step_records(0..50)).await;
+        assert_eq!(result.map(drop), expected, "{node_count} nodes");
+        let holders = cluster.list_record_holders(TableId::Steps, &create_key(0));
+        assert_eq!(holders.len(), node_count.min(2) as usize);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_uses_nodes_that_a_stale_view_calls_down() {
+    let cluster = TestCluster::start(5);
+    (1..5).for_each(|index| cluster.set_up(index, false));
+    cluster.get_replication(0).write_step_records(create_step_records(0..1)).await.unwrap();
+    assert_eq!(cluster.list_record_holders(TableId::Steps, &create_key(0)).len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_that_a_partition_hid_is_found_when_it_heals() {
+    let cluster = TestCluster::start(6);
+    let key = create_key(0);
+    cluster.network.partition(&[0, 1, 2], &[3, 4, 5]);
+    for index in [0, 3] {
+        let records = vec![(key, create_step_record(index.into()))];
+        assert!(
+            !cluster.get_replication(index).write_step_records(records).await.unwrap()[0]
+                .has_conflict()
+        );
+    }
+    // The obligation to forward survives a restart.
+    let mut cluster = cluster;
+    (0..6).for_each(|index| cluster.restart_node(index));
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.conflicts.0.lock().is_empty());
+
+    cluster.network.heal();
+    cluster
+        .wait_until("substitutes forwarded", |cluster| {
+            cluster.is_record_placed(TableId::Steps, &key)
+        })
+        .await;
+    assert!(cluster.conflicts.0.lock().contains(&key));
+    for holder in cluster.list_expected_holders(key.get_prefix()) {
+        assert!(cluster.read_local_record::<StepRecord>(holder, &key).unwrap().has_conflict());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_and_writes_reach_previous_holders_before_rebalancing() {
+    let mut cluster = TestCluster::start(5);
+    let records = create_step_records(0..300);
+    cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    (0..10).for_each(|_| _ = cluster.add_node());
+
+    let keys = list_keys(&records);
+    let found = cluster.get_replication(0).read_step_records(&keys, Effort::Thorough).await;
+    assert!(found.iter().all(Option::is_some));
+    let others = keys.iter().map(|key| (*key, create_step_record(u64::MAX))).collect();
+    let merged = cluster.get_replication(0).write_step_records(others).await.unwrap();
+    assert!(merged.iter().all(StepRecord::has_conflict));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_read_retries_past_a_crashed_replica() {
+    let cluster = TestCluster::start(7);
+    let records = create_step_records(0..500);
+    cluster.get_replication(1).write_step_records(records.clone()).await.unwrap();
+    cluster.crash_node(5);
+    cluster.get_node(6).tasks.pause();
+    let found =
+        cluster.get_replication(0).read_step_records(&list_keys(&records), Effort::Fast).await;
+    assert!(found.iter().all(Option::is_some));
+}

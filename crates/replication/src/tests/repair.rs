@@ -1,0 +1,205 @@
+use super::cluster::*;
+use crate::records::TableId;
+use crate::{Health, ReplicationOptions};
+use hashfold_model::{Hash, MemberRole, Object};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+struct TestData {
+    keys: Vec<Hash>,
+    objects: Vec<(Object, u64)>,
+}
+
+impl TestData {
+    async fn store(cluster: &TestCluster, first_seed: u64) -> Self {
+        let records = create_step_records(first_seed..first_seed + 500);
+        let mut objects = create_placed_blobs(first_seed..first_seed + 100);
+        objects.push((create_blob(first_seed, 2 << 20), first_seed));
+        let keys = list_keys(&records);
+        cluster.get_replication(0).write_step_records(records).await.unwrap();
+        cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+        Self { keys, objects }
+    }
+
+    fn is_placed(&self, cluster: &TestCluster) -> bool {
+        self.keys.iter().all(|key| cluster.is_record_placed(TableId::Steps, key))
+            && self.objects.iter().all(|object| cluster.is_object_placed(object))
+    }
+
+    /// Also requires the records to name the new holders.
+    async fn wait_until_placed(&self, cluster: &TestCluster) {
+        cluster.wait_until("all data is on its holders", |cluster| self.is_placed(cluster)).await;
+        sleep(Duration::from_secs(5)).await;
+        let locations = cluster
+            .get_replication(0)
+            .locate_objects(Some(TENANT), &list_hashes(&self.objects))
+            .await;
+        for (location, (_, position)) in locations.into_iter().zip(&self.objects) {
+            assert_eq!(location.unwrap().holders, cluster.list_expected_holders(*position));
+        }
+    }
+}
+
+fn sum_health(cluster: &TestCluster, get_count: fn(Health) -> u64) -> u64 {
+    let running_nodes = cluster.nodes.iter().filter(|node| !node.tasks.is_shut_down());
+    running_nodes.map(|node| get_count(node.replication.get_health())).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_nodes_are_replaced_after_the_grace_period() {
+    let cluster = TestCluster::start(7);
+    let data = TestData::store(&cluster, 0).await;
+    for index in [2, 5] {
+        cluster.crash_node(index);
+        cluster.set_up(index, false);
+    }
+    sleep(GRACE_PERIOD / 2).await;
+    assert_eq!(sum_health(&cluster, |health| health.repair_bytes), 0);
+    assert!(sum_health(&cluster, |health| health.under_replicated_object_count) > 0);
+    assert!(sum_health(&cluster, |health| health.under_replicated_record_segment_count) > 0);
+
+    data.wait_until_placed(&cluster).await;
+    assert_eq!(sum_health(&cluster, |health| health.under_replicated_object_count), 0);
+    assert_eq!(sum_health(&cluster, |health| health.under_replicated_record_segment_count), 0);
+    assert_eq!(sum_health(&cluster, |health| health.pending_repair_count), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_copies_nothing_and_an_idle_cluster_is_silent() {
+    let mut cluster = TestCluster::start(6);
+    let data = TestData::store(&cluster, 0).await;
+    cluster.crash_node(1);
+    cluster.set_up(1, false);
+    sleep(GRACE_PERIOD / 2).await;
+    cluster.restart_node(1);
+    cluster.set_up(1, true);
+    sleep(5 * GRACE_PERIOD).await;
+    assert!(data.is_placed(&cluster));
+    assert_eq!(sum_health(&cluster, |health| health.repair_bytes), 0);
+
+    let packet_count = cluster.network.get_packet_count();
+    sleep(Duration::from_secs(3600)).await;
+    assert_eq!(cluster.network.get_packet_count(), packet_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returning_node_receives_what_it_missed() {
+    for node_count in [3, 6] {
+        let mut cluster = TestCluster::start(node_count);
+        cluster.crash_node(1);
+        let data = TestData::store(&cluster, 0).await;
+        cluster.restart_node(1);
+        data.wait_until_placed(&cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_rebalances_on_join_drain_and_removal() {
+    let mut cluster = TestCluster::start(5);
+    let data = TestData::store(&cluster, 0).await;
+    cluster.add_node();
+    cluster.add_node();
+    data.wait_until_placed(&cluster).await;
+
+    cluster.update_member(1, |member| member.role = MemberRole::Draining);
+    timeout(GRACE_PERIOD, cluster.get_replication(1).wait_until_drained()).await.unwrap();
+    assert!(data.is_placed(&cluster));
+
+    cluster.crash_node(2);
+    cluster.update_members(|members| members.retain(|member| ![1, 2].contains(&member.index)));
+    data.wait_until_placed(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draining_node_keeps_its_copies_until_three_others_confirm() {
+    let cluster = TestCluster::start(5);
+    let data = TestData::store(&cluster, 0).await;
+    [3, 4].iter().for_each(|index| cluster.get_node(*index).disk.set_capacity(Some(0)));
+    cluster.update_member(1, |member| member.role = MemberRole::Draining);
+    assert!(
+        timeout(5 * GRACE_PERIOD, cluster.get_replication(1).wait_until_drained()).await.is_err()
+    );
+    assert!(
+        list_hashes(&data.objects).iter().all(|hash| cluster.list_object_holders(hash).len() >= 3)
+    );
+    assert!(cluster.get_replication(1).get_health().misplaced_object_count > 0);
+
+    [3, 4].iter().for_each(|index| cluster.get_node(*index).disk.set_capacity(None));
+    data.wait_until_placed(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_regains_its_data_without_a_grace_period() {
+    let mut cluster = TestCluster::start(5);
+    let data = TestData::store(&cluster, 0).await;
+    let started_at = Instant::now();
+    cluster.wipe_node(1);
+    data.wait_until_placed(&cluster).await;
+    assert!(started_at.elapsed() < GRACE_PERIOD / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolled_back_node_regains_its_data_even_if_the_view_never_changes() {
+    let mut cluster = TestCluster::start(5);
+    TestData::store(&cluster, 0).await;
+    let snapshot = cluster.get_node(1).disk.take_snapshot();
+    let data = TestData::store(&cluster, 1000).await;
+    sleep(5 * GRACE_PERIOD).await;
+    cluster.crash_node(1);
+    cluster.get_node(1).disk.roll_back(&snapshot);
+    cluster.restart_node(1);
+    assert!(!data.is_placed(&cluster));
+    data.wait_until_placed(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_replaces_corrupt_copies_and_records() {
+    let scrub_interval = Duration::from_secs(100);
+    let mut cluster = TestCluster::start_with_options(
+        5,
+        ReplicationOptions { scrub_interval, ..ReplicationOptions::new(1) },
+    );
+    let data = TestData::store(&cluster, 0).await;
+    let index = cluster.list_expected_holders(0)[0];
+    cluster.crash_node(index);
+    for prefix in ["objects", "step_records", "object_records"] {
+        (0..20).for_each(|_| _ = cluster.get_node(index).disk.flip_random_bit(prefix).unwrap());
+    }
+    cluster.restart_node(index);
+    sleep(3 * scrub_interval).await;
+    data.wait_until_placed(&cluster).await;
+    assert!(cluster.get_replication(index).get_health().corrupt_copy_count > 0);
+    let store = &cluster.get_node(index).store;
+    for hash in list_hashes(&data.objects).iter().filter(|hash| store.is_durable(hash)) {
+        assert!(store.verify_object(hash).unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_respects_its_rate_and_restores_the_last_copies_first() {
+    let options =
+        ReplicationOptions { repair_bytes_per_second: 1 << 20, ..ReplicationOptions::new(1) };
+    let cluster = TestCluster::start_with_options(6, options);
+    let objects: Vec<_> =
+        (0..400).map(|seed| (create_blob(seed, 200_000), create_key(seed).get_prefix())).collect();
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    [1, 2].iter().for_each(|index| cluster.crash_node(*index));
+    cluster.update_members(|members| {
+        members[1..=2].iter_mut().for_each(|member| member.is_up = false)
+    });
+    sleep(GRACE_PERIOD).await;
+
+    let started_at = Instant::now();
+    let count_objects = |cluster: &TestCluster, copy_count| {
+        list_hashes(&objects)
+            .iter()
+            .filter(|hash| cluster.list_object_holders(hash).len() == copy_count)
+            .count()
+    };
+    cluster.wait_until("no object has one copy", |cluster| count_objects(cluster, 1) == 0).await;
+    assert!(count_objects(&cluster, 2) > 100);
+    cluster
+        .wait_until("every object has three copies", |cluster| count_objects(cluster, 3) == 400)
+        .await;
+    assert!(started_at.elapsed() > Duration::from_secs(10));
+}

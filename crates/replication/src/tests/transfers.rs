@@ -1,0 +1,173 @@
+use super::cluster::*;
+use crate::{Missing, ReplicationOptions, TransferMeter};
+use futures::future::join_all;
+use hashfold_model::{NodeIndex, Object};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// Makes every node but node 0 fetch `blob` from node 0 at once.
+async fn fetch_everywhere(
+    cluster: &TestCluster,
+    blob: &Object,
+) -> Vec<Option<Result<(), Missing>>> {
+    cluster.get_node(0).store.insert_cached(blob.clone());
+    let fetches = cluster.nodes[1..].iter().map(|node| {
+        let (replication, locations) =
+            (node.replication.clone(), vec![create_location(blob, &[0])]);
+        node.tasks.spawn_with_result(async move {
+            replication.fetch_objects(locations, &TransferMeter::default()).await[0]
+        })
+    });
+    join_all(fetches).await
+}
+
+fn list_sent_copy_counts(cluster: &TestCluster, blob: &Object) -> Vec<u64> {
+    cluster
+        .nodes
+        .iter()
+        .map(|node| node.replication.get_health().sent_bytes.div_ceil(blob.handle().size))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_fetches_move_each_object_once() {
+    let cluster = TestCluster::start(5);
+    let blobs: Vec<_> =
+        (0..200).map(|seed| create_blob(seed, 60_000)).chain([create_blob(200, 3 << 20)]).collect();
+    blobs.iter().for_each(|blob| cluster.get_node(1).store.insert_cached(blob.clone()));
+    let locations: Vec<_> = blobs.iter().map(|blob| create_location(blob, &[1])).collect();
+    let meter = TransferMeter::default();
+    let fetches =
+        (0..3).map(|_| cluster.get_replication(0).fetch_objects(locations.clone(), &meter));
+    assert!(join_all(fetches).await.into_iter().flatten().all(|result| result.is_ok()));
+    assert_eq!(meter.get_byte_count(), blobs.iter().map(|blob| blob.handle().size).sum::<u64>());
+    assert!(cluster.network.get_packet_count() < 100);
+    for blob in &blobs {
+        cluster.assert_fetchable(0, blob).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_with_wrong_hints_asks_everyone_once() {
+    let cluster = TestCluster::start(8);
+    let blobs: Vec<_> = (0..100).map(|seed| create_blob(seed, 100)).collect();
+    blobs[..50].iter().for_each(|blob| cluster.get_node(7).store.insert_cached(blob.clone()));
+    cluster.crash_node(1);
+    cluster.get_node(2).tasks.pause();
+    let locations = blobs.iter().map(|blob| create_location(blob, &[1, 2, 3])).collect();
+    let started_at = Instant::now();
+    let results =
+        cluster.get_replication(0).fetch_objects(locations, &TransferMeter::default()).await;
+    assert!(started_at.elapsed() < Duration::from_secs(2));
+    assert!(results[..50].iter().all(Result::is_ok));
+    assert!(
+        results[50..]
+            .iter()
+            .copied()
+            .eq(blobs[50..].iter().map(|blob| Err(Missing(blob.handle().hash))))
+    );
+    assert!(cluster.network.get_packet_count() < 200, "{}", cluster.network.get_packet_count());
+}
+
+#[tokio::test(start_paused = true)]
+async fn closures_and_objects_without_a_handle_are_fetched() {
+    let cluster = TestCluster::start(5);
+    let (blob, lost) = (create_blob(0, 10), create_blob(1, 10));
+    let (complete, incomplete) = (create_tree(&[&blob]), create_tree(&[&lost]));
+    let outer = create_tree(&[&complete, &incomplete]);
+    for object in [&blob, &complete, &incomplete, &outer] {
+        cluster.get_node(1).store.insert_cached(object.clone());
+    }
+    let (meter, roots) = (
+        TransferMeter::default(),
+        vec![create_location(&complete, &[1]), create_location(&outer, &[1])],
+    );
+    let results = cluster.get_replication(0).fetch_closures(roots, &meter).await;
+    assert_eq!(results, [Ok(()), Err(Missing(lost.handle().hash))]);
+    assert!(cluster.get_node(0).store.find_handle(&blob.handle().hash).is_some());
+    let fetched = cluster
+        .get_replication(2)
+        .fetch_by_hash(outer.handle().hash, Default::default(), &meter)
+        .await;
+    assert_eq!(fetched, Ok(outer));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_sends_more_than_three_copies_of_a_hot_object() {
+    for size_bytes in [100_000, 2 << 20] {
+        let (cluster, blob) = (TestCluster::start(40), create_blob(0, size_bytes));
+        assert_eq!(fetch_everywhere(&cluster, &blob).await, [Some(Ok(())); 39]);
+        let copy_counts = list_sent_copy_counts(&cluster, &blob);
+        assert!(copy_counts.iter().all(|count| *count <= 3), "{copy_counts:?}");
+        assert_eq!(copy_counts.iter().sum::<u64>(), 39);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pulling_from_holders_sends_every_copy_from_the_holder() {
+    let options = ReplicationOptions { pulls_from_holders: true, ..ReplicationOptions::new(1) };
+    let (cluster, blob) = (TestCluster::start_with_options(8, options), create_blob(0, 2 << 20));
+    assert_eq!(fetch_everywhere(&cluster, &blob).await, [Some(Ok(())); 7]);
+    assert_eq!(list_sent_copy_counts(&cluster, &blob)[0], 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_resumes_after_a_forwarder_dies() {
+    const CRASHED: NodeIndex = 2;
+    let (cluster, blob) = (TestCluster::start(6), create_blob(0, 40 << 20));
+    let crash_forwarder = async {
+        while cluster.get_replication(CRASHED).get_health().sent_bytes < 10 << 20 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.crash_node(CRASHED);
+    };
+    let (results, ()) = tokio::join!(fetch_everywhere(&cluster, &blob), crash_forwarder);
+    assert_eq!(results, [Some(Ok(())), None, Some(Ok(())), Some(Ok(())), Some(Ok(()))]);
+    for index in [1, 3, 4, 5] {
+        assert!(cluster.get_replication(index).get_health().received_bytes <= 46 << 20);
+        cluster.assert_fetchable(index, &blob).await;
+    }
+    assert_eq!(list_sent_copy_counts(&cluster, &blob)[0], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_moves_only_its_chunks() {
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, (20 << 20) + 5));
+    cluster.get_node(1).store.insert_cached(blob.clone());
+    let location = create_location(&blob, &[1]);
+    let cases =
+        [(5 << 20, 10, 1 << 20), ((9 << 20) - 1, 2, 2 << 20), (20 << 20, 100, 5), (u64::MAX, 9, 0)];
+    for (offset, length, expected_bytes) in cases {
+        let clamp = |offset: u64| offset.min(blob.handle().size) as usize;
+        let expected = blob.bytes().slice(clamp(offset)..clamp(offset.saturating_add(length)));
+        let meter = TransferMeter::default();
+        for index in [0, 1] {
+            let bytes =
+                cluster.get_replication(index).read_range(&location, offset, length, &meter).await;
+            assert_eq!(bytes.as_ref(), Ok(&expected));
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(meter.get_byte_count(), expected_bytes, "offset {offset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequential_reader_gets_read_ahead_and_survives_its_source() {
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 30 << 20));
+    [1, 2].iter().for_each(|index| cluster.get_node(*index).store.insert_cached(blob.clone()));
+    let (location, meter) = (create_location(&blob, &[1]), TransferMeter::default());
+    for (index, expected) in (0..).zip(blob.bytes().chunks(300_000)) {
+        let bytes = cluster
+            .get_replication(0)
+            .read_range(&location, index * 300_000, 300_000, &meter)
+            .await;
+        assert!(bytes.unwrap() == expected, "read {index}");
+        if index == 30 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(meter.get_byte_count(), 17 << 20);
+            cluster.crash_node(1);
+        }
+    }
+    assert!(meter.get_byte_count() <= 32 << 20, "{}", meter.get_byte_count());
+    assert!(cluster.get_node(0).store.find_handle(&blob.handle().hash).is_none());
+}

@@ -1,0 +1,119 @@
+//! Plans the tree over which one source spreads one object.
+//!
+//! A reader joins where it is expected to finish first. A further hop delays it by one chunk,
+//! while a further child slows the parent's link for the whole object. So a long blob forms a
+//! chain, and a short one a shallow tree.
+
+use hashfold_model::{Hash, Map, NodeIndex, NodeList};
+use hashfold_store::CHUNK_BYTES;
+use smallvec::{SmallVec, smallvec};
+
+const MAX_CHILD_COUNT: u8 = 3;
+/// The ancestors that a reader can fall back on before it returns to the source.
+const MAX_ANCESTOR_COUNT: usize = 4;
+const TREES_PER_GENERATION: usize = 4096;
+
+struct Vertex {
+    node: NodeIndex,
+    /// An index into the tree's vertices, lower than this vertex's own.
+    parent: u32,
+    child_count: u8,
+    /// The expected delay behind the source, in transfers of one chunk.
+    delay: u32,
+}
+
+/// The source is the first vertex.
+type Tree = SmallVec<[Vertex; 2]>;
+
+/// The trees of the objects that this node served most recently.
+#[derive(Default)]
+pub struct BroadcastTrees {
+    current: Map<Hash, Tree>,
+    previous: Map<Hash, Tree>,
+}
+
+impl BroadcastTrees {
+    /// Returns the nearest ancestors of `reader`, parent first, without the source.
+    pub fn add_reader(
+        &mut self,
+        hash: Hash,
+        size_bytes: u64,
+        reader: NodeIndex,
+        is_live: impl Fn(NodeIndex) -> bool,
+    ) -> NodeList {
+        if self.current.len() >= TREES_PER_GENERATION {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        let tree = self.current.entry(hash).or_insert_with(|| {
+            let source = Vertex { node: NodeIndex::MAX, parent: 0, child_count: 0, delay: 0 };
+            self.previous.remove(&hash).unwrap_or_else(|| smallvec![source])
+        });
+        let known_index = tree.iter().position(|vertex| vertex.node == reader);
+        let mut index = known_index.unwrap_or_else(|| {
+            let sibling_delay = (size_bytes.div_ceil(CHUNK_BYTES) / 2).min(1 << 20) as u32;
+            let get_delay =
+                |parent: &Vertex| parent.delay + 1 + u32::from(parent.child_count) * sibling_delay;
+            let parent = loop {
+                let candidates =
+                    (0..tree.len()).filter(|index| tree[*index].child_count < MAX_CHILD_COUNT);
+                match candidates.min_by_key(|index| get_delay(&tree[*index])) {
+                    Some(index) if index != 0 && !is_live(tree[index].node) => {
+                        tree[index].child_count = MAX_CHILD_COUNT;
+                    }
+                    index => break index.unwrap_or(0),
+                }
+            };
+            let delay = get_delay(&tree[parent]);
+            tree[parent].child_count = MAX_CHILD_COUNT.min(tree[parent].child_count + 1);
+            tree.push(Vertex { node: reader, parent: parent as u32, child_count: 0, delay });
+            tree.len() - 1
+        });
+        let mut ancestors = NodeList::new();
+        while tree[index].parent != 0 && ancestors.len() < MAX_ANCESTOR_COUNT {
+            index = tree[index].parent as usize;
+            ancestors.push(tree[index].node);
+        }
+        ancestors
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns each reader's parent.
+    fn plan_tree(size_bytes: u64, reader_count: u32) -> Vec<Option<NodeIndex>> {
+        let mut trees = BroadcastTrees::default();
+        let mut add_reader =
+            |reader| trees.add_reader(Hash::default(), size_bytes, reader, |_| true);
+        (0..reader_count).map(|reader| add_reader(reader).first().copied()).collect()
+    }
+
+    #[test]
+    fn a_long_blob_forms_a_chain() {
+        let expected: Vec<_> = (0..64u32).map(|reader| reader.checked_sub(1)).collect();
+        assert_eq!(plan_tree(2 << 30, 64), expected);
+    }
+
+    #[test]
+    fn a_short_blob_forms_a_shallow_tree_with_bounded_fan_out() {
+        let parents = plan_tree(2 << 20, 1000);
+        for reader in 0..1000 {
+            let path = std::iter::successors(Some(reader), |node| parents[*node as usize]);
+            assert!(path.count() <= 12, "reader {reader}");
+            assert!(parents.iter().filter(|parent| **parent == Some(reader)).count() <= 3);
+        }
+        assert_eq!(parents.iter().filter(|parent| parent.is_none()).count(), 3);
+    }
+
+    #[test]
+    fn a_dead_reader_gets_no_children_and_a_repeated_reader_keeps_its_parent() {
+        let mut trees = BroadcastTrees::default();
+        let mut add_reader =
+            |reader| trees.add_reader(Hash::default(), 1 << 30, reader, |node| node != 1);
+        assert_eq!(add_reader(0)[..], []);
+        assert_eq!(add_reader(1)[..], [0]);
+        assert!(!add_reader(2).contains(&1));
+        assert_eq!(add_reader(1)[..], [0]);
+    }
+}

@@ -1,0 +1,223 @@
+//! Searches for objects in three stages: the caller's hints, the object records, and every node.
+
+use super::{Download, Progress, TransferMeter, is_large_blob};
+use crate::messages::{FindObjects, ReadMode};
+use crate::objects::ObjectRecord;
+use crate::records::PackedKeys;
+use crate::state::{State, log_storage_error};
+use crate::{Location, Missing};
+use futures::{StreamExt, stream::FuturesUnordered};
+use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, REPLICA_COUNT};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+/// The caller recomputes after a miss, which costs less than waiting for a busy node.
+const BROADCAST_QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+pub enum SearchStage {
+    Records,
+    Everyone,
+}
+
+impl SearchStage {
+    pub const ALL: [Self; 2] = [Self::Records, Self::Everyone];
+}
+
+impl State {
+    pub async fn fetch_objects(
+        self: &Arc<Self>,
+        objects: Vec<Location>,
+        meter: &TransferMeter,
+    ) -> Vec<Result<(), Missing>> {
+        let mut results = vec![Ok(()); objects.len()];
+        let mut waits = Vec::new();
+        let mut downloads = Vec::new();
+        for (index, Location { handle, holders }) in objects.into_iter().enumerate() {
+            if self.store.find_handle(&handle.hash).is_some() {
+                continue;
+            }
+            let receiver = match self.transfers.downloads.lock().entry(handle.hash) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                // A download may have finished since the first check.
+                Entry::Vacant(_) if self.store.find_handle(&handle.hash).is_some() => continue,
+                Entry::Vacant(entry) => {
+                    let (progress, receiver) = watch::channel(Progress::Searching);
+                    let mut download = Download { handle, sources: Default::default(), progress };
+                    self.set_sources(&mut download, &holders);
+                    downloads.push(download);
+                    entry.insert(receiver).clone()
+                }
+            };
+            waits.push((index, handle, receiver));
+        }
+        if !downloads.is_empty() {
+            // A task, since other callers and nodes depend on it if this caller is cancelled.
+            self.tasks.spawn(self.clone().run_downloads(downloads, meter.clone()));
+        }
+        for (index, handle, mut receiver) in waits {
+            let progress =
+                receiver.wait_for(|progress| matches!(progress, Progress::Finished { .. }));
+            if !matches!(progress.await.as_deref(), Ok(Progress::Finished { is_stored: true })) {
+                results[index] = Err(Missing(handle.hash));
+            }
+        }
+        results
+    }
+
+    pub async fn fetch_by_hash(
+        self: &Arc<Self>,
+        hash: Hash,
+        holders: NodeList,
+        meter: &TransferMeter,
+    ) -> Result<hashfold_model::Object, Missing> {
+        // A download of a small object checks only the hash, and learns the kind from its source.
+        let handle = Handle { kind: Kind::Thunk, size: 0, hash };
+        self.fetch_and_read(Location { handle, holders }, meter).await
+    }
+
+    /// Returns a small object. A local copy that proves corrupt is fetched again.
+    pub async fn fetch_and_read(
+        self: &Arc<Self>,
+        location: Location,
+        meter: &TransferMeter,
+    ) -> Result<hashfold_model::Object, Missing> {
+        let hash = location.handle.hash;
+        let _pin = self.store.pin(hash);
+        for _ in 0..2 {
+            self.fetch_objects(vec![location.clone()], meter)
+                .await
+                .into_iter()
+                .collect::<Result<(), _>>()?;
+            let size_bytes = super::estimate_length(&location.handle);
+            let object =
+                self.run_work(size_bytes, move |state| state.store.read_object(&hash)).await;
+            if let Some(object) = log_storage_error(object).flatten() {
+                return Ok(object);
+            }
+        }
+        Err(Missing(hash))
+    }
+
+    /// The reachable peers among `nodes`, best first. Each reader ranks sources differently, which
+    /// spreads the load, but ranks them the same for all objects, which keeps its batches large.
+    pub(super) fn rank_sources(&self, nodes: &[NodeIndex]) -> NodeList {
+        let is_candidate =
+            |node: &NodeIndex| *node != self.local_index && self.transport.is_reachable(*node);
+        let mut nodes: NodeList = nodes.iter().copied().filter(is_candidate).collect();
+        let view = self.view.borrow();
+        nodes.sort_unstable_by_key(|node| {
+            let pair = u64::from(*node) << 32 | u64::from(self.local_index);
+            let mixed = pair.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (!view.is_up(*node), (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9))
+        });
+        nodes.dedup();
+        nodes
+    }
+
+    fn set_sources(&self, download: &mut Download, nodes: &[NodeIndex]) {
+        let mode =
+            if self.options.pulls_from_holders { ReadMode::Direct } else { ReadMode::Redirectable };
+        download.sources =
+            self.rank_sources(nodes).iter().rev().map(|node| (*node, mode)).collect();
+    }
+
+    async fn run_downloads(self: Arc<Self>, downloads: Vec<Download>, meter: TransferMeter) {
+        let mut downloads = self.try_sources(downloads, &meter).await;
+        for stage in SearchStage::ALL {
+            if downloads.is_empty() {
+                return;
+            }
+            let hashes: Vec<Hash> = downloads.iter().map(|download| download.handle.hash).collect();
+            for (download, nodes) in
+                downloads.iter_mut().zip(self.find_sources(stage, &hashes).await)
+            {
+                self.set_sources(download, &nodes);
+            }
+            downloads = self.try_sources(downloads, &meter).await;
+        }
+        for download in downloads {
+            // The node may have produced or received the object meanwhile.
+            let is_stored = self.store.find_handle(&download.handle.hash).is_some();
+            self.finish_download(&download, is_stored);
+        }
+    }
+
+    /// Returns the downloads that none of their sources could serve.
+    async fn try_sources(
+        self: &Arc<Self>,
+        downloads: Vec<Download>,
+        meter: &TransferMeter,
+    ) -> Vec<Download> {
+        let (blobs, small_objects): (Vec<_>, Vec<_>) =
+            downloads.into_iter().partition(|download| is_large_blob(&download.handle));
+        let blobs: FuturesUnordered<_> =
+            blobs.into_iter().map(|blob| self.download_blob(blob, meter)).collect();
+        let (failed_blobs, mut failed) = futures::join!(
+            blobs.collect::<Vec<_>>(),
+            self.download_small_objects(small_objects, meter)
+        );
+        failed.extend(failed_blobs.into_iter().flatten());
+        failed
+    }
+
+    pub(super) fn finish_download(&self, download: &Download, is_stored: bool) {
+        self.transfers.downloads.lock().remove(&download.handle.hash);
+        download.progress.send_replace(Progress::Finished { is_stored });
+    }
+
+    /// Returns candidate nodes for each hash.
+    pub(super) async fn find_sources(
+        self: &Arc<Self>,
+        stage: SearchStage,
+        hashes: &[Hash],
+    ) -> Vec<NodeList> {
+        if matches!(stage, SearchStage::Everyone) {
+            return self.query_every_node(hashes).await;
+        }
+        let records = self.read_records::<ObjectRecord>(hashes).await;
+        let view = self.get_view();
+        let list_nodes = |ObjectRecord { placement, .. }| {
+            placement.holders.into_iter().chain(view.select_holders(placement.position)).collect()
+        };
+        records.into_iter().map(|record| record.map(list_nodes).unwrap_or_default()).collect()
+    }
+
+    /// Sends one message to each reachable node. Waits for the last replies only while an object
+    /// has no source.
+    async fn query_every_node(&self, hashes: &[Hash]) -> Vec<NodeList> {
+        let packed_hashes: PackedKeys = hashes.iter().collect();
+        let size_bytes = size_of_val(hashes) as u64;
+        let view = self.get_view();
+        let peers = view.members().iter().map(|member| member.index);
+        let mut replies = FuturesUnordered::new();
+        for node in
+            peers.filter(|node| *node != self.local_index && self.transport.is_reachable(*node))
+        {
+            let request = FindObjects { hashes: packed_hashes.clone() };
+            replies.push(async move { (node, self.call(node, request, size_bytes).await) });
+        }
+        let peer_count = replies.len();
+        let deadline = tokio::time::Instant::now()
+            + BROADCAST_QUERY_TIMEOUT
+            + crate::quorum::compute_transfer_allowance(size_bytes * peer_count as u64);
+        let mut sources = vec![NodeList::new(); hashes.len()];
+        let mut unfound_count = hashes.len();
+        while let Ok(Some((node, offsets))) =
+            tokio::time::timeout_at(deadline, replies.next()).await
+        {
+            for offset in offsets.into_iter().flatten() {
+                if let Some(nodes) =
+                    sources.get_mut(offset as usize).filter(|n| n.len() <= REPLICA_COUNT)
+                {
+                    unfound_count -= usize::from(nodes.is_empty());
+                    nodes.push(node);
+                }
+            }
+            if unfound_count == 0 && replies.len() <= peer_count / 4 {
+                break;
+            }
+        }
+        sources
+    }
+}

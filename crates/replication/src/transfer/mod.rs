@@ -1,0 +1,115 @@
+//! Moves objects into a node's cache. Every byte is verified on arrival (I9).
+//!
+//! Receivers pull, so they pace their senders. A source that is asked for one object by many nodes
+//! arranges them in a tree, in which each node forwards chunks as they arrive.
+
+mod blob;
+mod broadcast;
+mod closure;
+mod fetch;
+mod range;
+mod server;
+mod small;
+
+pub use server::register_handlers;
+
+use crate::messages::ReadMode;
+use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex};
+use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::sync::{Semaphore, watch};
+
+/// The bytes of small objects that a node has requested and not yet received.
+const SMALL_OBJECT_WINDOW_BYTES: usize = 32 << 20;
+const CONCURRENT_BLOB_COUNT: usize = 24;
+/// A handle does not give the length of a tree's or a thunk's encoding.
+const ESTIMATED_ENCODING_BYTES: u64 = 1024;
+
+/// Counts the object bytes that this node receives for a caller. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct TransferMeter(Arc<AtomicU64>);
+
+impl TransferMeter {
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    /// Returns the count and resets it to zero.
+    pub fn take_byte_count(&self) -> u64 {
+        self.0.swap(0, Relaxed)
+    }
+
+    pub(crate) fn add_bytes(&self, byte_count: usize) {
+        self.0.fetch_add(byte_count as u64, Relaxed);
+    }
+}
+
+/// A large blob moves in chunks. Any other object moves whole.
+pub fn is_large_blob(handle: &Handle) -> bool {
+    handle.kind == Kind::Blob && handle.size > CHUNK_BYTES
+}
+
+pub fn estimate_length(handle: &Handle) -> u64 {
+    if handle.kind == Kind::Blob { handle.size } else { ESTIMATED_ENCODING_BYTES }
+}
+
+pub struct TransferState {
+    /// At most one download for each object. An entry stays until its object is in the store.
+    downloads: Mutex<Map<Hash, watch::Receiver<Progress>>>,
+    trees: Mutex<broadcast::BroadcastTrees>,
+    ranges: Mutex<range::RangeCache>,
+    small_object_window: Semaphore,
+    blob_permits: Semaphore,
+    pub sent_bytes: TransferMeter,
+    pub received_bytes: TransferMeter,
+}
+
+impl Default for TransferState {
+    fn default() -> Self {
+        Self {
+            downloads: Mutex::default(),
+            trees: Mutex::default(),
+            ranges: Mutex::default(),
+            small_object_window: Semaphore::new(SMALL_OBJECT_WINDOW_BYTES),
+            blob_permits: Semaphore::new(CONCURRENT_BLOB_COUNT),
+            sent_bytes: TransferMeter::default(),
+            received_bytes: TransferMeter::default(),
+        }
+    }
+}
+
+impl TransferState {
+    fn count_received_bytes(&self, meter: &TransferMeter, byte_count: usize) {
+        meter.add_bytes(byte_count);
+        self.received_bytes.add_bytes(byte_count);
+    }
+}
+
+#[derive(Clone)]
+enum Progress {
+    Searching,
+    /// The chunks of a large blob are arriving, and can be forwarded.
+    Receiving(ChunkHashes, BlobWriter),
+    Finished {
+        is_stored: bool,
+    },
+}
+
+/// One object that this node is fetching.
+struct Download {
+    handle: Handle,
+    /// The nodes to ask, last first.
+    sources: SmallVec<[(NodeIndex, ReadMode); 4]>,
+    progress: watch::Sender<Progress>,
+}
+
+impl Download {
+    /// Asks the ancestors in turn, and `source` itself if they all fail.
+    fn follow_redirect(&mut self, source: NodeIndex, ancestors: &[NodeIndex]) {
+        self.sources.push((source, ReadMode::Direct));
+        self.sources.extend(ancestors.iter().rev().map(|node| (*node, ReadMode::Forwarded)));
+    }
+}

@@ -1,0 +1,244 @@
+//! Reads byte ranges of remote blobs without storing them.
+//!
+//! A read moves only the chunks that cover it. Once a reader continues where its last read ended,
+//! the following chunks are requested ahead of it, so that a sequential reader fills the link.
+
+use super::blob::Opening;
+use super::fetch::SearchStage;
+use super::{TransferMeter, is_large_blob};
+use crate::messages::ReadMode;
+use crate::state::{State, log_storage_error};
+use crate::{Location, Missing};
+use bytes::{Bytes, BytesMut};
+use futures::future::Shared;
+use futures::{FutureExt, StreamExt, channel::oneshot, stream};
+use hashfold_model::{Handle, Hash, NodeIndex, NodeList};
+use hashfold_store::{CHUNK_BYTES, ChunkHashes};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+const MAX_READ_AHEAD_CHUNK_COUNT: u64 = 8;
+/// Both caches are short enough for a linear search.
+const MAX_CACHED_CHUNK_COUNT: usize = 64;
+const MAX_OPEN_BLOB_COUNT: usize = 64;
+
+/// Resolves to the verified chunk, or to an error if no source had it.
+type PendingChunk = Shared<oneshot::Receiver<Bytes>>;
+
+#[derive(Default)]
+pub struct RangeCache {
+    /// Least recently used first.
+    blobs: VecDeque<OpenBlob>,
+    /// Oldest first.
+    chunks: VecDeque<(Hash, u64, PendingChunk)>,
+}
+
+struct OpenBlob {
+    source: Source,
+    /// The bytes of the current sequential run.
+    run: Range<u64>,
+}
+
+#[derive(Clone)]
+struct Source {
+    node: NodeIndex,
+    chunk_hashes: ChunkHashes,
+}
+
+impl RangeCache {
+    fn take_blob(&mut self, hash: &Hash) -> Option<OpenBlob> {
+        let index =
+            self.blobs.iter().position(|blob| blob.source.chunk_hashes.handle().hash == *hash)?;
+        self.blobs.remove(index)
+    }
+
+    fn insert_blob(&mut self, blob: OpenBlob) {
+        self.take_blob(&blob.source.chunk_hashes.handle().hash);
+        if self.blobs.len() == MAX_OPEN_BLOB_COUNT {
+            self.blobs.pop_front();
+        }
+        self.blobs.push_back(blob);
+    }
+
+    fn remove_chunks(&mut self, hash: &Hash, indexes: Range<u64>) {
+        self.chunks.retain(|(other, index, _)| other != hash || !indexes.contains(index));
+    }
+}
+
+/// The part of `range` that lies in the chunk at `index`.
+fn slice_chunk(chunk: &Bytes, index: u64, range: &Range<u64>) -> Bytes {
+    let clamp =
+        |offset: u64| (offset.saturating_sub(index * CHUNK_BYTES).min(chunk.len() as u64)) as usize;
+    chunk.slice(clamp(range.start)..clamp(range.end))
+}
+
+fn concatenate_parts(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 {
+        return parts.remove(0);
+    }
+    let mut output = BytesMut::with_capacity(parts.iter().map(Bytes::len).sum());
+    parts.iter().for_each(|part| output.extend_from_slice(part));
+    output.freeze()
+}
+
+fn list_covering_chunks(range: &Range<u64>) -> Range<u64> {
+    range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES)
+}
+
+impl State {
+    pub async fn read_range(
+        self: &Arc<Self>,
+        blob: &Location,
+        offset: u64,
+        length: u64,
+        meter: &TransferMeter,
+    ) -> Result<Bytes, Missing> {
+        let Handle { size, hash, .. } = blob.handle;
+        let range = offset.min(size)..offset.saturating_add(length).min(size);
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        if !is_large_blob(&blob.handle) {
+            let object = self.fetch_and_read(blob.clone(), meter).await?;
+            let bytes = object.bytes().get(range.start as usize..range.end as usize);
+            return bytes.map(|bytes| object.bytes().slice_ref(bytes)).ok_or(Missing(hash));
+        }
+        if let Some(bytes) = self.read_local_range(hash, range.clone()).await {
+            return Ok(bytes);
+        }
+
+        let open_blob = self.transfers.ranges.lock().take_blob(&hash);
+        if let Some(OpenBlob { source, run }) = open_blob {
+            let run_start = if run.end == range.start { run.start } else { range.start };
+            if let Some(bytes) = self.read_remote_range(source, run_start, &range, meter).await {
+                return Ok(bytes);
+            }
+        }
+        let mut nodes: NodeList = blob.holders.clone();
+        let mut stages = SearchStage::ALL.into_iter();
+        loop {
+            for node in self.rank_sources(&nodes) {
+                if let Some(Opening::ChunkHashes(chunk_hashes)) =
+                    self.open_blob(node, blob.handle, ReadMode::Direct).await
+                    && let Some(bytes) = self
+                        .read_remote_range(
+                            Source { node, chunk_hashes },
+                            range.start,
+                            &range,
+                            meter,
+                        )
+                        .await
+                {
+                    return Ok(bytes);
+                }
+            }
+            let stage = stages.next().ok_or(Missing(hash))?;
+            nodes = self.find_sources(stage, &[hash]).await.pop().unwrap_or_default();
+        }
+    }
+
+    async fn read_local_range(self: &Arc<Self>, hash: Hash, range: Range<u64>) -> Option<Bytes> {
+        self.store.find_handle(&hash)?;
+        let read_chunks = move |state: &Arc<Self>| {
+            let read_part = |index| {
+                let chunk = log_storage_error(state.store.read_blob(
+                    &hash,
+                    index * CHUNK_BYTES,
+                    CHUNK_BYTES,
+                ))??;
+                Some(slice_chunk(&chunk, index, &range))
+            };
+            list_covering_chunks(&range)
+                .map(read_part)
+                .collect::<Option<_>>()
+                .map(concatenate_parts)
+        };
+        self.run_blocking(read_chunks).await
+    }
+
+    /// `run_start` is where the sequential run that includes `range` began.
+    async fn read_remote_range(
+        self: &Arc<Self>,
+        source: Source,
+        run_start: u64,
+        range: &Range<u64>,
+        meter: &TransferMeter,
+    ) -> Option<Bytes> {
+        let hash = source.chunk_hashes.handle().hash;
+        let indexes = list_covering_chunks(range);
+        // Doubling with the run bounds the wasted bytes by those that were read.
+        let read_ahead_count =
+            (2 * (range.start - run_start) / CHUNK_BYTES).min(MAX_READ_AHEAD_CHUNK_COUNT);
+        let read_ahead_end =
+            (indexes.end + read_ahead_count).min(source.chunk_hashes.chunk_count());
+        {
+            let mut cache = self.transfers.ranges.lock();
+            cache.insert_blob(OpenBlob { source: source.clone(), run: run_start..range.end });
+            cache.remove_chunks(&hash, run_start / CHUNK_BYTES..indexes.start);
+        }
+        let mut chunks = stream::iter(indexes.clone())
+            .map(|index| {
+                let chunk = self.start_chunk(&source, index, meter);
+                if index + 1 == indexes.end {
+                    (indexes.end..read_ahead_end)
+                        .for_each(|index| _ = self.start_chunk(&source, index, meter));
+                }
+                chunk
+            })
+            .buffered(MAX_READ_AHEAD_CHUNK_COUNT as usize);
+        let mut parts = Vec::new();
+        for index in indexes.clone() {
+            let Some(Ok(chunk)) = chunks.next().await else {
+                let mut cache = self.transfers.ranges.lock();
+                cache.take_blob(&hash);
+                cache.remove_chunks(&hash, 0..u64::MAX);
+                return None;
+            };
+            parts.push(slice_chunk(&chunk, index, range));
+        }
+        // Only a chunk that was read in part is likely to be read again.
+        let is_at_end = range.end == source.chunk_hashes.handle().size;
+        let consumed_end = if is_at_end { indexes.end } else { range.end / CHUNK_BYTES };
+        self.transfers
+            .ranges
+            .lock()
+            .remove_chunks(&hash, run_start.div_ceil(CHUNK_BYTES)..consumed_end);
+        let copied_bytes = if parts.len() > 1 { (range.end - range.start) / 16 } else { 0 };
+        Some(self.run_work(copied_bytes, |_| concatenate_parts(parts)).await)
+    }
+
+    /// Requests the chunk unless it is cached or already requested.
+    fn start_chunk(
+        self: &Arc<Self>,
+        source: &Source,
+        index: u64,
+        meter: &TransferMeter,
+    ) -> PendingChunk {
+        let hash = source.chunk_hashes.handle().hash;
+        let mut cache = self.transfers.ranges.lock();
+        if let Some((_, _, chunk)) =
+            cache.chunks.iter().find(|entry| (entry.0, entry.1) == (hash, index))
+        {
+            return chunk.clone();
+        }
+        let (sender, receiver) = oneshot::channel();
+        let chunk = receiver.shared();
+        if cache.chunks.len() == MAX_CACHED_CHUNK_COUNT {
+            cache.chunks.pop_front();
+        }
+        cache.chunks.push_back((hash, index, chunk.clone()));
+        drop(cache);
+        let (state, Source { node, chunk_hashes }, meter) =
+            (self.clone(), source.clone(), meter.clone());
+        self.tasks.spawn(async move {
+            let Some(bytes) = state.request_chunk(node, hash, index, &meter).await else { return };
+            let verify = move || chunk_hashes.verify_chunk(index, &bytes).map(|()| bytes);
+            match state.tasks.run_blocking(verify).await {
+                Ok(bytes) => _ = sender.send(bytes),
+                Err(error) => {
+                    tracing::warn!(node, %hash, index, %error, "received a corrupt chunk")
+                }
+            }
+        });
+        chunk
+    }
+}

@@ -1,0 +1,113 @@
+//! Downloads small objects in batches, one message for each source and few megabytes.
+
+use super::{Download, TransferMeter, estimate_length};
+use crate::messages::{Content, ReadMode, ReadObjects};
+use crate::state::State;
+use futures::{StreamExt, stream::FuturesUnordered};
+use hashfold_model::{NodeIndex, Object};
+use std::{collections::BTreeMap, sync::Arc};
+
+const MAX_BATCH_BYTES: u64 = 2 << 20;
+/// A hash in the request and the header of its entry in the reply.
+const ENTRY_BYTES: u64 = 40;
+
+#[derive(Default)]
+struct Batch {
+    downloads: Vec<Download>,
+    size_bytes: u64,
+}
+
+impl State {
+    /// Returns the downloads that none of their sources could serve.
+    pub(super) async fn download_small_objects(
+        self: &Arc<Self>,
+        mut unassigned: Vec<Download>,
+        meter: &TransferMeter,
+    ) -> Vec<Download> {
+        let mut failed = Vec::new();
+        let mut replies = FuturesUnordered::new();
+        loop {
+            let mut batches = BTreeMap::<(NodeIndex, ReadMode), Batch>::new();
+            for mut download in unassigned {
+                let Some(source) = download.sources.pop() else {
+                    failed.push(download);
+                    continue;
+                };
+                let batch = batches.entry(source).or_default();
+                batch.size_bytes += ENTRY_BYTES + estimate_length(&download.handle);
+                batch.downloads.push(download);
+                if batch.size_bytes >= MAX_BATCH_BYTES {
+                    replies.push(self.download_batch(source, std::mem::take(batch), meter));
+                }
+            }
+            for (source, batch) in batches {
+                if !batch.downloads.is_empty() {
+                    replies.push(self.download_batch(source, batch, meter));
+                }
+            }
+            match replies.next().await {
+                Some(unfinished) => unassigned = unfinished,
+                None => return failed,
+            }
+        }
+    }
+
+    /// Returns the downloads that are not finished.
+    async fn download_batch(
+        self: &Arc<Self>,
+        (node, mode): (NodeIndex, ReadMode),
+        Batch { downloads, size_bytes }: Batch,
+        meter: &TransferMeter,
+    ) -> Vec<Download> {
+        // A forwarded read waits for another node's download, so holding permits could deadlock.
+        let permit_count = if mode == ReadMode::Forwarded { 0 } else { size_bytes as u32 };
+        let _permits = self.transfers.small_object_window.acquire_many(permit_count).await;
+        if !self.transport.is_reachable(node) {
+            return downloads;
+        }
+        let hashes = downloads.iter().map(|download| download.handle.hash).collect();
+        let reply = self.call(node, ReadObjects { hashes, mode }, size_bytes).await;
+        let Some(contents) = reply.filter(|contents| contents.len() == downloads.len()) else {
+            return downloads;
+        };
+        if contents.iter().all(|content| matches!(content, Content::Deferred)) {
+            return downloads;
+        }
+        let lengths = contents.iter().map(|content| match content {
+            Content::Object(_, bytes) => bytes.len(),
+            _ => 0,
+        });
+        let received_bytes: usize = lengths.sum();
+        self.transfers.count_received_bytes(meter, received_bytes);
+        let store_objects = move |state: &Arc<Self>| {
+            let mut unfinished = Vec::new();
+            for (mut download, content) in downloads.into_iter().zip(contents) {
+                match content {
+                    Content::Object(kind, bytes) => {
+                        // A slice of the reply would keep the whole reply in the cache.
+                        let is_whole_reply = bytes.len() == received_bytes && bytes.len() > 4096;
+                        let bytes = if is_whole_reply { bytes } else { bytes.to_vec().into() };
+                        match Object::new(kind, bytes) {
+                            Ok(object) if object.handle().hash == download.handle.hash => {
+                                state.store.insert_cached(object);
+                                state.finish_download(&download, true);
+                                continue;
+                            }
+                            _ => {
+                                tracing::warn!(node, hash = %download.handle.hash, "received a corrupt object")
+                            }
+                        }
+                    }
+                    Content::Redirect(ancestors) if mode == ReadMode::Redirectable => {
+                        download.follow_redirect(node, &ancestors);
+                    }
+                    Content::Deferred => download.sources.push((node, mode)),
+                    _ => {}
+                }
+                unfinished.push(download);
+            }
+            unfinished
+        };
+        self.run_work(received_bytes as u64, store_objects).await
+    }
+}

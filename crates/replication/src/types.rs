@@ -1,0 +1,162 @@
+//! The options, results and errors of the public interface.
+
+use futures::future::BoxFuture;
+use hashfold_model::{Handle, Hash, NodeList, StepRecord};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ReplicationOptions {
+    /// Must differ at every start of a node.
+    pub seed: u64,
+    /// How long a node may be down before its replicas are copied elsewhere.
+    pub repair_grace_period: Duration,
+    /// The rate limit of each background task on an idle node. Under load it is an eighth.
+    pub repair_bytes_per_second: u64,
+    /// The pause between two verifications of all local durable copies.
+    pub scrub_interval: Duration,
+    /// Makes every reader pull from a holder, which saves a redirect but overloads the holders of
+    /// a hot object. Turn it on only to measure broadcast trees (`journal/transfers.md`).
+    pub pulls_from_holders: bool,
+}
+
+impl ReplicationOptions {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            repair_grace_period: Duration::from_secs(60),
+            repair_bytes_per_second: 128 << 20,
+            scrub_interval: Duration::from_secs(7 * 24 * 3600),
+            pulls_from_holders: false,
+        }
+    }
+}
+
+pub trait FaultReporter: Send + Sync {
+    /// Resolves once a fault for `key` is committed. `record` has two or more outcomes. The same
+    /// conflict may be reported many times, by several nodes.
+    fn report_conflict(&self, key: Hash, record: StepRecord) -> BoxFuture<'static, ()>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub handle: Handle,
+    /// Hints: nodes that probably have the object. May be empty.
+    pub holders: NodeList,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Reads one live replica.
+    Fast,
+    /// Merges the replicas of the holders, their substitutes and the previous holders.
+    Thorough,
+}
+
+/// One node's view of replication. Each holder of an object counts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub durable_object_count: u64,
+    pub durable_bytes: u64,
+    /// Local objects of which another holder is down or lost its disk, and is not replaced yet.
+    pub under_replicated_object_count: u64,
+    /// The same for the ring segments in which this node has records.
+    pub under_replicated_record_segment_count: u64,
+    /// Local objects that belong on other nodes, and could not be handed off yet.
+    pub misplaced_object_count: u64,
+    pub misplaced_record_segment_count: u64,
+    /// Changed nodes for which a comparison is scheduled or running.
+    pub pending_repair_count: u64,
+    /// This and the following counts are totals since the node started.
+    pub corrupt_copy_count: u64,
+    pub repair_bytes: u64,
+    /// Object bytes that other nodes fetched from this one.
+    pub sent_bytes: u64,
+    /// Object bytes that this node fetched.
+    pub received_bytes: u64,
+}
+
+/// The operation may have taken effect in part, and is safe to repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too few replicas are reachable")]
+pub struct Unavailable;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LocateError {
+    #[error("the object is not stored, or not granted to the tenant")]
+    NotFound,
+    /// The object may exist. An uploader can treat it as missing.
+    #[error("no replica of the object's record is reachable")]
+    Unavailable,
+}
+
+/// No reachable node supplied the object. It may still exist on an unreachable one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no reachable node has object {0}")]
+pub struct Missing(pub Hash);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PersistError {
+    /// The object, or this one that it reaches, must be recomputed.
+    #[error("no reachable node has object {}", .0.hash)]
+    Missing(Handle),
+    #[error("too few replicas are reachable")]
+    Unavailable,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("too few replicas are reachable or have free space")]
+    Unavailable,
+    #[error("entry {name:?} of tree {tree} names {} with size {}, which is not stored", .entry.hash, .entry.size)]
+    UnknownEntry { tree: Hash, name: String, entry: Handle },
+    #[error("the bytes have hash {actual}, expected {expected}")]
+    HashMismatch { expected: Hash, actual: Hash },
+    #[error("cannot read the upload: {0}")]
+    Body(std::io::Error),
+}
+
+impl From<Unavailable> for StoreError {
+    fn from(_: Unavailable) -> Self {
+        Self::Unavailable
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "storing {size_bytes} bytes besides the tenant's {stored_bytes} exceeds the quota \
+     storage_bytes = {limit_bytes}"
+)]
+pub struct QuotaExceeded {
+    pub limit_bytes: u64,
+    pub stored_bytes: u64,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionStatus {
+    Deleted,
+    NotFound,
+    /// A job returned the object.
+    Result,
+    /// An unfinished job or a publication can reach the object.
+    UsedByJob,
+    /// This tree of the tenant stays, and contains the object.
+    EntryOf(Hash),
+}
+
+/// Revokes one grant. Applying it late or twice does not affect a later upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub(crate) hash: Hash,
+    pub(crate) epoch: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct DeletionPlan {
+    /// The distinct requested hashes in order, then the entries of a recursive deletion.
+    pub statuses: Vec<(Hash, DeletionStatus)>,
+    pub revocations: Vec<Revocation>,
+    /// The total size of the blobs in `revocations`.
+    pub blob_bytes: u64,
+}

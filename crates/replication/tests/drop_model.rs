@@ -1,0 +1,110 @@
+//! A bounded model of dropping a copy (I8), as `src/repair/mod.rs` describes it.
+//!
+//! Views are not modelled: a node may hand off to any three others at any time, which covers every
+//! combination of stale views. Any steps may separate a confirmation from the drop.
+
+use stateright::{Checker, Model, Property};
+
+const NODE_COUNT: usize = 5;
+const REPLICA_COUNT: u32 = 3;
+
+/// What a node does with a confirmation request while its own copy is marked for a drop.
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    /// The rule for objects.
+    Refuse,
+    /// The rule for records.
+    CancelDrop,
+    /// Deliberately broken.
+    Ignore,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    has_copy: bool,
+    is_marked: bool,
+    /// A bit for each node that has confirmed since the mark.
+    confirmations: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Mark(usize),
+    /// The second node stores a copy if it has none, and confirms it to the first.
+    Confirm(usize, usize),
+    Drop(usize),
+    /// A restart, a timeout or a new view.
+    Abandon(usize),
+}
+
+impl Model for Rule {
+    type State = [Node; NODE_COUNT];
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Self::State> {
+        let create_node =
+            |index| Node { has_copy: index < REPLICA_COUNT as usize, ..Node::default() };
+        vec![std::array::from_fn(create_node)]
+    }
+
+    fn actions(&self, nodes: &Self::State, actions: &mut Vec<Action>) {
+        for (index, node) in nodes.iter().enumerate().filter(|(_, node)| node.has_copy) {
+            if !node.is_marked {
+                actions.push(Action::Mark(index));
+                continue;
+            }
+            actions.push(Action::Abandon(index));
+            if node.confirmations.count_ones() == REPLICA_COUNT {
+                actions.push(Action::Drop(index));
+            } else {
+                actions.extend(
+                    (0..NODE_COUNT)
+                        .filter(|other| *other != index)
+                        .map(|other| Action::Confirm(index, other)),
+                );
+            }
+        }
+    }
+
+    fn next_state(&self, nodes: &Self::State, action: Action) -> Option<Self::State> {
+        let unmarked_holder = Node { has_copy: true, ..Node::default() };
+        let mut nodes = *nodes;
+        match action {
+            Action::Mark(index) => nodes[index].is_marked = true,
+            Action::Drop(index) => nodes[index] = Node::default(),
+            Action::Abandon(index) => nodes[index] = unmarked_holder,
+            Action::Confirm(sender, receiver) => {
+                match (nodes[receiver].is_marked, self) {
+                    (true, Rule::Refuse) => return None,
+                    (true, Rule::Ignore) => {}
+                    _ => nodes[receiver] = unmarked_holder,
+                }
+                nodes[sender].confirmations |= 1 << receiver;
+            }
+        }
+        Some(nodes)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("three copies exist", |_, nodes: &Self::State| {
+                nodes.iter().filter(|node| node.has_copy).count() >= REPLICA_COUNT as usize
+            }),
+            Property::sometimes("two original copies moved", |_, nodes: &Self::State| {
+                !nodes[0].has_copy && !nodes[1].has_copy
+            }),
+        ]
+    }
+}
+
+#[test]
+fn three_copies_remain_under_any_views() {
+    for rule in [Rule::Refuse, Rule::CancelDrop] {
+        rule.checker().spawn_bfs().join().assert_properties();
+    }
+}
+
+#[test]
+fn confirming_a_marked_copy_loses_one() {
+    Rule::Ignore.checker().spawn_bfs().join().assert_any_discovery("three copies exist");
+}
