@@ -10,7 +10,9 @@ struct Slot<V> {
     /// `None` after a removal, until the key leaves the queue.
     value: Option<V>,
     weight: u64,
+    /// Read since it last entered the queue.
     is_referenced: AtomicBool,
+    is_requeued: bool,
 }
 
 struct State<K, V> {
@@ -44,7 +46,8 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
             return;
         }
         let state = &mut *self.state.write();
-        let slot = Slot { value: Some(value), weight, is_referenced: false.into() };
+        let slot =
+            Slot { value: Some(value), weight, is_referenced: false.into(), is_requeued: false };
         match state.slots.insert(key, slot) {
             Some(old_slot) => state.weight -= old_slot.weight,
             None => state.queue.push_back(key),
@@ -53,14 +56,21 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
         while state.weight > self.capacity
             && let Some(oldest) = state.queue.pop_front()
         {
-            let slot = &state.slots[&oldest];
+            let slot = state.slots.get_mut(&oldest).expect("a queued key has a slot");
             if slot.is_referenced.swap(false, Relaxed) && slot.value.is_some() {
+                slot.is_requeued = true;
                 state.queue.push_back(oldest);
             } else {
                 state.weight -= slot.weight;
                 state.slots.remove(&oldest);
             }
         }
+    }
+
+    /// Whether `key` is present and was read after its insertion.
+    pub fn has_hits(&self, key: &K) -> bool {
+        let has_hits = |slot: &Slot<V>| slot.is_requeued || slot.is_referenced.load(Relaxed);
+        self.state.read().slots.get(key).is_some_and(|slot| slot.value.is_some() && has_hits(slot))
     }
 
     pub fn remove(&self, key: &K) {

@@ -136,17 +136,21 @@ impl Shared {
         Ok(removed.map_or(0, |info| info.handle.size))
     }
 
-    /// Drops the records that are not pinned, and deletes the segment unless it is mostly pinned.
+    /// Drops the records that are neither pinned nor hot, and deletes the segment unless most remain.
     /// Returns the number of bytes freed.
     fn evict_segment(&self, segment: u64, length: u64) -> Result<u64> {
-        let mut pinned_records = Vec::new();
+        let (mut kept_records, mut kept_bytes) = (Vec::new(), 0);
         for records in self.cache_segments.list_live_records(segment)?.chunks(256) {
             // An object that is found after it was pinned must stay, so the lock covers the removal.
             let pin_counts = self.pin_counts.lock();
             let mut changes = Vec::new();
             for (hash, extent) in records {
-                if pin_counts.contains_key(hash) {
-                    pinned_records.push((*hash, *extent));
+                // Reads from memory do not count as accesses to the segment.
+                let is_hot = kept_bytes + extent.get_record_bytes() <= length / 4
+                    && self.memory.has_hits(&(*hash, None));
+                if is_hot || pin_counts.contains_key(hash) {
+                    kept_bytes += extent.get_record_bytes();
+                    kept_records.push((*hash, *extent));
                 } else {
                     self.memory.remove(&(*hash, None));
                     changes.push(Change { hash: *hash, expected: Some(*extent), new: None });
@@ -159,14 +163,13 @@ impl Shared {
                 Err(error) => return Err(error),
             }
         }
-        let pinned_bytes: u64 = pinned_records.iter().map(|(_, e)| e.get_record_bytes()).sum();
-        if 2 * pinned_bytes > length {
+        if 2 * kept_bytes > length {
             return Ok(0);
         }
-        match self.move_records(&self.cache_segments, pinned_records) {
+        match self.move_records(&self.cache_segments, kept_records) {
             Err(Error::DiskFull { .. }) => return Ok(0),
             result => result?,
         }
-        self.cache_segments.delete_segment(segment).map(|()| length - pinned_bytes)
+        self.cache_segments.delete_segment(segment).map(|()| length - kept_bytes)
     }
 }

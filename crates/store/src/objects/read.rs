@@ -71,6 +71,8 @@ impl ObjectStore {
 
     pub fn read_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
         let key = (*hash, Some(index));
+        // Counts as an access to a large blob's file also if the chunk is in memory.
+        self.shared.blobs.find_version(hash);
         if let Some(MemoryValue::Chunk(bytes)) = self.shared.memory.get(&key) {
             return Ok(Some(bytes));
         }

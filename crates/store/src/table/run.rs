@@ -138,9 +138,14 @@ impl Run {
         let mut low = self.prefixes.partition_point(|first| *first < prefix);
         while low < high {
             let middle = low.midpoint(high);
-            self.read_blocks(middle..middle + 1, buffer, handle_damage)?;
+            let mut intact = middle;
+            self.read_blocks(intact..intact + 1, buffer, handle_damage)?;
+            while buffer.is_empty() && intact + 1 < high {
+                intact += 1;
+                self.read_blocks(intact..intact + 1, buffer, handle_damage)?;
+            }
             match Entry::parse(buffer).is_some_and(|first| *first.key <= key.0) {
-                true => low = middle + 1,
+                true => low = intact + 1,
                 false => high = middle,
             }
         }
