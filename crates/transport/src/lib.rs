@@ -1,14 +1,17 @@
 //! Task groups and RPC between nodes.
 //!
 //! [`Transport`] implements calls, failure detection and routing once, above a packet network
-//! that is either TLS over TCP or [`simulated`].
+//! that is either [`tls`] over TCP or [`simulated`].
 
+mod core;
+mod grid;
 mod handlers;
 mod liveness;
 mod packet;
 mod rpc;
 pub mod simulated;
 mod tasks;
+pub mod tls;
 mod transport;
 
 pub use rpc::{CallError, Lane, MAX_MESSAGE_BYTES, Rpc};

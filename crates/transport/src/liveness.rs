@@ -28,6 +28,15 @@ impl Timeouts {
             _ => Self { ping_interval: 20, silence: 100, max_probe_interval: 150 },
         }
     }
+
+    pub fn get_silence_timeout(&self) -> Duration {
+        TICK_INTERVAL * self.silence
+    }
+
+    /// The age at which a relayed call is repeated on a direct connection.
+    pub fn get_relay_timeout(&self) -> u32 {
+        2 * self.ping_interval
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +80,10 @@ impl Liveness {
         self.peers.get(&node).map_or(Reachability::Reachable, |peer| peer.reachability)
     }
 
+    pub fn is_reachable(&self, node: NodeIndex) -> bool {
+        self.get_reachability(node) == Reachability::Reachable
+    }
+
     /// Starts to count silence, unless already counting.
     pub fn expect_response(&mut self, node: NodeIndex) {
         self.get_peer(node);
@@ -86,7 +99,12 @@ impl Liveness {
         if peer.reachability == Reachability::Reachable || peer.unreachable_tick_count == 0 {
             return false;
         }
-        *peer = Peer { reachability: Reachability::Disconnected, ..Peer::new() };
+        let is_silent = peer.reachability == Reachability::Silent;
+        *peer = Peer {
+            reachability: Reachability::Disconnected,
+            silent_tick_count: if is_silent { 0 } else { peer.silent_tick_count },
+            ..Peer::new()
+        };
         true
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{CallError, Lane};
 use bytes::Bytes;
-use hashfold_model::NodeIndex;
+use hashfold_model::{NodeIndex, NodeList};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -11,6 +11,26 @@ pub(crate) type CallId = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Header {
+    Direct(Message),
+    /// Asks a relay to pass the message to each target.
+    Forward {
+        targets: NodeList,
+        message: Message,
+    },
+    Forwarded {
+        origin: NodeIndex,
+        message: Message,
+    },
+    /// A relay cannot reach `target`.
+    RouteFailed {
+        target: NodeIndex,
+    },
+    Ping,
+    Pong,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
     /// A request without `call_id` expects no reply.
     Request {
         method: u16,
@@ -20,8 +40,6 @@ pub(crate) enum Header {
         call_id: CallId,
         status: ReplyStatus,
     },
-    Ping,
-    Pong,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

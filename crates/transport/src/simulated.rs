@@ -4,8 +4,8 @@
 //! peers see resets and refusals. To lose a whole machine, which is silent, isolate it first.
 //! `Tasks::pause` is SIGSTOP: packets wait until the node resumes.
 
+use crate::core::Core;
 use crate::packet::{Channel, Network, Packet};
-use crate::transport::Core;
 use crate::{CallError, Lane, Tasks, Transport};
 use hashfold_model::{Map, NodeIndex, Set};
 use parking_lot::Mutex;
@@ -108,10 +108,10 @@ impl SimulatedNetwork {
 
         let port = Port { network: self.clone(), local: Address { node: index, process_id: id } };
         let network = Arc::new(port.clone());
-        let transport = Transport::start(index, network, tasks.clone(), tasks.clone(), id << 32);
-        let receiver = Receiver { port, core: transport.core().clone(), wakeup };
+        let core = Core::start(index, network, tasks.clone(), tasks.clone(), id << 32);
+        let receiver = Receiver { port, core: core.clone(), wakeup };
         tasks.spawn(async move { receiver.deliver_events().await });
-        transport
+        Transport { core }
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {

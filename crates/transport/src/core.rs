@@ -1,0 +1,503 @@
+//! Calls, dispatch, relaying and failure detection above a packet network.
+//!
+//! Every pending call ends with a reply, an error or its caller's timeout. A relayed call keeps
+//! its request, and repeats it directly if the relay fails, reports a failure or takes too long.
+//! No packet is sent while `state` is locked.
+
+use crate::grid::{Grid, MAX_RELAYED_BYTES};
+use crate::handlers::{EncodedReply, Handlers};
+use crate::liveness::{Liveness, Reachability, TICK_INTERVAL, Timeouts};
+use crate::packet::{CallId, Channel, Header, Message, Network, Packet, ReplyStatus};
+use crate::{CallError, Lane, Tasks, TrafficCounts};
+use bytes::Bytes;
+use futures::FutureExt;
+use hashfold_model::{Map, NodeIndex, NodeList};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::{Notify, broadcast, oneshot};
+
+/// A call that fails without I/O still takes this long, so that a retry loop cannot spin.
+const LOCAL_FAILURE_DELAY: Duration = Duration::from_millis(1);
+/// A larger request is decoded in its own task, so that its connection keeps reading.
+const MAX_INLINE_DECODE_BYTES: usize = 256 << 10;
+
+type CallResult = Result<EncodedReply, CallError>;
+
+pub(crate) struct Core {
+    pub local_index: NodeIndex,
+    pub handlers: Handlers,
+    pub disconnections: broadcast::Sender<NodeIndex>,
+    network: Arc<dyn Network>,
+    tasks: Tasks,
+    urgent_tasks: Tasks,
+    state: Mutex<State>,
+    next_call_id: AtomicU64,
+    monitor_wakeup: Notify,
+    sent: Counter,
+    received: Counter,
+}
+
+#[derive(Default)]
+struct State {
+    calls: BTreeMap<CallId, PendingCall>,
+    liveness: Liveness,
+    grid: Grid,
+    /// For each target of this relay, the origins to notify if it becomes unreachable.
+    relayed_origins: Map<NodeIndex, BTreeSet<NodeIndex>>,
+    /// Relayed requests being handled. A direct repetition only redirects the reply.
+    relayed_requests: Map<(NodeIndex, CallId), Option<Arc<dyn Channel>>>,
+    is_monitor_running: bool,
+}
+
+struct PendingCall {
+    to: NodeIndex,
+    completion: oneshot::Sender<CallResult>,
+    relayed: Option<RelayedRequest>,
+}
+
+struct RelayedRequest {
+    relay: NodeIndex,
+    message: Message,
+    body: Bytes,
+    tick_count: u32,
+}
+
+#[derive(Default)]
+struct Counter {
+    bytes: AtomicU64,
+    message_count: AtomicU64,
+}
+
+impl Counter {
+    fn add_packet(&self, packet: &Packet) {
+        self.bytes.fetch_add(packet.body.len() as u64, Ordering::Relaxed);
+        self.message_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Drops the handlers when the task group shuts down.
+struct HandlerGuard(Arc<Core>);
+
+impl Drop for HandlerGuard {
+    fn drop(&mut self) {
+        self.0.handlers.clear();
+    }
+}
+
+/// Removes a call that ended without a reply.
+struct CallGuard<'a>(&'a Core, CallId);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        let call = self.0.state.lock().calls.remove(&self.1);
+        drop(call);
+    }
+}
+
+fn create_silence_error(node: NodeIndex) -> CallError {
+    CallError::Unreachable { node, reason: "it does not answer pings".into() }
+}
+
+impl Core {
+    /// `first_call_id` must differ widely between restarts, so that no stale reply matches a call.
+    pub fn start(
+        local_index: NodeIndex,
+        network: Arc<dyn Network>,
+        tasks: Tasks,
+        urgent_tasks: Tasks,
+        first_call_id: CallId,
+    ) -> Arc<Self> {
+        let core = Arc::new(Self {
+            local_index,
+            network,
+            tasks,
+            urgent_tasks,
+            handlers: Handlers::default(),
+            state: Mutex::default(),
+            next_call_id: AtomicU64::new(first_call_id),
+            monitor_wakeup: Notify::new(),
+            disconnections: broadcast::channel(1024).0,
+            sent: Counter::default(),
+            received: Counter::default(),
+        });
+        let guard = HandlerGuard(core.clone());
+        core.urgent_tasks.spawn(async move { guard.0.run_monitor().await });
+        core
+    }
+
+    pub fn get_tasks(&self, lane: Lane) -> &Tasks {
+        if lane == Lane::Urgent { &self.urgent_tasks } else { &self.tasks }
+    }
+
+    pub fn add_member(&self, node: NodeIndex, address: String) {
+        self.network.set_address(node, address);
+        self.state.lock().grid.add_member(node);
+    }
+
+    pub fn is_reachable(&self, node: NodeIndex) -> bool {
+        self.state.lock().liveness.is_reachable(node)
+    }
+
+    pub fn get_silence_timeout(&self) -> Duration {
+        Timeouts::for_cluster(self.state.lock().grid.get_node_count()).get_silence_timeout()
+    }
+
+    /// The targets of pending calls.
+    pub fn list_called_peers(&self) -> BTreeSet<NodeIndex> {
+        self.state.lock().calls.values().map(|call| call.to).collect()
+    }
+
+    pub fn get_traffic_counts(&self) -> TrafficCounts {
+        TrafficCounts {
+            sent_bytes: self.sent.bytes.load(Ordering::Relaxed),
+            received_bytes: self.received.bytes.load(Ordering::Relaxed),
+            sent_message_count: self.sent.message_count.load(Ordering::Relaxed),
+            received_message_count: self.received.message_count.load(Ordering::Relaxed),
+        }
+    }
+
+    fn send_packet(&self, to: NodeIndex, lane: Lane, packet: Packet) -> Result<(), CallError> {
+        self.send_on_channel(&*self.network.get_channel(to, lane)?, packet)
+    }
+
+    fn send_on_channel(&self, channel: &dyn Channel, packet: Packet) -> Result<(), CallError> {
+        self.sent.add_packet(&packet);
+        channel.send_packet(packet)
+    }
+
+    fn send_ping(&self, node: NodeIndex) {
+        let _ = self.send_packet(node, Lane::Urgent, Header::Ping.into());
+    }
+
+    /// Chooses the relay, if any, and starts to watch it.
+    fn select_relay(
+        &self,
+        state: &mut State,
+        to: NodeIndex,
+        lane: Lane,
+        body: &Bytes,
+    ) -> Option<NodeIndex> {
+        if lane != Lane::Small || body.len() > MAX_RELAYED_BYTES {
+            return None;
+        }
+        let is_reachable = |node| state.liveness.is_reachable(node);
+        let relay = state.grid.select_relay(self.local_index, to, is_reachable)?;
+        state.liveness.expect_response(relay);
+        self.wake_monitor(state);
+        Some(relay)
+    }
+
+    /// Runs a handler in its own task, as for a remote caller.
+    fn invoke_locally(
+        self: &Arc<Self>,
+        lane: Lane,
+        method: u16,
+        body: Bytes,
+    ) -> impl Future<Output = Option<EncodedReply>> + use<> {
+        let core = self.clone();
+        let handling = async move { core.handlers.invoke(core.local_index, method, body).await };
+        self.get_tasks(lane).spawn_with_result(handling)
+    }
+
+    pub async fn exchange(
+        self: &Arc<Self>,
+        to: NodeIndex,
+        lane: Lane,
+        method: u16,
+        body: Bytes,
+    ) -> CallResult {
+        let result = if to == self.local_index {
+            let reply = self.invoke_locally(lane, method, body).await;
+            reply.ok_or_else(|| CallError::Unreachable { node: to, reason: "it shut down".into() })
+        } else {
+            let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
+            let _guard = CallGuard(self, call_id);
+            match self.start_call(to, lane, method, call_id, body) {
+                Ok(completion) => return completion.await.expect("a removed call is completed"),
+                Err(error) => Err(error),
+            }
+        };
+        if !matches!(result, Ok((ReplyStatus::Ok, _))) {
+            tokio::time::sleep(LOCAL_FAILURE_DELAY).await;
+        }
+        result
+    }
+
+    fn start_call(
+        &self,
+        to: NodeIndex,
+        lane: Lane,
+        method: u16,
+        call_id: CallId,
+        body: Bytes,
+    ) -> Result<oneshot::Receiver<CallResult>, CallError> {
+        let message = Message::Request { method, call_id: Some(call_id) };
+        let (completion, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        if state.liveness.get_reachability(to) == Reachability::Silent {
+            return Err(create_silence_error(to));
+        }
+        let relay = self.select_relay(&mut state, to, lane, &body);
+        let relayed =
+            relay.map(|relay| RelayedRequest { relay, message, body: body.clone(), tick_count: 0 });
+        state.calls.insert(call_id, PendingCall { to, completion, relayed });
+        self.wake_monitor(&mut state);
+        drop(state);
+        let header = match relay {
+            Some(_) => Header::Forward { targets: NodeList::from_slice(&[to]), message },
+            None => Header::Direct(message),
+        };
+        self.send_packet(relay.unwrap_or(to), lane, Packet { header, body })?;
+        Ok(receiver)
+    }
+
+    pub fn multicast(self: &Arc<Self>, to: &[NodeIndex], lane: Lane, method: u16, body: Bytes) {
+        let message = Message::Request { method, call_id: None };
+        let mut relayed_targets = BTreeMap::<NodeIndex, NodeList>::new();
+        for &node in to {
+            if node == self.local_index {
+                drop(self.invoke_locally(lane, method, body.clone()));
+                continue;
+            }
+            let relay = self.select_relay(&mut self.state.lock(), node, lane, &body);
+            if let Some(relay) = relay {
+                relayed_targets.entry(relay).or_default().push(node);
+            } else {
+                let packet = Packet { header: Header::Direct(message), body: body.clone() };
+                let _ = self.send_packet(node, lane, packet);
+            }
+        }
+        for (relay, targets) in relayed_targets {
+            let header = Header::Forward { targets, message };
+            let _ = self.send_packet(relay, lane, Packet { header, body: body.clone() });
+        }
+    }
+
+    /// Handles a packet that arrived from `from`. Responses return on `channel`.
+    pub fn handle_packet(
+        self: &Arc<Self>,
+        from: NodeIndex,
+        lane: Lane,
+        packet: Packet,
+        channel: &Arc<dyn Channel>,
+    ) {
+        self.received.add_packet(&packet);
+        let (origin, message) = match packet.header {
+            Header::Direct(message) => (from, message),
+            Header::Forwarded { origin, message } => (origin, message),
+            Header::Forward { targets, message } => {
+                return self.forward_message(from, &targets, message, &packet.body);
+            }
+            Header::RouteFailed { target } => {
+                self.state.lock().grid.bypass_relays(target);
+                return self.repeat_relayed_calls(|to, _| to == target);
+            }
+            Header::Ping => return drop(self.send_on_channel(&**channel, Header::Pong.into())),
+            Header::Pong => return self.record_round_trip(from),
+        };
+        match message {
+            Message::Request { method, call_id } => {
+                let (is_relayed, channel) = (origin != from, channel.clone());
+                let caller = Caller { origin, call_id, is_relayed, channel };
+                self.handle_request(caller, lane, method, packet.body);
+            }
+            Message::Reply { call_id, status } => {
+                let mut state = self.state.lock();
+                state.liveness.record_round_trip(from);
+                if let Some(call) = state.calls.remove(&call_id) {
+                    drop(state);
+                    let _ = call.completion.send(Ok((status, packet.body)));
+                }
+            }
+        }
+    }
+
+    fn handle_request(self: &Arc<Self>, caller: Caller, lane: Lane, method: u16, body: Bytes) {
+        let origin = caller.origin;
+        let mut state = self.state.lock();
+        if let Some(call_id) = caller.call_id {
+            if let Some(direct_channel) = state.relayed_requests.get_mut(&(origin, call_id)) {
+                if !caller.is_relayed {
+                    *direct_channel = Some(caller.channel);
+                }
+                return;
+            }
+            if caller.is_relayed {
+                state.relayed_requests.insert((origin, call_id), None);
+            }
+        }
+        let is_probe_due = state.liveness.record_request(origin);
+        drop(state);
+        if is_probe_due {
+            self.send_ping(origin);
+        }
+        let core = self.clone();
+        let handling = if lane == Lane::Urgent || body.len() <= MAX_INLINE_DECODE_BYTES {
+            self.handlers.invoke(origin, method, body)
+        } else {
+            let core = self.clone();
+            async move { core.handlers.invoke(origin, method, body).await }.boxed()
+        };
+        self.get_tasks(lane).spawn(async move { core.send_reply(caller, handling.await) });
+    }
+
+    fn send_reply(&self, caller: Caller, (status, body): EncodedReply) {
+        let Caller { origin, call_id: Some(call_id), is_relayed, mut channel } = caller else {
+            return;
+        };
+        let message = Message::Reply { call_id, status };
+        let mut header = Header::Direct(message);
+        if is_relayed {
+            match self.state.lock().relayed_requests.remove(&(origin, call_id)).flatten() {
+                Some(direct_channel) => channel = direct_channel,
+                None => {
+                    header = Header::Forward { targets: NodeList::from_slice(&[origin]), message };
+                }
+            }
+        }
+        let _ = self.send_on_channel(&*channel, Packet { header, body });
+    }
+
+    fn forward_message(
+        &self,
+        origin: NodeIndex,
+        targets: &[NodeIndex],
+        message: Message,
+        body: &Bytes,
+    ) {
+        for &target in targets {
+            let mut is_route_healthy = true;
+            let mut state = self.state.lock();
+            if matches!(message, Message::Request { .. }) {
+                is_route_healthy = state.liveness.is_reachable(target);
+                state.relayed_origins.entry(target).or_default().insert(origin);
+                state.liveness.expect_response(target);
+                self.wake_monitor(&mut state);
+            } else {
+                state.liveness.record_round_trip(origin);
+            }
+            drop(state);
+            let header = Header::Forwarded { origin, message };
+            let result =
+                self.send_packet(target, Lane::Small, Packet { header, body: body.clone() });
+            if result.is_err() || !is_route_healthy {
+                self.report_route_failure(target);
+            }
+        }
+    }
+
+    fn report_route_failure(&self, target: NodeIndex) {
+        let origins = self.state.lock().relayed_origins.remove(&target);
+        for origin in origins.unwrap_or_default() {
+            let _ = self.send_packet(origin, Lane::Small, Header::RouteFailed { target }.into());
+        }
+    }
+
+    /// Repeats directly each relayed call whose target and request satisfy `predicate`.
+    fn repeat_relayed_calls(
+        &self,
+        mut predicate: impl FnMut(NodeIndex, &mut RelayedRequest) -> bool,
+    ) {
+        let mut requests = Vec::new();
+        for call in self.state.lock().calls.values_mut() {
+            let request = call.relayed.take_if(|request| predicate(call.to, request));
+            requests.extend(request.map(|request| (call.to, request)));
+        }
+        for (to, RelayedRequest { message, body, .. }) in requests {
+            let packet = Packet { header: Header::Direct(message), body };
+            if let Err(error) = self.send_packet(to, Lane::Small, packet) {
+                self.fail_calls(to, &error);
+            }
+        }
+    }
+
+    pub fn record_round_trip(&self, node: NodeIndex) {
+        self.state.lock().liveness.record_round_trip(node);
+    }
+
+    /// Fails every call to `node`, after a connection to it was refused or reset.
+    pub fn handle_disconnection(&self, node: NodeIndex, reason: &str) {
+        let mut state = self.state.lock();
+        let was_reachable = state.liveness.record_disconnection(node);
+        self.wake_monitor(&mut state);
+        drop(state);
+        let error = CallError::Unreachable { node, reason: reason.into() };
+        self.abandon_peer(node, &error, was_reachable);
+    }
+
+    fn abandon_peer(&self, node: NodeIndex, error: &CallError, notifies_subscribers: bool) {
+        self.network.close_channels(node);
+        self.fail_calls(node, error);
+        self.repeat_relayed_calls(|_, request| request.relay == node);
+        self.report_route_failure(node);
+        if notifies_subscribers {
+            tracing::debug!(%error, "lost a peer");
+            let _ = self.disconnections.send(node);
+        }
+    }
+
+    fn fail_calls(&self, node: NodeIndex, error: &CallError) {
+        let calls: Vec<_> =
+            self.state.lock().calls.extract_if(.., |_, call| call.to == node).collect();
+        for (_, call) in calls {
+            let _ = call.completion.send(Err(error.clone()));
+        }
+    }
+
+    fn wake_monitor(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_monitor_running, true) {
+            self.monitor_wakeup.notify_one();
+        }
+    }
+
+    /// Ticks only while a peer owes a response or is unreachable.
+    async fn run_monitor(&self) {
+        loop {
+            self.monitor_wakeup.notified().await;
+            loop {
+                tokio::time::sleep(TICK_INTERVAL).await;
+                if !self.handle_tick() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns whether another tick is needed.
+    fn handle_tick(&self) -> bool {
+        let mut state = self.state.lock();
+        let State { calls, liveness, grid, is_monitor_running, .. } = &mut *state;
+        for call in calls.values() {
+            liveness.expect_response(call.relayed.as_ref().map_or(call.to, |call| call.relay));
+        }
+        if liveness.is_idle() {
+            *is_monitor_running = false;
+            return false;
+        }
+        let timeouts = Timeouts::for_cluster(grid.get_node_count());
+        let effects = liveness.handle_tick(timeouts);
+        drop(state);
+        for node in effects.silent_peers {
+            self.abandon_peer(node, &create_silence_error(node), true);
+        }
+        for node in effects.peers_to_ping {
+            self.send_ping(node);
+        }
+        self.repeat_relayed_calls(|_, request| {
+            request.tick_count += 1;
+            request.tick_count > timeouts.get_relay_timeout()
+        });
+        true
+    }
+}
+
+/// Where the reply to a request goes.
+struct Caller {
+    origin: NodeIndex,
+    call_id: Option<CallId>,
+    is_relayed: bool,
+    channel: Arc<dyn Channel>,
+}

@@ -1,0 +1,60 @@
+//! Two-hop routing for small messages in a large cluster.
+//!
+//! Node indexes fill a square grid row by row. A node exchanges small messages only with its row
+//! and column, about 2 sqrt(N) peers, so more messages share each packet. A relay forwards
+//! directly, so nodes need not agree on the grid and no route can loop.
+
+use hashfold_model::{Map, NodeIndex, Set};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const MAX_NODE_COUNT_WITHOUT_RELAYS: usize = 64;
+/// A larger message costs more to copy through a relay than a direct packet does.
+pub(crate) const MAX_RELAYED_BYTES: usize = 32 << 10;
+/// How long a target is contacted directly after a relay failed to reach it.
+const BYPASS_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Grid {
+    members: Set<NodeIndex>,
+    max_index: NodeIndex,
+    bypass_deadlines: Map<NodeIndex, Instant>,
+}
+
+impl Grid {
+    pub fn add_member(&mut self, node: NodeIndex) {
+        self.members.insert(node);
+        self.max_index = self.max_index.max(node);
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn bypass_relays(&mut self, target: NodeIndex) {
+        self.bypass_deadlines.insert(target, Instant::now() + BYPASS_DURATION);
+    }
+
+    /// The relay for a message from `origin` to `target`, or `None` to send it directly.
+    pub fn select_relay(
+        &self,
+        origin: NodeIndex,
+        target: NodeIndex,
+        is_reachable: impl Fn(NodeIndex) -> bool,
+    ) -> Option<NodeIndex> {
+        if self.members.len() <= MAX_NODE_COUNT_WITHOUT_RELAYS
+            || !is_reachable(target)
+            || self.bypass_deadlines.get(&target).is_some_and(|end| Instant::now() < *end)
+        {
+            return None;
+        }
+        let width = self.max_index.isqrt() + 1;
+        let find_corner =
+            |row: NodeIndex, column: NodeIndex| (row - row % width).saturating_add(column % width);
+        let corners = [find_corner(origin, target), find_corner(target, origin)];
+        if corners.contains(&target) {
+            return None;
+        }
+        corners.into_iter().find(|relay| self.members.contains(relay) && is_reachable(*relay))
+    }
+}

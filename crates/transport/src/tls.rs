@@ -1,0 +1,248 @@
+//! The production network: mutually authenticated TLS over TCP.
+//!
+//! A node opens one connection for each peer and lane that it uses, on demand. Urgent connections,
+//! the listener and failure detection run on a dedicated thread.
+
+mod connection;
+mod credentials;
+mod framing;
+mod handshake;
+
+pub use credentials::{Credentials, CredentialsError};
+pub use handshake::PROTOCOL_VERSION;
+
+use crate::core::Core;
+use crate::packet::{Channel, Network};
+use crate::{CallError, Lane, Tasks, Transport};
+use connection::{Connection, Side};
+use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream};
+use hashfold_model::{Map, NodeIndex};
+use parking_lot::RwLock;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+/// Generous, because failure detection ends the wait for a silent peer sooner.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection is closed after one to two of these intervals without use.
+const IDLE_INTERVAL: Duration = Duration::from_secs(300);
+
+pub struct TlsOptions {
+    pub index: NodeIndex,
+    /// The `host:port` at which peers reach the listener.
+    pub address: String,
+    pub credentials: Credentials,
+    /// `PROTOCOL_VERSION`, except in tests of version mismatches.
+    pub protocol_version: u8,
+}
+
+/// Serves peers on `listener` until `tasks` shuts down.
+pub fn start_transport(
+    options: TlsOptions,
+    listener: std::net::TcpListener,
+    tasks: &Tasks,
+) -> io::Result<Transport> {
+    let TlsOptions { index, address, credentials, protocol_version } = options;
+    let (client, server) = credentials.create_peer_configs().map_err(io::Error::other)?;
+    let handshaker = Handshaker {
+        connector: Arc::new(client).into(),
+        acceptor: Arc::new(server).into(),
+        hello: Hello { index, address },
+        protocol_version,
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(16)
+        .build()?;
+    let urgent_tasks = tasks.with_runtime(runtime.handle().clone());
+    listener.set_nonblocking(true)?;
+    let listener = {
+        let _context = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+    std::thread::Builder::new().name("urgent".into()).spawn(move || {
+        let _ = runtime.block_on(stop_receiver);
+        runtime.shutdown_background();
+    })?;
+
+    let network = TlsNetwork(Arc::new(Shared {
+        handshaker,
+        core: OnceLock::new(),
+        peers: RwLock::default(),
+    }));
+    let first_call_id = rand::random::<u64>() >> 16;
+    let core = Core::start(
+        index,
+        Arc::new(network.clone()),
+        tasks.clone(),
+        urgent_tasks.clone(),
+        first_call_id,
+    );
+    network.0.core.get_or_init(|| Arc::downgrade(&core));
+    urgent_tasks.spawn(network.clone().close_idle_connections(core.clone()));
+    let transport = Transport { core: core.clone() };
+    urgent_tasks.spawn(async move {
+        let _stop_sender = stop_sender;
+        network.accept_connections(core, listener).await;
+    });
+    Ok(transport)
+}
+
+#[derive(Clone)]
+struct TlsNetwork(Arc<Shared>);
+
+struct Shared {
+    handshaker: Handshaker,
+    core: OnceLock<Weak<Core>>,
+    peers: RwLock<Map<NodeIndex, Peer>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    address: String,
+    /// Client connections, indexed by lane.
+    connections: [Option<Arc<Connection>>; 3],
+    /// Logged once, although probes keep failing in the same way.
+    last_refusal: String,
+}
+
+impl Network for TlsNetwork {
+    fn get_channel(&self, to: NodeIndex, lane: Lane) -> Result<Arc<dyn Channel>, CallError> {
+        let find_connection = |peer: &Peer| peer.connections[lane as usize].clone();
+        if let Some(connection) = self.0.peers.read().get(&to).and_then(find_connection) {
+            return Ok(connection);
+        }
+        let create_error =
+            |reason: &str| CallError::Unreachable { node: to, reason: reason.into() };
+        let core = self.0.core.get().and_then(Weak::upgrade);
+        let core = core.ok_or_else(|| create_error("the local node shut down"))?;
+        let mut peers = self.0.peers.write();
+        let peer = peers.get_mut(&to).ok_or_else(|| create_error("its address is unknown"))?;
+        if let Some(connection) = find_connection(peer) {
+            return Ok(connection);
+        }
+        let connection = Connection::new(to, lane, Side::Client);
+        peer.connections[lane as usize] = Some(connection.clone());
+        let client =
+            self.clone().run_client(core.clone(), connection.clone(), peer.address.clone());
+        drop(peers);
+        core.get_tasks(lane).spawn(client);
+        Ok(connection)
+    }
+
+    /// Open connections stay. If the peer has moved, they fail like any other.
+    fn set_address(&self, node: NodeIndex, address: String) {
+        self.0.peers.write().entry(node).or_default().address = address;
+    }
+
+    fn close_channels(&self, node: NodeIndex) {
+        if let Some(peer) = self.0.peers.write().get_mut(&node) {
+            peer.connections.iter_mut().filter_map(Option::take).for_each(|open| open.close());
+        }
+    }
+}
+
+impl TlsNetwork {
+    async fn run_client(self, core: Arc<Core>, connection: Arc<Connection>, address: String) {
+        let (node, lane) = (connection.peer, connection.lane);
+        let session = async {
+            match self.connect(&core, node, lane, &address).await {
+                Ok(stream) => connection.exchange_packets(&core, stream).await,
+                Err(error) => error,
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            () = connection.wait_until_closed() => return,
+            error = session => error,
+        };
+        let reason = match error.kind() {
+            io::ErrorKind::UnexpectedEof => format!("{address}: the peer closed the connection"),
+            _ => format!("{address}: {error}"),
+        };
+        if error.kind() == REFUSAL_KIND
+            && let Some(peer) = self.0.peers.write().get_mut(&node)
+            && peer.last_refusal != reason
+        {
+            tracing::error!(node, reason, "refused a peer");
+            peer.last_refusal.clone_from(&reason);
+        }
+        core.handle_disconnection(node, &reason);
+    }
+
+    async fn connect(
+        &self,
+        core: &Core,
+        node: NodeIndex,
+        lane: Lane,
+        address: &str,
+    ) -> io::Result<Stream> {
+        // A new attempt is quicker than the kernel's backoff once a partition heals.
+        let socket = timeout(2 * core.get_silence_timeout(), TcpStream::connect(address)).await??;
+        timeout(HANDSHAKE_TIMEOUT, self.0.handshaker.connect(socket, lane, node)).await?
+    }
+
+    async fn accept_connections(self, core: Arc<Core>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, client)) => {
+                    let dispatch = self.clone().dispatch_socket(core.clone(), socket);
+                    core.get_tasks(Lane::Urgent).spawn(async move {
+                        if let Err(error) = dispatch.await {
+                            tracing::debug!(%client, %error, "dropped a connection");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer's connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    /// Moves an accepted socket to the runtime of its lane.
+    async fn dispatch_socket(self, core: Arc<Core>, mut socket: TcpStream) -> io::Result<()> {
+        let lane = timeout(HANDSHAKE_TIMEOUT, handshake::read_lane(&mut socket)).await??;
+        let socket = socket.into_std()?;
+        core.clone().get_tasks(lane).spawn(async move {
+            let Err(error) = self.run_server(&core, socket, lane).await;
+            tracing::debug!(?lane, %error, "a peer's connection ended");
+        });
+        Ok(())
+    }
+
+    async fn run_server(
+        &self,
+        core: &Arc<Core>,
+        socket: std::net::TcpStream,
+        lane: Lane,
+    ) -> io::Result<std::convert::Infallible> {
+        let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
+        let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        self.set_address(hello.index, hello.address);
+        let connection = Connection::new(hello.index, lane, Side::Server);
+        let error = connection.exchange_packets(core, stream).await;
+        connection.close();
+        Err(error)
+    }
+
+    /// Bounds the memory of a node that once contacted thousands of peers.
+    async fn close_idle_connections(self, core: Arc<Core>) {
+        loop {
+            sleep(IDLE_INTERVAL).await;
+            let called_peers = core.list_called_peers();
+            for (node, peer) in self.0.peers.write().iter_mut() {
+                let is_idle = |connection: &mut Arc<Connection>| {
+                    !connection.take_usage_flag() && !called_peers.contains(node)
+                };
+                let slots = peer.connections.iter_mut();
+                slots.filter_map(|slot| slot.take_if(is_idle)).for_each(|idle| idle.close());
+            }
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! One TLS connection: its send queue, and the task that moves bytes in both directions.
+//!
+//! The client side sends requests and the server side sends replies. A full client queue refuses
+//! packets. A full server queue stops the reading of requests instead, so no reply is dropped;
+//! the client always reads, so that cannot deadlock.
+
+use super::framing::{Decoder, Encoder, Segments};
+use super::handshake::Stream;
+use crate::core::Core;
+use crate::packet::{Channel, Packet};
+use crate::{CallError, Lane};
+use futures::task::AtomicWaker;
+use hashfold_model::NodeIndex;
+use parking_lot::Mutex;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::Notify;
+
+/// One turn of the connection's task reads at most this much before it writes.
+const MAX_READ_BYTES_PER_TURN: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Side {
+    Client,
+    Server,
+}
+
+pub(crate) struct Connection {
+    pub peer: NodeIndex,
+    pub lane: Lane,
+    side: Side,
+    /// `None` once closed.
+    encoder: Mutex<Option<Encoder>>,
+    writer: AtomicWaker,
+    closure: Notify,
+    is_recently_used: AtomicBool,
+}
+
+impl Channel for Connection {
+    fn send_packet(&self, packet: Packet) -> Result<(), CallError> {
+        let node = self.peer;
+        let mut guard = self.encoder.lock();
+        let Some(encoder) = guard.as_mut() else {
+            return Err(CallError::Unreachable { node, reason: "the connection closed".into() });
+        };
+        // The limit applies to earlier packets, so that a message of any size can be sent. A ping
+        // has no body, and must pass.
+        if self.side == Side::Client && !packet.body.is_empty() && self.is_full(encoder) {
+            return Err(CallError::QueueFull { node });
+        }
+        encoder.push_packet(self.lane, packet);
+        drop(guard);
+        self.is_recently_used.store(true, Ordering::Relaxed);
+        self.writer.wake();
+        Ok(())
+    }
+}
+
+impl Connection {
+    pub fn new(peer: NodeIndex, lane: Lane, side: Side) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            lane,
+            side,
+            encoder: Mutex::new(Some(Encoder::default())),
+            writer: AtomicWaker::new(),
+            closure: Notify::new(),
+            is_recently_used: AtomicBool::new(true),
+        })
+    }
+
+    fn is_full(&self, encoder: &Encoder) -> bool {
+        let limit_bytes = if self.lane == Lane::Urgent { 64 << 20 } else { 512 << 20 };
+        encoder.get_queued_bytes() >= limit_bytes
+    }
+
+    /// Drops the queued packets, and ends `wait_until_closed`.
+    pub fn close(&self) {
+        self.encoder.lock().take();
+        self.closure.notify_one();
+    }
+
+    pub async fn wait_until_closed(&self) {
+        self.closure.notified().await;
+    }
+
+    /// Returns whether a packet was queued since the last call.
+    pub fn take_usage_flag(&self) -> bool {
+        self.is_recently_used.swap(false, Ordering::Relaxed)
+    }
+
+    /// Exchanges packets until the connection fails.
+    pub async fn exchange_packets(self: &Arc<Self>, core: &Arc<Core>, stream: Stream) -> io::Error {
+        let mut driver = Driver {
+            connection: self,
+            channel: self.clone(),
+            core,
+            stream,
+            decoder: Decoder::default(),
+            packets: Vec::new(),
+            output: Segments::default(),
+        };
+        loop {
+            if let Err(error) = poll_fn(|context| driver.poll_turn(context)).await {
+                return error;
+            }
+            // Lets the runnable tasks add their packets to the next write.
+            tokio::task::yield_now().await;
+            if let Err(error) = poll_fn(|context| Poll::Ready(driver.write_frames(context))).await {
+                return error;
+            }
+        }
+    }
+}
+
+struct Driver<'a> {
+    connection: &'a Connection,
+    channel: Arc<dyn Channel>,
+    core: &'a Arc<Core>,
+    stream: Stream,
+    decoder: Decoder,
+    packets: Vec<Packet>,
+    /// Frames that TLS has not accepted yet.
+    output: Segments,
+}
+
+impl Driver<'_> {
+    /// Reads and finishes earlier writes. Ready when there is more to do without waiting.
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let connection = self.connection;
+        connection.writer.register(context.waker());
+        let is_throttled = connection.side == Side::Server
+            && connection.encoder.lock().as_ref().is_some_and(|queue| connection.is_full(queue));
+        let has_more_input = !is_throttled && self.read_packets(context)?;
+        let is_writable = self.poll_flush(context)?.is_ready();
+        let has_output =
+            connection.encoder.lock().as_ref().is_some_and(|queue| queue.get_queued_bytes() > 0);
+        if has_more_input || is_writable && has_output {
+            Poll::Ready(Ok(()))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Returns whether it stopped at the limit of a turn.
+    fn read_packets(&mut self, context: &mut Context) -> io::Result<bool> {
+        let Connection { peer, lane, side, .. } = *self.connection;
+        let mut read_bytes = 0;
+        while read_bytes < MAX_READ_BYTES_PER_TURN {
+            let Poll::Ready(input) = Pin::new(&mut self.stream).poll_fill_buf(context) else {
+                break;
+            };
+            let input = input?;
+            let input_bytes = input.len();
+            if input_bytes == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.decoder.decode(input, &mut self.packets).map_err(io::Error::other)?;
+            Pin::new(&mut self.stream).consume(input_bytes);
+            read_bytes += input_bytes;
+            for packet in self.packets.drain(..) {
+                self.core.handle_packet(peer, lane, packet, &self.channel);
+            }
+        }
+        // Part of a long reply is a round trip too, on a link too congested for timely pongs.
+        if read_bytes > 0 && side == Side::Client {
+            self.core.record_round_trip(peer);
+        }
+        Ok(read_bytes >= MAX_READ_BYTES_PER_TURN)
+    }
+
+    fn write_frames(&mut self, context: &mut Context) -> io::Result<()> {
+        if self.output.is_empty()
+            && let Some(encoder) = self.connection.encoder.lock().as_mut()
+        {
+            encoder.take_frames(&mut self.output);
+        }
+        let _: Poll<()> = self.poll_flush(context)?;
+        Ok(())
+    }
+
+    fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.output.is_empty() {
+            let slices = self.output.get_slices();
+            match ready!(Pin::new(&mut self.stream).poll_write_vectored(context, &slices))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written_bytes => self.output.advance(written_bytes),
+            }
+        }
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+}

@@ -1,0 +1,129 @@
+//! The cluster's certificate authority. Holding its key is what makes a machine a member.
+//!
+//! Each node issues its own certificate in memory when it starts, so one directory serves every
+//! machine and no certificate needs renewal.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use std::sync::Arc;
+
+/// The name in every node's certificate. Nodes verify membership, not host names.
+const PEER_NAME: &str = "node.hashfold.invalid";
+
+#[derive(Debug, thiserror::Error)]
+#[error("invalid cluster credentials: {0}")]
+pub struct CredentialsError(String);
+
+fn convert_error(error: impl std::fmt::Display) -> CredentialsError {
+    CredentialsError(error.to_string())
+}
+
+#[derive(Clone)]
+pub struct Credentials {
+    pub ca_certificate_pem: String,
+    /// Secret.
+    pub ca_key_pem: String,
+}
+
+pub(crate) fn get_peer_name() -> ServerName<'static> {
+    ServerName::try_from(PEER_NAME).expect("PEER_NAME is a DNS name")
+}
+
+fn create_ca_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, "Hashfold cluster CA");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+/// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions.
+fn create_provider() -> Arc<CryptoProvider> {
+    #[expect(deprecated, reason = "only for its lack of post-quantum key exchange")]
+    let mut provider = ring::default_provider();
+    let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
+    Arc::new(provider)
+}
+
+impl Credentials {
+    /// Creates the credentials of a new cluster.
+    pub fn generate() -> Result<Self, CredentialsError> {
+        let key = KeyPair::generate().map_err(convert_error)?;
+        let certificate = create_ca_parameters().self_signed(&key).map_err(convert_error)?;
+        Ok(Self { ca_certificate_pem: certificate.pem(), ca_key_pem: key.serialize_pem() })
+    }
+
+    /// The TLS configuration of an HTTP API that clients reach at `hosts`, names or IP addresses.
+    pub fn create_api_config(&self, hosts: Vec<String>) -> Result<ServerConfig, CredentialsError> {
+        let (certificate, key) =
+            self.issue_certificate(hosts, vec![ExtendedKeyUsagePurpose::ServerAuth])?;
+        ServerConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| {
+                builder.with_no_client_auth().with_single_cert(vec![certificate], key)
+            })
+            .map_err(convert_error)
+    }
+
+    pub(crate) fn create_peer_configs(
+        &self,
+    ) -> Result<(ClientConfig, ServerConfig), CredentialsError> {
+        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let (certificate, key) = self.issue_certificate(vec![PEER_NAME.into()], usages)?;
+        let ca_certificate = CertificateDer::from_pem_slice(self.ca_certificate_pem.as_bytes())
+            .map_err(|error| convert_error(format!("the CA certificate is not PEM: {error}")))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(ca_certificate).map_err(convert_error)?;
+        let (roots, provider) = (Arc::new(roots), create_provider());
+
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = verifier.build().map_err(convert_error)?;
+        verifier
+            .verify_server_cert(&certificate, &[], &get_peer_name(), &[], UnixTime::now())
+            .map_err(|_| convert_error("the CA key does not belong to the CA certificate"))?;
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(convert_error)?
+            .with_webpki_verifier(verifier)
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
+            .map_err(convert_error)?;
+        // Every peer has the same name, so a session ticket would go to the wrong one.
+        client.resumption = Resumption::disabled();
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(convert_error)?
+            .with_client_cert_verifier(verifier.build().map_err(convert_error)?)
+            .with_single_cert(vec![certificate], key)
+            .map_err(convert_error)?;
+        server.send_tls13_tickets = 0;
+        Ok((client, server))
+    }
+
+    fn issue_certificate(
+        &self,
+        names: Vec<String>,
+        usages: Vec<ExtendedKeyUsagePurpose>,
+    ) -> Result<(CertificateDer<'static>, PrivateKeyDer<'static>), CredentialsError> {
+        let ca_key = KeyPair::from_pem(&self.ca_key_pem)
+            .map_err(|error| convert_error(format!("the CA key is not a PEM key: {error}")))?;
+        let mut parameters = CertificateParams::new(names).map_err(convert_error)?;
+        parameters.distinguished_name.push(DnType::CommonName, "Hashfold node");
+        parameters.extended_key_usages = usages;
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(convert_error)?;
+        let issuer = Issuer::new(create_ca_parameters(), ca_key);
+        let certificate = parameters.signed_by(&key, &issuer).map_err(convert_error)?;
+        Ok((certificate.into(), PrivateKeyDer::Pkcs8(key.serialize_der().into())))
+    }
+}

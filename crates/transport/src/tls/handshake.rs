@@ -1,0 +1,123 @@
+//! Opens an authenticated connection.
+//!
+//! 1. The client sends `MAGIC` and the lane in plain text, so that the server can move the socket
+//!    to that lane's thread before it spends CPU on TLS.
+//! 2. TLS 1.3, with certificates on both sides.
+//! 3. Each side sends a length-prefixed `Hello`, whose first byte is the protocol version.
+
+use super::credentials::get_peer_name;
+use crate::Lane;
+use hashfold_model::{NodeIndex, wire};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// Raise it when the framing or the encoding of any `Rpc` changes.
+pub const PROTOCOL_VERSION: u8 = 1;
+const MAGIC: &[u8; 8] = b"hashfold";
+const LANES: [Lane; 3] = [Lane::Urgent, Lane::Small, Lane::Bulk];
+const TLS_BUFFER_BYTES: usize = 256 << 10;
+
+pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub index: NodeIndex,
+    /// Where the sender listens, so that it can be called before it is a member.
+    pub address: String,
+}
+
+pub(crate) struct Handshaker {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub hello: Hello,
+    pub protocol_version: u8,
+}
+
+/// An error of this kind is a misconfiguration, which the operator must see.
+pub(crate) const REFUSAL_KIND: io::ErrorKind = io::ErrorKind::Unsupported;
+
+fn create_refusal(message: String) -> io::Error {
+    io::Error::new(REFUSAL_KIND, message)
+}
+
+fn explain_tls_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(reason)) => {
+            create_refusal(format!("the peer has the credentials of another cluster ({reason})"))
+        }
+        Some(reason) => create_refusal(format!("the TLS handshake failed ({reason})")),
+        None => error,
+    }
+}
+
+fn prepare_socket(socket: TcpStream, lane: Lane) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    // Frees the connections of a machine that vanished.
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(600)))?;
+    // Keeps unsent bytes in the encoder, where small packets can overtake them. It is only a hint.
+    #[cfg(target_os = "linux")]
+    let _ = options.set_tcp_notsent_lowat(TLS_BUFFER_BYTES as u32);
+    // rustls reads at most one record a system call. A read larger than the buffer bypasses it.
+    let buffer_bytes = if lane == Lane::Bulk { 64 << 10 } else { 1 };
+    Ok(BufReader::with_capacity(buffer_bytes, socket))
+}
+
+/// Reads the client's plain-text prefix.
+pub(crate) async fn read_lane(socket: &mut TcpStream) -> io::Result<Lane> {
+    let mut prefix = [0; MAGIC.len() + 1];
+    socket.read_exact(&mut prefix).await?;
+    let lane = LANES.get(usize::from(prefix[MAGIC.len()])).filter(|_| prefix.starts_with(MAGIC));
+    lane.copied().ok_or_else(|| io::Error::other("the client is not a Hashfold node"))
+}
+
+impl Handshaker {
+    pub async fn connect(
+        &self,
+        socket: TcpStream,
+        lane: Lane,
+        expected_index: NodeIndex,
+    ) -> io::Result<Stream> {
+        let mut socket = prepare_socket(socket, lane)?;
+        socket.write_all(&[&MAGIC[..], &[lane as u8]].concat()).await?;
+        let stream = self.connector.connect(get_peer_name(), socket).await;
+        let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
+        let Hello { index, .. } = self.exchange_hello(&mut stream).await?;
+        if index != expected_index {
+            return Err(create_refusal(format!("the peer is node {index}, not {expected_index}")));
+        }
+        Ok(stream)
+    }
+
+    pub async fn accept(&self, socket: TcpStream, lane: Lane) -> io::Result<(Stream, Hello)> {
+        let stream = self.acceptor.accept(prepare_socket(socket, lane)?).await;
+        let mut stream = Stream::from(stream?);
+        let hello = self.exchange_hello(&mut stream).await?;
+        Ok((stream, hello))
+    }
+
+    async fn exchange_hello(&self, stream: &mut Stream) -> io::Result<Hello> {
+        match stream {
+            Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
+            Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
+        }
+        let hello = wire::encode_versioned(self.protocol_version, &self.hello);
+        let length = u16::try_from(hello.len()).map_err(io::Error::other)?;
+        stream.write_all(&[&length.to_le_bytes()[..], &hello].concat()).await?;
+        stream.flush().await?;
+        let mut reply = vec![0; usize::from(stream.read_u16_le().await?)];
+        stream.read_exact(&mut reply).await?;
+        let supported = self.protocol_version;
+        if let Some(version) = reply.first().filter(|version| **version != supported) {
+            return Err(create_refusal(format!(
+                "the peer uses protocol version {version}, and this node uses {supported}"
+            )));
+        }
+        wire::decode_versioned(supported, &reply).map_err(io::Error::other)
+    }
+}

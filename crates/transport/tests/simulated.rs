@@ -1,0 +1,210 @@
+//! Calls, failure detection and relaying, on the simulated network and clock.
+
+mod common;
+
+use common::*;
+use hashfold_transport::simulated::{Conditions, SimulatedNetwork};
+use hashfold_transport::{CallError, Tasks, Transport};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+struct Cluster {
+    network: SimulatedNetwork,
+    tasks: Vec<Tasks>,
+    nodes: Vec<Transport>,
+}
+
+fn start_cluster(seed: u64, node_count: u32) -> Cluster {
+    let network = SimulatedNetwork::new(seed);
+    let tasks: Vec<_> = (0..node_count).map(|_| Tasks::simulated()).collect();
+    let nodes: Vec<_> =
+        (0..).zip(&tasks).map(|(index, tasks)| network.attach(index, tasks)).collect();
+    for node in &nodes {
+        node.set_addresses((0..node_count).map(|index| (index, String::new())));
+        serve_echoes(node);
+    }
+    Cluster { network, tasks, nodes }
+}
+
+async fn assert_unreachable_within(caller: &Transport, to: u32, limit_ms: u64) {
+    let start = Instant::now();
+    let result = caller.call(to, create_echo(60_000), TIMEOUT).await;
+    assert!(matches!(result, Err(CallError::Unreachable { .. })), "{result:?}");
+    assert!(start.elapsed() <= Duration::from_millis(limit_ms), "{:?}", start.elapsed());
+    assert!(!caller.is_reachable(to));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_handler_is_not_silence() {
+    let Cluster { nodes, .. } = start_cluster(1, 2);
+    for to in [0, 1] {
+        assert_eq!(nodes[0].call(to, create_echo(30_000), TIMEOUT).await.unwrap().0, 0);
+    }
+    let timeout = Duration::from_secs(5);
+    let result = nodes[0].call(1, create_echo(30_000), timeout).await;
+    assert_eq!(result, Err(CallError::Timeout { node: 1, timeout }));
+    assert!(nodes[0].is_reachable(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_cluster_sends_nothing() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 2);
+    nodes[0].call(1, create_echo(0), TIMEOUT).await.unwrap();
+    sleep(TIMEOUT).await;
+    assert_eq!(network.get_packet_count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_is_noticed_at_once_and_restart_by_a_probe() {
+    let Cluster { network, tasks, nodes } = start_cluster(1, 2);
+    let mut disconnections = nodes[0].subscribe_disconnections();
+    nodes[0].call(1, create_echo(0), TIMEOUT).await.unwrap();
+    tasks[1].shut_down();
+    assert_eq!(disconnections.recv().await, Ok(1));
+    assert_unreachable_within(&nodes[0], 1, 5).await;
+    network.attach(1, &Tasks::simulated());
+    wait_until(|| nodes[0].is_reachable(1)).await;
+    let result = nodes[0].call(1, create_echo(0), TIMEOUT).await;
+    assert_eq!(result, Err(CallError::UnknownMethod { node: 1, method: SMALL }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_peer_is_silent_until_it_resumes() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 2);
+    tasks[1].pause();
+    assert_unreachable_within(&nodes[0], 1, 1050).await;
+    assert_unreachable_within(&nodes[0], 1, 5).await;
+    tasks[1].resume();
+    wait_until(|| nodes[0].is_reachable(1)).await;
+    nodes[0].call(1, create_echo(0), TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_caller_suspects_nobody() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 2);
+    let caller = nodes[0].clone();
+    let call = tasks[0]
+        .spawn_with_result(async move { caller.call(1, create_echo(20_000), TIMEOUT).await });
+    sleep(Duration::from_millis(150)).await;
+    tasks[0].pause();
+    sleep(Duration::from_secs(10)).await;
+    tasks[0].resume();
+    assert!(call.await.unwrap().is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_way_partition_is_silence_although_the_peer_is_heard() {
+    let Cluster { network, tasks, nodes } = start_cluster(1, 2);
+    network.block_link(0, 1);
+    let peer = nodes[1].clone();
+    tasks[1].spawn(async move {
+        loop {
+            peer.send(0, Note::<URGENT>("heartbeat".into()));
+            sleep(Duration::from_millis(50)).await;
+        }
+    });
+    assert_unreachable_within(&nodes[0], 1, 1050).await;
+    assert_unreachable_within(&nodes[0], 1, 1050).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_drops_tasks_and_handlers() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 1);
+    let mut notes = collect_notes::<SMALL>(&nodes[0]);
+    let task = tasks[0].spawn_with_result(std::future::pending::<()>());
+    sleep(Duration::from_secs(1)).await;
+    tasks[0].shut_down();
+    assert_eq!(task.await, None);
+    assert_eq!(notes.recv().await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn grid_expands_a_multicast_at_the_relays() {
+    let Cluster { nodes, .. } = start_cluster(1, 100);
+    let mut inboxes: Vec<_> = nodes.iter().map(collect_notes::<SMALL>).collect();
+    nodes[37].multicast(&Vec::from_iter(0..100), Note::<SMALL>("plan".into()));
+    assert_eq!(nodes[37].get_traffic_counts().sent_message_count, 18 + 9);
+    sleep(Duration::from_secs(1)).await;
+    for inbox in &mut inboxes {
+        assert_eq!(inbox.try_recv(), Ok((37, "plan".into())));
+        assert!(inbox.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn grid_carries_calls_without_a_direct_link() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 100);
+    network.partition(&[12], &[87]);
+    assert_eq!(nodes[12].call(87, create_echo(0), TIMEOUT).await.unwrap().0, 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_call_survives_any_relay_failure() {
+    let faults: [fn(&Cluster); 4] = [
+        |cluster| cluster.tasks[17].shut_down(),
+        |cluster| cluster.tasks[17].pause(),
+        |cluster| cluster.network.block_link(17, 87),
+        |cluster| cluster.network.block_link(17, 12),
+    ];
+    for inject_fault in faults {
+        let cluster = start_cluster(1, 100);
+        inject_fault(&cluster);
+        assert_eq!(cluster.nodes[12].call(87, create_echo(0), TIMEOUT).await.unwrap().0, 12);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_way_messages_avoid_a_failed_route() {
+    for (from, to) in [(12, 17), (17, 87)] {
+        let Cluster { network, nodes, .. } = start_cluster(1, 100);
+        let mut notes = collect_notes::<SMALL>(&nodes[87]);
+        network.block_link(from, to);
+        nodes[12].send(87, Note::<SMALL>("first".into()));
+        sleep(Duration::from_secs(6)).await;
+        nodes[12].send(87, Note::<SMALL>("second".into()));
+        assert_eq!(notes.recv().await, Some((12, "second".into())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_behind_a_relay_is_noticed_at_once() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 100);
+    tasks[87].shut_down();
+    assert_unreachable_within(&nodes[12], 87, 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_relayed_request_is_handled_once() {
+    let Cluster { nodes, .. } = start_cluster(1, 100);
+    let invocation_count = Arc::new(AtomicU32::new(0));
+    let counter = invocation_count.clone();
+    nodes[87].register(move |_, _: Note<SMALL>| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        sleep(Duration::from_secs(30))
+    });
+    nodes[12].call(87, Note::<SMALL>("poll".into()), TIMEOUT).await.unwrap();
+    assert_eq!(invocation_count.load(Ordering::Relaxed), 1);
+}
+
+#[test]
+fn equal_seeds_give_equal_traces() {
+    let compute_digest = |seed| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true).build().unwrap().block_on(async {
+            let Cluster { network, nodes, .. } = start_cluster(seed, 5);
+            network.set_conditions(Conditions {
+                max_delay: Duration::from_millis(80),
+                loss_probability: 0.2,
+                duplication_probability: 0.1,
+                ..Conditions::default()
+            });
+            let calls = (0..100).map(|n| nodes[n % 5].call(n as u32 % 4, create_echo(9), TIMEOUT));
+            futures::future::join_all(calls).await;
+            network.get_trace_digest()
+        })
+    };
+    assert_eq!(compute_digest(1), compute_digest(1));
+    assert_ne!(compute_digest(1), compute_digest(2));
+}
