@@ -121,3 +121,30 @@ impl Records for Table {
         result
     }
 }
+
+#[cfg(test)]
+#[derive(Default)]
+pub struct MemoryRecords(pub std::cell::RefCell<std::collections::BTreeMap<Hash, Vec<u8>>>);
+
+#[cfg(test)]
+impl Records for MemoryRecords {
+    fn read_records(&self, keys: &[Hash], mut visit: impl FnMut(usize, Record)) -> Result<()> {
+        self.update_records(keys, |index, record| {
+            visit(index, record?);
+            None
+        })
+    }
+
+    fn update_records(
+        &self,
+        keys: &[Hash],
+        mut update: impl FnMut(usize, Option<Record>) -> Option<Record>,
+    ) -> Result<()> {
+        let mut records = self.0.borrow_mut();
+        for (index, key) in keys.iter().enumerate() {
+            let record = records.get(key).map(|bytes| Record::decode(bytes)).transpose()?;
+            records.extend(update(index, record).map(|new| (*key, new.encode())));
+        }
+        Ok(())
+    }
+}

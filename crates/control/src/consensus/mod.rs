@@ -16,6 +16,8 @@ mod quorum;
 mod raft_adapter;
 mod router;
 mod stamps;
+#[cfg(test)]
+mod tests;
 
 pub use application::StateTask;
 pub use barrier::BarrierProgress;

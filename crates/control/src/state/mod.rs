@@ -4,6 +4,8 @@
 
 mod jobs;
 mod membership;
+#[cfg(test)]
+mod model_check;
 mod publications;
 mod tenants;
 

@@ -1,0 +1,4 @@
+//! Tests of the protocol without a runtime. `tests/cluster` covers it with the driver.
+
+mod coalescing;
+mod scale;
