@@ -19,10 +19,11 @@ use std::time::Duration;
 
 /// Key ranges that are copied concurrently.
 const PARTITION_COUNT: usize = 4;
-const SCAN_RECORD_COUNT: usize = 2048;
+/// Each scan also passes over the memory table, so small ones are slow.
+const SCAN_RECORD_COUNT: usize = 16 << 10;
 /// A reply ends after the scan that exceeds either limit.
 const MAX_CHUNK_BYTES: usize = 1 << 20;
-const MAX_CHUNK_SCAN_COUNT: usize = 128;
+const MAX_CHUNK_SCAN_COUNT: usize = 32;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_ATTEMPT_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);

@@ -294,12 +294,15 @@ impl Consensus {
         let Some(progress) = self.raft.prs().get(encode_id(from)) else { return };
         let is_lagging =
             progress.state != ProgressState::Replicate || progress.matched < previous.last_index;
-        if (progress.matched + 1..=last_index).contains(&reply.durable_commit_index) {
+        let needed_snapshot = progress.next_idx <= self.raft.store().compacted.index;
+        if needed_snapshot
+            && (progress.matched + 1..=last_index).contains(&reply.durable_commit_index)
+        {
             // Committed entries match the leader's. This is how a snapshot is acknowledged.
             let message = create_message(MessageType::MsgAppendResponse, from, reply.term);
             self.step_raft(Message { index: reply.durable_commit_index, ..message });
         }
-        if is_lagging {
+        if is_lagging && previous.round > 0 {
             // raft-rs retransmits in response to this.
             self.step_raft(create_message(MessageType::MsgHeartbeatResponse, from, reply.term));
         }

@@ -308,7 +308,9 @@ impl Consensus {
         self.router.broadcast_envelope(targets, self.create_envelope(body), |_| false);
     }
 
-    fn broadcast_message(&mut self, (targets, body): Outgoing) {
+    fn broadcast_message(&mut self, (mut targets, body): Outgoing) {
+        targets.sort_unstable();
+        targets.dedup();
         if let [to] = targets[..] {
             return self.send_message(to, body);
         }

@@ -55,14 +55,13 @@ impl Router {
         }
     }
 
-    /// Sends `envelope` through relays to the targets that satisfy `can_relay`, and else directly.
+    /// Sends `envelope` through relays to the sorted `targets` that satisfy `can_relay`, and else directly.
     pub fn broadcast_envelope(
         &mut self,
         mut targets: Vec<NodeIndex>,
         envelope: Envelope,
         can_relay: impl Fn(NodeIndex) -> bool,
     ) {
-        targets.sort_unstable();
         if let Some(group_size) = self.group_size {
             let relayed: Vec<_> = targets.extract_if(.., |node| can_relay(*node)).collect();
             for group in relayed.chunk_by(|left, right| left / group_size == right / group_size) {

@@ -19,9 +19,9 @@ const MAX_LOG_LENGTH: usize = 3;
 /// A safeguard to leave out, to show that the properties can fail.
 #[derive(Clone, Copy, PartialEq)]
 enum Defect {
-    NoFaultCountCheck,
-    NoFaultPropagationWait,
-    NoBarrierForMisses,
+    UncheckedFaultCount,
+    EarlyFaultReport,
+    MissWithoutBarrier,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,7 +72,7 @@ impl PublicationModel {
         for request in log {
             let command = match *request {
                 Request::Publish { exit_status, mut last_fault_count } => {
-                    if self.defect == Some(Defect::NoFaultCountCheck) {
+                    if self.defect == Some(Defect::UncheckedFaultCount) {
                         last_fault_count = state.faults.count();
                     }
                     let entries = vec![(OUTPUT, Outcome::Failure(Failure::Exit(exit_status)))];
@@ -115,14 +115,14 @@ impl PublicationModel {
             let is_propagated = world.replicas.iter().all(|other| {
                 !other.has_lease || other.applied_count as u64 >= state.faults.log_index
             });
-            (is_propagated || self.defect == Some(Defect::NoFaultPropagationWait)).then_some(())?;
+            (is_propagated || self.defect == Some(Defect::EarlyFaultReport)).then_some(())?;
             world.has_reported_fault = true;
         } else if let Some(outcome) = outcome {
             let first = *world.returned.get_or_insert(outcome);
             world.has_wrong_answer |= first != outcome || world.has_reported_fault;
         } else {
             let is_current = replica.applied_count == world.log.len();
-            (is_current || self.defect == Some(Defect::NoBarrierForMisses)).then_some(())?;
+            (is_current || self.defect == Some(Defect::MissWithoutBarrier)).then_some(())?;
             world.has_wrong_answer |= world.returned.is_some();
         }
         Some(())
@@ -222,9 +222,9 @@ fn publications_and_faults_are_consistent() {
 #[test]
 fn each_safeguard_is_necessary() {
     for (defect, property) in [
-        (Defect::NoFaultCountCheck, "nothing is published after its ancestor's fault"),
-        (Defect::NoFaultPropagationWait, "answers are consistent"),
-        (Defect::NoBarrierForMisses, "answers are consistent"),
+        (Defect::UncheckedFaultCount, "nothing is published after its ancestor's fault"),
+        (Defect::EarlyFaultReport, "answers are consistent"),
+        (Defect::MissWithoutBarrier, "answers are consistent"),
     ] {
         let checker = PublicationModel { defect: Some(defect) }.checker().spawn_bfs().join();
         checker.assert_any_discovery(property);
