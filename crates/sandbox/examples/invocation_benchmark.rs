@@ -2,23 +2,32 @@
 //!
 //! Usage: `invocation_benchmark THREAD_COUNT INPUT_COUNT INPUT_BYTES MODULE[,MODULE...] [ARG...]`.
 //! Each thread executes the modules in turn for two seconds. The inputs are `/in/0`, `/in/1`, ...
+//! The environment variable `POOLED` selects `MemoryAllocator::Pooled`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
 
-use common::{SANDBOX, Step, expect_value};
-use hashfold_sandbox::EXECUTION_STACK_BYTES;
+use common::{Step, create_sandbox, expect_value};
+use hashfold_sandbox::{EXECUTION_STACK_BYTES, MemoryAllocator, Sandbox, SandboxOptions};
 use std::error::Error;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 const DURATION: Duration = Duration::from_secs(2);
+
+static SANDBOX: LazyLock<Sandbox> = LazyLock::new(|| {
+    let is_pooled = std::env::var_os("POOLED").is_some();
+    let memory_allocator =
+        if is_pooled { MemoryAllocator::Pooled } else { MemoryAllocator::Aliased };
+    create_sandbox(SandboxOptions { memory_allocator, ..SandboxOptions::default() })
+});
 
 /// Returns the mean time of an execution, in microseconds.
 fn measure_steps(mut steps: Vec<Step>) -> f64 {
     let (start, mut execution_count) = (Instant::now(), 0);
     while start.elapsed() < DURATION {
         for index in (0..steps.len()).cycle().take(50) {
-            expect_value(&steps[index].execute());
+            expect_value(&steps[index].execute_on(&*SANDBOX));
             steps[index].host.read_hashes.clear();
             execution_count += 1;
         }

@@ -5,6 +5,8 @@
 //! the execution with an `Abort`, and never becomes a value that the procedure could read.
 //! `docs/sandbox.md` specifies what a procedure observes.
 
+#[cfg(target_os = "linux")]
+mod aliased_memory;
 mod artifact_cache;
 mod compiler;
 mod execution;
@@ -24,7 +26,7 @@ mod slots;
 mod wasi;
 
 pub use golden::{SelfTestError, run_self_test};
-pub use options::{Backend, NanCanonicalization, SandboxOptions};
+pub use options::{Backend, MemoryAllocator, NanCanonicalization, SandboxOptions};
 pub use sandbox::{Sandbox, SandboxError};
 
 /// The native stack that a procedure may use. Deeper recursion is `Limit::StackBytes`.

@@ -23,6 +23,17 @@ pub enum NanCanonicalization {
     BuiltIn,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MemoryAllocator {
+    /// Memories grow without system calls. On systems other than Linux, this is `Pooled`.
+    #[default]
+    Aliased,
+    /// Wasmtime's pooling allocator. It maps data segments instead of copying them, and compiled
+    /// code keeps the memory's base address in a register, but every `memory.grow` interrupts the
+    /// process's other threads. Use it if all procedures run for seconds (`journal/sandbox.md`).
+    Pooled,
+}
+
 #[derive(Clone, Debug)]
 pub struct SandboxOptions {
     /// The number of concurrent executions, including those that are blocked in a `Host` call. One
@@ -40,6 +51,7 @@ pub struct SandboxOptions {
     /// `Request::use_alternate_backend` selects Winch, or Cranelift if this is Winch.
     pub backend: Backend,
     pub nan_canonicalization: NanCanonicalization,
+    pub memory_allocator: MemoryAllocator,
 }
 
 impl Default for SandboxOptions {
@@ -52,6 +64,7 @@ impl Default for SandboxOptions {
             disk_cache_bytes: 4 << 30,
             backend: Backend::default(),
             nan_canonicalization: NanCanonicalization::default(),
+            memory_allocator: MemoryAllocator::default(),
         }
     }
 }

@@ -68,8 +68,12 @@ fn create_config(backend: Backend, options: &SandboxOptions) -> Result<Config> {
         .wasm_backtrace_max_frames(None)
         .wasm_backtrace_details(WasmBacktraceDetails::Disable)
         .generate_address_map(false)
-        .native_unwind_info(false)
-        .allocation_strategy(create_pool_config(options.instance_count));
+        .native_unwind_info(false);
+    match options.memory_allocator {
+        #[cfg(target_os = "linux")]
+        crate::MemoryAllocator::Aliased => crate::aliased_memory::configure_memories(&mut config),
+        _ => _ = config.allocation_strategy(create_pool_config(options.instance_count)),
+    }
     Ok(config)
 }
 
