@@ -82,7 +82,6 @@ pub struct Router {
 /// The nodes to ask before a key is reported absent.
 #[derive(Clone)]
 pub struct Search {
-    /// The live holders.
     pub holders: NodeList,
     /// The live nodes that may have the record as substitutes or previous holders.
     pub other_nodes: NodeList,
@@ -201,7 +200,8 @@ impl Router {
         // Nodes that left the cluster handed over their records first.
         replica_sets.retain(|set| set.iter().any(|node| self.view.find_member(*node).is_some()));
         for node in replica_sets.iter().flatten() {
-            if !nodes.contains(node) && self.is_live(*node) {
+            // The transport's opinion may be stale, and a call to an unreachable node fails quickly.
+            if !nodes.contains(node) && self.view.is_up(*node) {
                 nodes.push(*node);
             }
         }

@@ -9,9 +9,13 @@ use crate::state::State;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use hashfold_model::{Hash, Map, NodeIndex, REPLICA_COUNT, Set};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 const MAX_KEYS_PER_READ: usize = 8192;
+/// A read turns to another replica after this long without any reply. In a large cluster the
+/// transport needs much longer to call a peer silent.
+const READ_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// For each node, the indexes of the keys to read from it.
 type Assignments = Map<NodeIndex, Vec<u32>>;
@@ -121,7 +125,7 @@ impl State {
         let mut records = vec![None; keys.len()];
         let mut pending_indexes: Vec<u32> = (0..keys.len() as u32).collect();
         let mut router = self.create_router();
-        for _ in 0..REPLICA_COUNT {
+        for attempt in 1..=REPLICA_COUNT {
             let mut assignments = Assignments::default();
             {
                 let mut readers =
@@ -132,7 +136,10 @@ impl State {
                     }
                 }
             }
-            let failures = self.query_replicas(keys, assignments, &mut records).await;
+            let stall_timeout =
+                if attempt < REPLICA_COUNT { READ_STALL_TIMEOUT } else { Duration::MAX };
+            let failures =
+                self.query_replicas(keys, assignments, stall_timeout, &mut records).await;
             if failures.is_empty() {
                 break;
             }
@@ -163,8 +170,11 @@ impl State {
                     assignments.entry(*node).or_default().push(index);
                 }
             }
-            failed_nodes
-                .extend(self.query_replicas(keys, assignments, &mut records).await.into_keys());
+            failed_nodes.extend(
+                self.query_replicas(keys, assignments, Duration::MAX, &mut records)
+                    .await
+                    .into_keys(),
+            );
         }
         let results = keys.iter().zip(records).map(|(key, record)| {
             let search = searches.get(key.get_prefix());
@@ -180,33 +190,37 @@ impl State {
         results.collect()
     }
 
-    /// Merges the replies into `records`, and returns the assignments that failed.
+    /// Merges the replies into `records`, and returns the assignments that failed or stalled.
     async fn query_replicas<R: Record>(
         self: &Arc<Self>,
         keys: &[Hash],
         assignments: Assignments,
+        stall_timeout: Duration,
         records: &mut [Option<R>],
     ) -> Assignments {
+        let mut unanswered = Vec::new();
         let mut replies = FuturesUnordered::new();
         for (node, indexes) in &assignments {
             for indexes in indexes.chunks(MAX_KEYS_PER_READ) {
-                replies.push(async move {
-                    (*node, indexes, self.query_replica(*node, keys, indexes).await)
-                });
+                let id = unanswered.len();
+                unanswered.push(Some((*node, indexes)));
+                replies
+                    .push(async move { (id, self.query_replica::<R>(*node, keys, indexes).await) });
             }
         }
-        let mut failures = Assignments::default();
-        while let Some((node, indexes, reply)) = replies.next().await {
-            let Some(reply): Option<Vec<(usize, R)>> = reply else {
-                failures.entry(node).or_default().extend(indexes);
-                continue;
-            };
+        while let Ok(Some((id, reply))) = timeout(stall_timeout, replies.next()).await {
+            let Some(reply) = reply else { continue };
+            unanswered[id] = None;
             for (index, record) in reply {
                 merge_into(&mut records[index], record);
                 if let Some(conflict) = records[index].as_ref().and_then(R::find_conflict) {
                     self.report_in_background(keys[index], conflict);
                 }
             }
+        }
+        let mut failures = Assignments::default();
+        for (node, indexes) in unanswered.into_iter().flatten() {
+            failures.entry(node).or_default().extend(indexes);
         }
         failures
     }

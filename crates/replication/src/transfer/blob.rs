@@ -57,7 +57,6 @@ impl State {
         handle: Handle,
         mode: ReadMode,
     ) -> Option<Opening> {
-        self.transport.is_reachable(node).then_some(())?;
         let size_bytes = handle.size / CHUNK_BYTES * size_of::<Hash>() as u64;
         let request = ReadObjects { hashes: vec![handle.hash], mode };
         match self.call(node, request, size_bytes).await?.pop()? {

@@ -99,17 +99,23 @@ impl State {
         Err(Missing(hash))
     }
 
-    /// The reachable peers among `nodes`, best first. Each reader ranks sources differently, which
+    /// A call to a peer that is known to be unreachable fails quickly, so either opinion suffices.
+    fn may_answer(&self, node: NodeIndex) -> bool {
+        node != self.local_index
+            && (self.transport.is_reachable(node) || self.view.borrow().is_up(node))
+    }
+
+    /// The peers among `nodes` that may answer, best first. Each reader ranks sources differently, which
     /// spreads the load, but ranks them the same for all objects, which keeps its batches large.
     pub(super) fn rank_sources(&self, nodes: &[NodeIndex]) -> NodeList {
-        let is_candidate =
-            |node: &NodeIndex| *node != self.local_index && self.transport.is_reachable(*node);
-        let mut nodes: NodeList = nodes.iter().copied().filter(is_candidate).collect();
+        let mut nodes: NodeList =
+            nodes.iter().copied().filter(|node| self.may_answer(*node)).collect();
         let view = self.view.borrow();
         nodes.sort_unstable_by_key(|node| {
             let pair = u64::from(*node) << 32 | u64::from(self.local_index);
             let mixed = pair.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            (!view.is_up(*node), (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9))
+            let is_live = view.is_up(*node) && self.transport.is_reachable(*node);
+            (!is_live, (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9))
         });
         nodes.dedup();
         nodes
@@ -183,7 +189,7 @@ impl State {
         records.into_iter().map(|record| record.map(list_nodes).unwrap_or_default()).collect()
     }
 
-    /// Sends one message to each reachable node. Waits for the last replies only while an object
+    /// Sends one message to each node. Waits for the last replies only while an object
     /// has no source.
     async fn query_every_node(&self, hashes: &[Hash]) -> Vec<NodeList> {
         let packed_hashes: PackedKeys = hashes.iter().collect();
@@ -191,9 +197,7 @@ impl State {
         let view = self.get_view();
         let peers = view.members().iter().map(|member| member.index);
         let mut replies = FuturesUnordered::new();
-        for node in
-            peers.filter(|node| *node != self.local_index && self.transport.is_reachable(*node))
-        {
+        for node in peers.filter(|node| self.may_answer(*node)) {
             let request = FindObjects { hashes: packed_hashes.clone() };
             replies.push(async move { (node, self.call(node, request, size_bytes).await) });
         }

@@ -62,9 +62,7 @@ impl State {
         // A forwarded read waits for another node's download, so holding permits could deadlock.
         let permit_count = if mode == ReadMode::Forwarded { 0 } else { size_bytes as u32 };
         let _permits = self.transfers.small_object_window.acquire_many(permit_count).await;
-        if !self.transport.is_reachable(node) {
-            return downloads;
-        }
+
         let hashes = downloads.iter().map(|download| download.handle.hash).collect();
         let reply = self.call(node, ReadObjects { hashes, mode }, size_bytes).await;
         let Some(contents) = reply.filter(|contents| contents.len() == downloads.len()) else {
