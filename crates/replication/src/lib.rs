@@ -150,9 +150,11 @@ impl Replication {
         tenant: TenantId,
         position: Position,
         expected_hash: Option<Hash>,
-        body: impl Stream<Item = std::io::Result<Bytes>>,
+        body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
-        self.begin_foreground_work().store_stream(tenant, position, expected_hash, body).await
+        self.begin_foreground_work()
+            .store_stream(tenant, position, expected_hash, Box::pin(body))
+            .await
     }
 
     /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.

@@ -8,12 +8,13 @@ use crate::StoreError;
 use crate::messages::{AbortUpload, FinishUpload, UploadId, WriteUploadChunk};
 use crate::state::{State, log_storage_error};
 use bytes::{Bytes, BytesMut};
-use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream};
+use futures::stream::{self, BoxStream, Fuse, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt, future::join_all};
 use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, TenantId};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 const CHUNKS_IN_FLIGHT: usize = 16;
 /// A holder discards an upload that received no chunk for this long.
@@ -53,12 +54,19 @@ impl Drop for AbortGuard {
 }
 
 /// Regroups a body into chunks of `CHUNK_BYTES`.
-struct ChunkReader<S> {
-    body: stream::Fuse<S>,
+struct ChunkReader<'a> {
+    body: Fuse<BoxStream<'a, io::Result<Bytes>>>,
     remainder: Bytes,
 }
 
-impl<S: Stream<Item = io::Result<Bytes>> + Unpin> ChunkReader<S> {
+impl<'a> ChunkReader<'a> {
+    fn into_stream(self) -> BoxStream<'a, Result<Bytes, StoreError>> {
+        Box::pin(stream::try_unfold(self, |mut reader| async {
+            let chunk = reader.read_chunk().await?;
+            Ok((!chunk.is_empty()).then_some((chunk, reader)))
+        }))
+    }
+
     /// A shorter chunk is the last one.
     async fn read_chunk(&mut self) -> Result<Bytes, StoreError> {
         let chunk_bytes = CHUNK_BYTES as usize;
@@ -96,9 +104,8 @@ impl State {
         tenant: TenantId,
         position: Position,
         expected_hash: Option<Hash>,
-        body: impl Stream<Item = io::Result<Bytes>>,
+        body: BoxStream<'_, io::Result<Bytes>>,
     ) -> Result<Handle, StoreError> {
-        let body = pin!(body);
         let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
         let first_chunk = reader.read_chunk().await?;
         if (first_chunk.len() as u64) < CHUNK_BYTES {
@@ -119,18 +126,25 @@ impl State {
         let upload = self.create_upload_id();
         let mut guard = AbortGuard { state: self.clone(), upload, chain };
 
-        let later_chunks = stream::try_unfold(reader, |mut reader| async {
-            let chunk = reader.read_chunk().await?;
-            Ok((!chunk.is_empty()).then_some((chunk, reader)))
-        });
+        let mut chunks = reader.into_stream();
+        let mut next_chunk = Some(first_chunk);
+        let mut writes = FuturesUnordered::new();
         let mut chunk_count = 0;
-        let writes = stream::iter([Ok(first_chunk)]).chain(later_chunks).map_ok(|bytes| {
+        while let Some(bytes) = next_chunk {
             let successors = successors.clone();
             let request = WriteUploadChunk { upload, successors, index: chunk_count, bytes };
+            writes.push(self.send_upload_chunk(head, request));
             chunk_count += 1;
-            self.send_upload_chunk(head, request)
-        });
-        writes.try_buffer_unordered(CHUNKS_IN_FLIGHT).try_collect::<()>().await?;
+            next_chunk = loop {
+                let has_capacity = writes.len() < CHUNKS_IN_FLIGHT;
+                tokio::select! {
+                    biased;
+                    Some(result) = writes.next() => result?,
+                    chunk = chunks.try_next(), if has_capacity => break chunk?,
+                }
+            };
+        }
+        writes.try_collect::<()>().await?;
 
         let request = FinishUpload { upload, successors, chunk_count, expected_hash, position };
         let replies = self.call(head, request, chunk_count * CHUNK_BYTES).await.unwrap_or_default();

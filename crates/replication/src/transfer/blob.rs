@@ -1,15 +1,25 @@
 //! Downloads a large blob chunk by chunk. When a source fails, the next one supplies the rest.
+//!
+//! One slow forwarder would slow a whole chain. So a reader occasionally races its source against
+//! the next one, usually its grandparent, and switches if that is over twice as fast. Only the
+//! slow node's own child wins that race, and a lost race costs about one chunk.
 
 use super::{Download, Progress, TransferMeter};
 use crate::messages::{Content, ReadChunk, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use hashfold_model::{Handle, Hash, NodeIndex};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes, Error, Retention};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::watch, time::sleep};
 
 const CHUNKS_IN_FLIGHT: usize = 6;
+/// The next source wins a race by delivering this many chunks before the current one delivers half.
+const RACE_CHUNK_COUNT: usize = 4;
+const MIN_RACE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RACE_INTERVAL: Duration = Duration::from_secs(8);
 
 pub enum Opening {
     ChunkHashes(ChunkHashes),
@@ -18,6 +28,7 @@ pub enum Opening {
 
 enum ChunkError {
     Source,
+    SlowSource,
     LocalStorage,
 }
 
@@ -39,13 +50,20 @@ impl State {
                 }
                 None => continue,
             };
+            let alternative = download.sources.last().map(|(node, _)| *node);
             let result = match self.open_writer(&download, &chunk_hashes).await {
-                Some(writer) => self.receive_blob(node, &chunk_hashes, &writer, meter).await,
+                Some(writer) => {
+                    self.receive_blob(node, alternative, &chunk_hashes, &writer, meter).await
+                }
                 None => Err(ChunkError::LocalStorage),
             };
-            if !matches!(result, Err(ChunkError::Source)) {
-                self.finish_download(&download, result.is_ok());
-                return None;
+            match result {
+                Err(ChunkError::Source) => {}
+                Err(ChunkError::SlowSource) => download.sources.insert(0, (node, ReadMode::Direct)),
+                Ok(()) | Err(ChunkError::LocalStorage) => {
+                    self.finish_download(&download, result.is_ok());
+                    return None;
+                }
             }
         }
         Some(download)
@@ -90,17 +108,17 @@ impl State {
         Some(writer)
     }
 
+    /// Receives the missing chunks from `node`, unless `alternative` proves much faster.
     async fn receive_blob(
         &self,
         node: NodeIndex,
+        alternative: Option<NodeIndex>,
         chunk_hashes: &ChunkHashes,
         writer: &BlobWriter,
         meter: &TransferMeter,
     ) -> Result<(), ChunkError> {
-        let hash = chunk_hashes.handle().hash;
-        let indexes: Vec<u64> =
-            (0..chunk_hashes.chunk_count()).filter(|index| !writer.has_chunk(*index)).collect();
-        let receive_chunk = |index| async move {
+        let (hash, chunk_count) = (chunk_hashes.handle().hash, chunk_hashes.chunk_count());
+        let receive_chunk = |node: NodeIndex, index: u64| async move {
             let bytes =
                 self.request_chunk(node, hash, index, meter).await.ok_or(ChunkError::Source)?;
             let writer = writer.clone();
@@ -112,11 +130,49 @@ impl State {
                 result => log_storage_error(result).ok_or(ChunkError::LocalStorage),
             }
         };
-        stream::iter(indexes)
-            .map(receive_chunk)
-            .buffer_unordered(CHUNKS_IN_FLIGHT)
-            .try_collect::<()>()
-            .await?;
+        let next_index = AtomicU64::new(0);
+        let received_count = watch::Sender::new(0);
+        let receive_chunks = || async {
+            while let index = next_index.fetch_add(1, Relaxed)
+                && index < chunk_count
+            {
+                if !writer.has_chunk(index) {
+                    receive_chunk(node, index).await?;
+                    received_count.send_modify(|count| *count += 1);
+                }
+            }
+            Ok(())
+        };
+        let race_alternative = async {
+            let alternative = alternative?;
+            let mut interval = MIN_RACE_INTERVAL;
+            loop {
+                sleep(interval).await;
+                interval = MAX_RACE_INTERVAL.min(2 * interval);
+                let first_index = next_index.load(Relaxed) + CHUNKS_IN_FLIGHT as u64;
+                let indexes = (first_index..chunk_count).filter(|index| !writer.has_chunk(*index));
+                let indexes: Vec<u64> = indexes.take(RACE_CHUNK_COUNT).collect();
+                (indexes.len() == RACE_CHUNK_COUNT).then_some(())?;
+                let receive_from_alternative = async {
+                    for index in indexes {
+                        receive_chunk(alternative, index).await.ok()?;
+                    }
+                    Some(())
+                };
+                let mut counts = received_count.subscribe();
+                let winning_count = *counts.borrow() + RACE_CHUNK_COUNT / 2;
+                tokio::select! {
+                    biased;
+                    _ = counts.wait_for(|count| *count >= winning_count) => {}
+                    result = receive_from_alternative => return result,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = try_join_all((0..CHUNKS_IN_FLIGHT).map(|_| receive_chunks())) => result?,
+            Some(()) = race_alternative => return Err(ChunkError::SlowSource),
+        };
         let finished = writer.finish(Some(hash), Retention::Cached).await;
         log_storage_error(finished).map(drop).ok_or(ChunkError::LocalStorage)
     }
