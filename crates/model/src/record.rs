@@ -4,6 +4,9 @@ use crate::{Hash, JobId, NodeIndex, Outcome, TenantId, Usage};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+/// A popular thunk has any number of parents, and its record must stay small.
+const MAX_PARENT_COUNT: usize = 64;
+
 /// An outcome, with a node that produced it and may still cache its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -30,7 +33,8 @@ pub struct StepRecord {
     pub claims: SmallVec<[JobId; 1]>,
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,
-    /// The resolved keys of the steps that awaited or tail-called this one at run time.
+    /// Keys that are faulted with this one: computation hashes that resolved to it, and the
+/// resolved keys of steps that awaited or tail-called it.
     pub parents: Vec<Hash>,
     /// The end of standard error after a failure. It is never compared.
     pub diagnostic: String,
@@ -63,7 +67,7 @@ impl StepRecord {
             }
         }
         for parent in &newer.parents {
-            if !self.parents.contains(parent) {
+            if self.parents.len() < MAX_PARENT_COUNT && !self.parents.contains(parent) {
                 self.parents.push(*parent);
                 is_changed = true;
             }

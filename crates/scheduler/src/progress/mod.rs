@@ -78,6 +78,8 @@ struct StepState {
     /// The step's producers may not know its worker, so the coordinator forwards their values.
     needs_forwarding: bool,
     has_origin: bool,
+    /// The outcome came from one replica, whose record may never have been acknowledged.
+    is_unconfirmed: bool,
     check: Option<CheckPurpose>,
 }
 
@@ -210,7 +212,7 @@ impl Progress {
         &self.graph
     }
 
-    pub fn hashes(&self) -> &[Hash] {
+    pub fn hashes(&self) -> &Arc<Vec<Hash>> {
         &self.hashes
     }
 
@@ -263,7 +265,7 @@ impl Progress {
     pub fn get_verdict(&self, step: StepIndex) -> Verdict<'_> {
         let state = &self.steps[step as usize];
         match (state.cause, state.get_outcome()) {
-            (Some(cause), _) if cause == step || !state.is_published => {
+            (Some(cause), _) if cause == step || !state.is_published || state.is_lost => {
                 Verdict::Error { cause, error: &self.errors[&cause] }
             }
             (_, Some(outcome)) if state.is_settled => Verdict::Settled(outcome),
@@ -293,12 +295,23 @@ impl Progress {
     }
 
     /// Whether the output has an error, a settled failure, or a settled value that is ready.
-    pub fn is_output_complete(&self, step: StepIndex) -> bool {
+    fn is_output_complete(&self, step: StepIndex) -> bool {
         match self.get_verdict(step) {
             Verdict::Pending => false,
             Verdict::Settled(Outcome::Value(_)) => self.steps[step as usize].is_persisted,
             Verdict::Settled(Outcome::Failure(_)) | Verdict::Error { .. } => true,
         }
+    }
+
+    /// Whether the output is complete, and was executed twice if the job asks for that.
+    pub fn is_output_returnable(&self, step: StepIndex) -> bool {
+        let is_checked = self.pending_check_count == 0 && self.check_outcomes.contains_key(&step);
+        self.is_output_complete(step) && (is_checked || !self.context.executes_twice)
+    }
+
+    pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
+        let faults = self.errors.iter().filter(|(_, error)| **error == StepError::DeterminismFault);
+        faults.map(|(step, _)| *step).collect()
     }
 
     /// Whether every output is complete and every check has finished.
@@ -329,6 +342,10 @@ impl Progress {
     /// Each worker's totals over all its sessions.
     pub fn iterate_worker_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
         self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+    }
+
+    pub fn has_assigned_steps(&self) -> bool {
+        self.workers.values().any(|worker| worker.assigned_count > 0)
     }
 
     pub fn has_workers(&self) -> bool {

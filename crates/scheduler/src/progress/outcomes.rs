@@ -29,6 +29,7 @@ impl Progress {
         let state = &mut self.steps[step as usize];
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
+            state.is_unconfirmed = !state.is_published;
             self.set_outcome(step, outcome, smallvec![node]);
             self.settle_step(step, false);
         }
@@ -67,7 +68,8 @@ impl Progress {
         }
     }
 
-    fn compute_resolved_key(&mut self, step: StepIndex) -> Option<Hash> {
+    /// `None` if the value of a demand is unknown.
+    pub fn compute_resolved_key(&mut self, step: StepIndex) -> Option<Hash> {
         if self.graph.iterate_demands(step).next().is_none() {
             return Some(self.hashes[step as usize]);
         }
@@ -97,11 +99,7 @@ impl Progress {
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
             _ if !is_assignee => {}
-            StepResult::Aborted(message) if state.check.is_some() && !state.is_lost => {
-                self.diagnostics.insert(step, message);
-                self.unassign_step(step, Some(node));
-                self.end_check(step);
-            }
+
             StepResult::Aborted(message) => self.fail_step(step, StepError::Aborted(message)),
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => {
@@ -202,7 +200,9 @@ impl Progress {
             }
             self.settled_count += 1;
             let failure = state.failure;
-            if is_new {
+            self.steps[step as usize].has_origin |= is_new;
+            // The worker already recorded a step without demands, since its two keys are equal.
+            if is_new && self.graph.iterate_demands(step).next().is_some() {
                 self.queue_computation_record(step);
             }
             if let Some(failure) = failure {
@@ -228,13 +228,9 @@ impl Progress {
         (self.context.depth == 0).then_some(origin).into_iter().collect()
     }
 
-    /// The worker already recorded a step without demands, since its two keys are equal.
-    fn queue_computation_record(&mut self, step: StepIndex) {
-        self.steps[step as usize].has_origin = true;
-        if self.graph.iterate_demands(step).next().is_none() {
-            return;
-        }
-        let state = &self.steps[step as usize];
+    pub(super) fn queue_computation_record(&mut self, step: StepIndex) {
+        let state = &mut self.steps[step as usize];
+        (state.has_origin, state.is_unconfirmed) = (true, false);
         let evidence = state.get_outcome().zip(state.executor);
         let usage = self.usages.remove(&step);
         let record = StepRecord {
@@ -298,7 +294,10 @@ impl Progress {
 
     /// Settled outputs to make durable. Pass each to `handle_persistence` afterwards.
     pub fn take_unpersisted_outputs(&mut self) -> Vec<StepIndex> {
-        std::mem::take(&mut self.unpersisted_outputs)
+        let mut steps = std::mem::take(&mut self.unpersisted_outputs);
+        // A lost value is queued again when it has been recomputed.
+        steps.retain(|step| !self.steps[*step as usize].is_lost);
+        steps
     }
 
     /// `missing` is the object that could not be found, if any.
@@ -321,14 +320,14 @@ impl Progress {
         self.block_consumers(step, step);
     }
 
-    fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
+    pub(super) fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
         self.steps[step as usize].cause = Some(cause);
         self.unassign_step(step, None);
         self.end_check(step);
     }
 
     /// A fault also overrides settled outcomes and other errors.
-    fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
+    pub(super) fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
         let topology = self.topology.clone();
         let is_fault = self.errors[&cause] == StepError::DeterminismFault;
         let mut stack = topology.get_consumers(first).to_vec();
@@ -336,7 +335,7 @@ impl Progress {
             let state = &self.steps[step as usize];
             let is_unaffected = match state.cause {
                 Some(known) => !is_fault || self.errors[&known] == StepError::DeterminismFault,
-                None => !is_fault && state.is_settled && !state.is_lost,
+                None => !is_fault && state.is_settled && state.worker.is_none(),
             };
             if !is_unaffected {
                 self.block_step(step, cause);
@@ -377,6 +376,13 @@ impl Progress {
         self.unassign_step(step, None);
         self.needs_replanning = true;
         true
+    }
+
+    /// Checks every demanded step. One whose outcome is unknown is executed first, as an input.
+    pub fn request_all_checks(&mut self) {
+        for step in self.topology.clone().order() {
+            self.request_check(*step, CheckPurpose::Requested, &[]);
+        }
     }
 
     /// The applications that this run paid for, each chosen with probability `rate`.

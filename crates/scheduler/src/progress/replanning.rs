@@ -17,10 +17,10 @@ enum Demand {
 }
 
 impl Progress {
-    /// `capacities` lists the nodes that can execute, sorted by node.
-    pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) {
+    /// `capacities` lists the nodes that can execute, sorted by node. Returns whether it changed.
+    pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
         if capacities == self.capacities {
-            return;
+            return false;
         }
         self.capacities = capacities;
         self.needs_replanning = true;
@@ -30,6 +30,7 @@ impl Progress {
                 self.reset_worker(node);
             }
         }
+        true
     }
 
     pub(super) fn find_capacity(&self, node: NodeIndex) -> Option<WorkerCapacity> {
@@ -86,7 +87,7 @@ impl Progress {
     ) {
         self.unassign_step(step, Some(node));
         self.needs_replanning = true;
-        self.missing_objects.insert(missing.object);
+        let mut is_intermediate = false;
         let is_recomputation = self.steps[step as usize].is_lost;
         let mut is_explained = false;
         for (value, tried_holders) in missing.inputs {
@@ -99,7 +100,8 @@ impl Progress {
                 ValueId::Step(input) => {
                     let state = self.steps.get(input as usize);
                     let value = state.and_then(|state| state.find_available_value());
-                    is_explained |= value.is_none_or(|value| value.handle.hash == missing.object);
+                    is_intermediate |=
+                        value.is_none_or(|value| value.handle.hash == missing.object);
                     // Different holders mean that the value was recomputed in the meantime.
                     if value.is_some_and(|value| value.holders == tried_holders) {
                         self.mark_value_lost(input, is_recomputation);
@@ -107,6 +109,10 @@ impl Progress {
                 }
             }
         }
+        if is_intermediate {
+            return;
+        }
+        self.missing_objects.insert(missing.object);
         if !is_explained {
             let state = &mut self.steps[step as usize];
             state.loss_count = state.loss_count.saturating_add(1);
@@ -175,9 +181,9 @@ impl Progress {
     /// Walks from the outputs to the steps whose outcomes or bytes they still need.
     fn find_unassigned_steps(&mut self) -> Vec<StepIndex> {
         let mut demands = vec![Demand::None; self.steps.len()];
-        let mut unassigned = Vec::new();
+        let (mut unassigned, mut impossible) = (Vec::new(), Vec::new());
         self.unlocated_objects.clear();
-        for step in self.topology.order().iter().rev().copied() {
+        for step in self.topology.clone().order().iter().rev().copied() {
             let state = &self.steps[step as usize];
             let is_returned = state.is_output && !state.is_persisted;
             let demand = if is_returned { Demand::Bytes } else { demands[step as usize] };
@@ -188,7 +194,11 @@ impl Progress {
             let must_run = state.check.is_some()
                 || state.get_outcome().is_none()
                 || state.is_lost && demand == Demand::Bytes;
-            if !must_run && state.is_settled {
+            let (is_settled, is_assigned) = (state.is_settled, state.worker.is_some());
+            if state.is_unconfirmed {
+                self.queue_computation_record(step);
+            }
+            if !must_run && is_settled {
                 continue;
             }
             let input_demand = if must_run { Demand::Bytes } else { Demand::Outcome };
@@ -197,6 +207,11 @@ impl Progress {
                 match ValueId::from_edge(*edge) {
                     Some(ValueId::Step(input)) => {
                         demands[input as usize] = demands[input as usize].max(input_demand);
+                        let input_state = &self.steps[input as usize];
+                        let has_failed = input_state.is_settled && input_state.failure.is_some();
+                        if let Some(cause) = input_state.cause.or(has_failed.then_some(input)) {
+                            impossible.push((step, cause));
+                        }
                     }
                     Some(ValueId::Object(index))
                         if must_run && self.objects[index as usize].is_none() =>
@@ -207,10 +222,16 @@ impl Progress {
                     _ => {}
                 }
             }
-            if must_run && !is_blocked && state.worker.is_none() {
+            if must_run && !is_blocked && !is_assigned {
                 unassigned.push(step);
             }
         }
+        // These had a settled outcome when their input failed, and were found lost only later.
+        for (step, cause) in impossible {
+            self.block_step(step, cause);
+            self.block_consumers(step, cause);
+        }
+        unassigned.retain(|step| self.steps[*step as usize].cause.is_none());
         unassigned.reverse();
         unassigned
     }

@@ -23,7 +23,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 #[derive(Clone, Copy, Debug)]
 pub struct QueueOptions {
     pub local_node: NodeIndex,
-    pub slot_count: u32,
+
     /// Bounds the bytes fetched for steps that have not started. A step whose unshared inputs
     /// exceed it streams them. At 0 every input is read on demand, which gains nothing and exists
     /// to measure prefetching (journal/scheduling.md).

@@ -4,7 +4,7 @@ use super::{
     Account, Delivery, Locality, Queue, QueuedStep, Run, Shared, Stage, Task, Ticket, ValueSlot,
 };
 use crate::{KnownValue, MissingInput, Placement, RunId, StepReport, StepResult, ValueId};
-use hashfold_model::{Handle, Kind, NodeList, Operation, StepIndex, Value};
+use hashfold_model::{Handle, Hash, Kind, NodeList, Operation, StepIndex, Value};
 use smallvec::SmallVec;
 
 /// A step with more unshared input than this is worth a lookup before it runs.
@@ -35,8 +35,8 @@ impl<R: Clone, C> Queue<R, C> {
         value: Option<(Placement, bool)>,
     ) {
         self.update_run(ticket.run, |editor| {
-            let Some(queued) = editor.remove_step(ticket.step) else { return };
             editor.run.status.active_count += 1;
+            let Some(queued) = editor.remove_step(ticket.step) else { return };
             let Some((placement, is_local)) = value else { return };
             let id = ValueId::Step(ticket.step);
             if !queued.consumers.is_empty() {
@@ -61,7 +61,7 @@ impl<R: Clone, C> Queue<R, C> {
     }
 
     /// Ends a step that could not read `object`, which one of its inputs may reach.
-    pub fn report_missing_object(&mut self, ticket: Ticket, object: Handle) {
+    pub fn report_missing_object(&mut self, ticket: Ticket, object: Hash) {
         self.update_run(ticket.run, |editor| editor.report_missing_object(ticket.step, object));
     }
 
@@ -355,19 +355,20 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         }
     }
 
-    fn report_missing_object(&mut self, step: StepIndex, object: Handle) {
+    fn report_missing_object(&mut self, step: StepIndex, object: Hash) {
         let Some(queued) = self.run.steps.get(&step) else { return };
         let inputs = queued.edges.iter().filter_map(|edge| {
             let id = ValueId::from_edge(*edge)?;
             Some((id, self.run.values.get(&id)?.placement.as_ref()?))
         });
-        let is_direct = inputs.clone().any(|(_, placement)| placement.handle == object);
-        let is_suspected =
-            |handle: Handle| if is_direct { handle == object } else { handle.kind == Kind::Tree };
+        let is_direct = inputs.clone().any(|(_, placement)| placement.handle.hash == object);
+        let is_suspected = |handle: Handle| {
+            if is_direct { handle.hash == object } else { handle.kind == Kind::Tree }
+        };
         let inputs: Vec<_> = (inputs.filter(|(_, placement)| is_suspected(placement.handle)))
             .map(|(id, placement)| (id, placement.holders.clone()))
             .collect();
-        self.report_missing_inputs(step, MissingInput { object: object.hash, inputs });
+        self.report_missing_inputs(step, MissingInput { object, inputs });
     }
 
     /// Forgets the inputs' placements, so that other steps wait for their recomputation.

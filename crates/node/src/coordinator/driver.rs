@@ -1,0 +1,260 @@
+//! The event loop of one run.
+
+use super::persistence::PersistenceQueue;
+use crate::Node;
+use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
+use hashfold_model::{Hash, NodeIndex, StepIndex, StepRecord};
+use hashfold_scheduler::{Placement, Progress, Report, RunId, WorkerStatus};
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::mpsc, time::Instant};
+
+const MINIMUM_TICK: Duration = Duration::from_millis(3);
+const MAXIMUM_TICK: Duration = Duration::from_millis(100);
+/// A tick visits every worker.
+const TICK_PER_WORKER: Duration = Duration::from_micros(30);
+/// A job may have thousands of nested runs that each wait for a few steps.
+const SMALL_NESTED_RUN_TICK: Duration = Duration::from_millis(500);
+const SMALL_RUN_STEP_COUNT: usize = 4;
+/// Replanning visits every step, so it takes at most this share of the coordinator's time.
+const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
+/// Computation records are written when this many have settled, or nothing else will.
+const RECORD_BATCH_SIZE: usize = 8192;
+const RECORD_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) enum Event {
+    Report(NodeIndex, Arc<Report>),
+    AssignmentReply(NodeIndex, Option<WorkerStatus>),
+    RecordsWritten,
+    Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
+    Located(Vec<(u32, Placement)>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RunGoal {
+    /// Makes the outputs durable.
+    Return,
+    /// Leaves the outputs where they are.
+    Evaluate,
+    /// Like `Evaluate`, but executes a step although it is faulted.
+    Arbitrate,
+}
+
+/// Dropping it ends the run on its workers.
+pub(crate) struct RunDriver {
+    pub progress: Progress,
+    pub(super) node: Node,
+    pub(super) goal: RunGoal,
+    pub(super) persistence: PersistenceQueue,
+    id: RunId,
+    sender: mpsc::UnboundedSender<Event>,
+    receiver: mpsc::UnboundedReceiver<Event>,
+    start_time: Instant,
+    next_tick: Instant,
+    next_replanning: Instant,
+    last_report: Instant,
+    /// The number of faults that `progress` reflects.
+    fault_count: u64,
+    records: Vec<(Hash, StepRecord)>,
+    last_record_write: Instant,
+    record_write_count: u32,
+    pub(super) is_locating: bool,
+    pub(super) location_attempt_count: u32,
+}
+
+impl RunDriver {
+    pub fn new(node: &Node, progress: Progress, goal: RunGoal) -> Self {
+        let id = RunId { coordinator: node.index, serial: node.runs.create_serial() };
+        let (sender, receiver) = mpsc::unbounded_channel();
+        node.runs.senders.lock().insert(id.serial, sender.clone());
+        let now = Instant::now();
+        let mut driver = Self {
+            progress,
+            node: node.clone(),
+            goal,
+            persistence: PersistenceQueue::default(),
+            id,
+            sender,
+            receiver,
+            start_time: now,
+            next_tick: now + MINIMUM_TICK,
+            next_replanning: now,
+            last_report: now,
+            fault_count: 0,
+            records: Vec::new(),
+            last_record_write: now,
+            record_write_count: 0,
+            is_locating: false,
+            location_attempt_count: 0,
+        };
+        driver.update_workers(true);
+        driver.apply_faults();
+        driver
+    }
+
+    /// Runs until the outputs and checks are complete and recorded, or until `should_stop`, which
+    /// is called after each batch of events. Returns whether the run is complete.
+    pub async fn drive(&mut self, mut should_stop: impl FnMut(&mut Progress) -> bool) -> bool {
+        let mut events = Vec::new();
+        loop {
+            let now = Instant::now();
+            self.progress.set_time(now - self.start_time);
+            for event in events.drain(..) {
+                self.handle_event(event, now);
+            }
+            if now >= self.next_tick {
+                self.tick(now);
+            }
+            if should_stop(&mut self.progress) {
+                return false;
+            }
+            self.update_plan();
+            self.send_assignments();
+            self.persist_outputs();
+            self.locate_objects();
+            self.write_records(now);
+            if self.progress.is_finished()
+                && self.records.is_empty()
+                && self.record_write_count == 0
+            {
+                return true;
+            }
+            let receiving = self.receiver.recv_many(&mut events, 64);
+            tokio::time::timeout_at(self.next_tick, receiving).await.ok();
+        }
+    }
+
+    /// Waits until every settled outcome is acknowledged under its computation hash (I4).
+    pub async fn flush_records(&mut self) {
+        self.records.append(&mut self.progress.take_records());
+        let records = std::mem::take(&mut self.records);
+        self.node.write_records(|| records.clone()).await;
+        while self.record_write_count > 0 {
+            let event = self.receiver.recv().await.expect("the driver holds a sender");
+            self.handle_event(event, Instant::now());
+        }
+    }
+
+    /// Compares the run with the faults that this node knows, and returns their count.
+    pub fn apply_faults(&mut self) -> u64 {
+        let faults = self.node.control.subscribe_faults().borrow().clone();
+        if faults.count() != self.fault_count && self.goal != RunGoal::Arbitrate {
+            self.fault_count = faults.count();
+            let step_count = self.progress.graph().step_count();
+            let apply = || self.progress.apply_faults(|key| faults.contains(key));
+            self.node.run_in_place(step_count, apply);
+        }
+        self.fault_count
+    }
+
+    /// Runs `future` until it yields an event or the run ends.
+    pub(super) fn spawn_event(&self, future: impl Future<Output = Event> + Send + 'static) {
+        let sender = self.sender.clone();
+        self.node.tasks.spawn(async move {
+            tokio::select! {
+                biased;
+                event = future => drop(sender.send(event)),
+                () = sender.closed() => {}
+            }
+        });
+    }
+
+    fn handle_event(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Report(node, report) => {
+                self.last_report = now;
+                self.progress.handle_report(node, Arc::unwrap_or_clone(report));
+            }
+            Event::AssignmentReply(node, status) => {
+                self.progress.handle_assignment_reply(node, status);
+                if status.is_none() {
+                    self.update_workers(true);
+                }
+            }
+            Event::RecordsWritten => self.record_write_count -= 1,
+            Event::Persisted(node, results) => self.handle_persistence(node, results),
+            Event::Located(placements) => {
+                self.is_locating = false;
+                placements
+                    .into_iter()
+                    .for_each(|(i, placement)| self.progress.set_object(i, placement));
+            }
+        }
+    }
+
+    fn update_workers(&mut self, is_loss_likely: bool) {
+        let view = self.node.get_view();
+        let is_changed = self.progress.set_workers(self.node.list_workers(&view));
+        if is_changed || is_loss_likely {
+            self.progress.discard_unreachable_values(|node| self.node.is_reachable(&view, node));
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.update_workers(false);
+        self.apply_faults();
+        self.progress.rebalance();
+        self.progress.probe_workers();
+        let is_small = self.progress.context().depth > 0
+            && self.progress.graph().step_count() <= SMALL_RUN_STEP_COUNT;
+        let node_count = self.node.view.borrow().members().len() as u32;
+        let interval = ((now - self.last_report) / 4).clamp(MINIMUM_TICK, MAXIMUM_TICK);
+        self.next_tick = now
+            + if is_small {
+                SMALL_NESTED_RUN_TICK
+            } else {
+                interval + TICK_PER_WORKER * node_count
+            };
+    }
+
+    pub fn update_plan(&mut self) {
+        if self.progress.needs_replanning() && Instant::now() >= self.next_replanning {
+            let step_count = self.progress.graph().step_count();
+            self.node.run_in_place(step_count, || self.progress.update_plan());
+            // The minimum also paces steps that fail at once on every node.
+            let interval = MINIMUM_TICK.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
+            self.next_replanning = Instant::now() + interval;
+        }
+        if self.progress.needs_replanning() {
+            self.next_tick = self.next_tick.min(self.next_replanning);
+        }
+    }
+
+    fn send_assignments(&mut self) {
+        while let Some((worker, assignment)) = self.progress.poll_assignment() {
+            let request =
+                Assign { run: self.id, context: self.progress.context().clone(), assignment };
+            let transport = self.node.transport.clone();
+            self.spawn_event(async move {
+                let reply = transport.call(worker, request, CALL_TIMEOUT).await;
+                Event::AssignmentReply(worker, reply.ok().flatten())
+            });
+        }
+    }
+
+    fn write_records(&mut self, now: Instant) {
+        self.records.append(&mut self.progress.take_records());
+        let is_due = self.records.len() >= RECORD_BATCH_SIZE
+            || now >= self.last_record_write + RECORD_DELAY
+            || !self.progress.has_assigned_steps();
+        if self.records.is_empty() || !is_due {
+            return;
+        }
+        let (node, records) = (self.node.clone(), std::mem::take(&mut self.records));
+        self.last_record_write = now;
+        self.record_write_count += 1;
+        self.spawn_event(async move {
+            node.write_records(|| records.clone()).await;
+            Event::RecordsWritten
+        });
+    }
+}
+
+impl Drop for RunDriver {
+    fn drop(&mut self) {
+        self.node.runs.senders.lock().remove(&self.id.serial);
+        let workers: Vec<_> = self.progress.iterate_worker_totals().map(|(node, _)| node).collect();
+        if !workers.is_empty() && !self.node.tasks.is_shut_down() {
+            self.node.transport.multicast(&workers, EndRun(self.id));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Drives a run's [`Progress`]: ships assignments, takes reports, and writes what has settled.
+
+mod driver;
+mod inputs;
+mod nested;
+mod persistence;
+
+pub(crate) use driver::{RunDriver, RunGoal};
+pub(crate) use nested::{Evaluated, NestedRequest};
+
+use crate::Node;
+use crate::rpc::{Persist, ReportSteps};
+use driver::Event;
+use hashfold_model::{ClusterView, Map};
+use hashfold_replication::Location;
+use hashfold_scheduler::{Placement, WorkerCapacity};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::mpsc;
+
+/// The runs that this node coordinates.
+pub(crate) struct RunRegistry {
+    next_serial: AtomicU64,
+    /// A channel holds at most the reports of the run's assigned steps.
+    senders: Mutex<Map<u64, mpsc::UnboundedSender<Event>>>,
+}
+
+impl RunRegistry {
+    pub fn new(seed: u64) -> Self {
+        Self { next_serial: AtomicU64::new(seed), senders: Mutex::default() }
+    }
+
+    /// A number that no other call returns, and that varies between processes.
+    pub fn create_serial(&self) -> u64 {
+        self.next_serial.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
+pub(crate) fn to_location(Placement { handle, holders }: Placement) -> Location {
+    Location { handle, holders }
+}
+
+pub(crate) fn to_placement(Location { handle, holders }: Location) -> Placement {
+    Placement { handle, holders }
+}
+
+impl Node {
+    pub(crate) fn start_coordinator(&self) {
+        self.register(|node, from, ReportSteps { run, report }| async move {
+            let senders = node.runs.senders.lock();
+            senders.get(&run.serial).is_some_and(|s| s.send(Event::Report(from, report)).is_ok())
+        });
+        self.register(
+            |node, _, request: Persist| async move { node.persist_values(request).await },
+        );
+    }
+
+    fn list_workers(&self, view: &ClusterView) -> Vec<WorkerCapacity> {
+        (view.members().iter())
+            .filter(|member| member.can_execute() && self.is_reachable(view, member.index))
+            .map(|member| WorkerCapacity { node: member.index, slot_count: member.slot_count })
+            .collect()
+    }
+}

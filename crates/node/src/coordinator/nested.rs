@@ -1,0 +1,219 @@
+//! Evaluates the thunks that a procedure awaits or demands, as a run of their own.
+
+use super::{RunDriver, RunGoal, to_placement};
+use crate::Node;
+use crate::jobs::describe_step_error;
+use crate::worker::Stop;
+use futures::future::join_all;
+use hashfold_model::{
+    Edge, Graph, GraphBuilder, Hash, Limits, Map, NodeList, Outcome, StepIndex, StepRecord, Thunk,
+};
+use hashfold_replication::TransferMeter;
+use hashfold_scheduler::{Charge, Placement, Progress, RunContext, StepError, Verdict};
+use std::sync::Arc;
+
+/// The holders of a smaller object are not worth a lookup before planning.
+const LOCATION_THRESHOLD_BYTES: u64 = 256 << 10;
+
+pub(crate) struct NestedRequest {
+    pub context: RunContext,
+    pub thunks: Vec<Hash>,
+    /// The resolved key of the reduction that waits.
+    pub parent_key: Hash,
+    /// The objects that the waiting step knows.
+    pub placements: Map<Hash, Placement>,
+    pub limits: Limits,
+    /// Recorded values were found missing, so everything is executed again.
+    pub ignores_records: bool,
+    pub meter: TransferMeter,
+}
+
+pub(crate) struct Evaluated {
+    /// Each thunk with its acknowledged outcome and the holders of its value.
+    pub outcomes: Vec<(Hash, Outcome, NodeList)>,
+    pub charges: Vec<Charge>,
+    pub transferred_bytes: u64,
+}
+
+impl Node {
+    pub(crate) async fn load_thunk(
+        &self,
+        hash: Hash,
+        hints: &NodeList,
+        meter: &TransferMeter,
+    ) -> Option<Thunk> {
+        let object = match self.store.read_object(&hash) {
+            Ok(Some(object)) => object,
+            _ => self.replication.fetch_by_hash(hash, hints.clone(), meter).await.ok()?,
+        };
+        Thunk::decode(object.bytes()).ok()
+    }
+
+    /// Finds the kind and size of an object that a lazy argument's description names.
+    pub(crate) async fn identify_object(
+        &self,
+        hash: Hash,
+        hints: &NodeList,
+        meter: &TransferMeter,
+    ) -> Option<Placement> {
+        let handle = match self.store.find_handle(&hash) {
+            Some(handle) => handle,
+            None => match self.replication.locate_objects(None, &[hash]).await.pop()? {
+                Ok(location) => return Some(to_placement(location)),
+                Err(_) => {
+                    self.replication.fetch_by_hash(hash, hints.clone(), meter).await.ok()?.handle()
+                }
+            },
+        };
+        Some(Placement { handle, holders: [self.index][..].into() })
+    }
+
+    /// Loads the thunks and every thunk that they name, a level at a time.
+    async fn load_thunk_closure(&self, request: &NestedRequest) -> Result<Map<Hash, Thunk>, Stop> {
+        let (mut thunks, mut level) = (Map::default(), request.thunks.clone());
+        while !level.is_empty() {
+            level.sort_unstable();
+            level.dedup();
+            let hints = &request.context.thunk_holders;
+            let loaded =
+                join_all(level.iter().map(|h| self.load_thunk(*h, hints, &request.meter))).await;
+            let mut next_level = Vec::new();
+            for (hash, thunk) in level.into_iter().zip(loaded) {
+                let thunk = thunk.ok_or(Stop::Missing(hash))?;
+                let named = thunk.arguments.iter().filter(|argument| argument.is_thunk());
+                next_level.extend(named.map(|argument| argument.get_target()));
+                thunks.insert(hash, thunk);
+            }
+            next_level.retain(|hash| !thunks.contains_key(hash));
+            level = next_level;
+        }
+        Ok(thunks)
+    }
+
+    async fn place_objects(
+        &self,
+        graph: &Graph,
+        request: &NestedRequest,
+    ) -> Result<Vec<Placement>, Stop> {
+        let mut placements = Vec::with_capacity(graph.objects().len());
+        for hash in graph.objects() {
+            let hints = &request.context.thunk_holders;
+            let mut placement = match request.placements.get(hash) {
+                Some(placement) => placement.clone(),
+                None => (self.identify_object(*hash, hints, &request.meter).await)
+                    .ok_or(Stop::Missing(*hash))?,
+            };
+            if !placement.holders.contains(&self.index) && self.store.find_handle(hash).is_some() {
+                placement.holders.push(self.index);
+            }
+            placements.push(placement);
+        }
+        // An entry of a stored tree is usually not on the tree's holders.
+        let is_large = |p: &&mut Placement| p.handle.size >= LOCATION_THRESHOLD_BYTES;
+        let large: Vec<&mut Placement> = placements.iter_mut().filter(is_large).collect();
+        let hashes: Vec<Hash> = large.iter().map(|placement| placement.handle.hash).collect();
+        let locations = self.replication.locate_objects(None, &hashes).await;
+        for (placement, location) in large.into_iter().zip(locations) {
+            if let Ok(location) = location {
+                placement.holders = location.holders;
+            }
+        }
+        Ok(placements)
+    }
+
+    pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
+        let thunks = self.load_thunk_closure(&request).await?;
+        let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, request.limits);
+        drop(thunks);
+        let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
+        let mut progress =
+            self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
+        let loading = self.load_records(&mut progress, |_| !request.ignores_records);
+        let (placements, ()) = tokio::join!(biased; self.place_objects(&graph, &request), loading);
+        (0..).zip(placements?).for_each(|(index, placement)| progress.set_object(index, placement));
+
+        // These edges let a later fault of a thunk reach the steps that used its outcome.
+        let edge = StepRecord { parents: vec![request.parent_key], ..StepRecord::default() };
+        let demanded = progress.demanded_steps().iter().map(|step| hashes[*step as usize]);
+        let keys: Vec<Hash> = demanded.filter(|key| *key != request.parent_key).collect();
+        let linking = self.write_records(|| keys.iter().map(|key| (*key, edge.clone())).collect());
+
+        let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        // The waiting step has no outcome after any abort, and only it can replace a lost input.
+        let should_stop =
+            |p: &mut Progress| p.find_abort().is_some() || !p.unlocated_objects().is_empty();
+        let (is_complete, _) = tokio::join!(biased; driver.drive(should_stop), linking);
+        if is_complete && request.context.executes_twice {
+            driver.progress.request_all_checks();
+            driver.drive(should_stop).await;
+        }
+        driver.apply_faults();
+        self.announce_faults(&mut driver.progress).await;
+        collect_outcomes(&mut driver.progress)
+    }
+}
+
+/// Returns the graph, its hashes, and the step of each root.
+fn build_graph(
+    roots: &[Hash],
+    thunks: &Map<Hash, Thunk>,
+    limits: Limits,
+) -> (Graph, Vec<Hash>, Vec<StepIndex>) {
+    let mut builder = GraphBuilder::default();
+    let mut steps: Map<Hash, StepIndex> = Map::default();
+    let mut stack: Vec<(Hash, bool)> = roots.iter().rev().map(|root| (*root, false)).collect();
+    while let Some((hash, is_expanded)) = stack.pop() {
+        if steps.contains_key(&hash) {
+            continue;
+        }
+        let Thunk { operation, arguments } = &thunks[&hash];
+        if !is_expanded {
+            stack.push((hash, true));
+            let named = arguments.iter().rev().filter(|argument| argument.is_thunk());
+            stack.extend(named.map(|argument| (argument.get_target(), false)));
+            continue;
+        }
+        let edges: Vec<Edge> = (arguments.iter())
+            .map(|argument| {
+                let target = argument.get_target();
+                let is_thunk = argument.is_thunk();
+                argument.with_target(if is_thunk {
+                    steps[&target]
+                } else {
+                    builder.add_object(target)
+                })
+            })
+            .collect();
+        let step = builder.add_step(operation, &edges, limits).expect("a decoded thunk is valid");
+        steps.insert(hash, step);
+    }
+    let (graph, hashes) = builder.finish();
+    (graph, hashes, roots.iter().map(|root| steps[root]).collect())
+}
+
+fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
+    match progress.find_abort() {
+        Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
+        Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
+        None => {}
+    }
+    if let Some(index) = progress.unlocated_objects().first() {
+        return Err(Stop::Missing(progress.graph().objects()[*index as usize]));
+    }
+    let mut outcomes = Vec::with_capacity(progress.outputs().len());
+    for step in progress.outputs() {
+        let holders = progress.find_value(*step).map(|value| value.holders.clone());
+        let outcome = match progress.get_verdict(*step) {
+            Verdict::Settled(outcome) => outcome,
+            // A procedure sees only that the thunk failed, so its argument's failure stands for it.
+            Verdict::Error { error: StepError::Failure { failure, .. }, .. } => {
+                Outcome::Failure(*failure)
+            }
+            Verdict::Error { .. } | Verdict::Pending => return Err(Stop::Unable),
+        };
+        outcomes.push((progress.hashes()[*step as usize], outcome, holders.unwrap_or_default()));
+    }
+    let transferred_bytes =
+        progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
+    Ok(Evaluated { outcomes, charges: progress.ledger().take_charges(), transferred_bytes })
+}

@@ -1,0 +1,99 @@
+//! Makes a run's outputs durable (I8), at the nodes that produced them.
+
+use super::driver::{Event, RunDriver, RunGoal};
+use super::to_location;
+use crate::Node;
+use crate::rpc::{Persist, Persistence};
+use hashfold_model::{NodeIndex, StepIndex};
+use hashfold_replication::PersistError;
+use std::{collections::BTreeMap, time::Duration};
+
+const BATCH_SIZE: usize = 8192;
+const MAX_CALLS_PER_NODE: u32 = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Copying large results takes long. The transport still notices a dead peer at once.
+const PERSIST_TIMEOUT: Duration = Duration::from_secs(1800);
+
+#[derive(Default)]
+pub(super) struct PersistenceQueue {
+    waiting: BTreeMap<NodeIndex, Vec<StepIndex>>,
+    call_counts: BTreeMap<NodeIndex, u32>,
+}
+
+impl Node {
+    pub(super) async fn persist_values(&self, request: Persist) -> Vec<Persistence> {
+        let locations = request.values.into_iter().map(to_location).collect();
+        let results = self.replication.persist_objects(request.tenant, locations).await;
+        let convert = |result| match result {
+            Ok(()) => Persistence::Durable,
+            Err(PersistError::Missing(handle)) => Persistence::Missing(handle.hash),
+            Err(PersistError::Unavailable) => Persistence::Unavailable,
+        };
+        results.into_iter().map(convert).collect()
+    }
+}
+
+impl RunDriver {
+    pub(super) fn persist_outputs(&mut self) {
+        for step in self.progress.take_unpersisted_outputs() {
+            if self.goal == RunGoal::Return {
+                self.queue_output(step, None);
+            } else {
+                self.progress.handle_persistence(step, None);
+            }
+        }
+        let mut waiting = std::mem::take(&mut self.persistence.waiting);
+        waiting.retain(|holder, steps| {
+            while !steps.is_empty()
+                && self.persistence.call_counts.get(holder).is_none_or(|n| *n < MAX_CALLS_PER_NODE)
+            {
+                self.call_holder(*holder, steps.split_off(steps.len().saturating_sub(BATCH_SIZE)));
+            }
+            !steps.is_empty()
+        });
+        self.persistence.waiting = waiting;
+    }
+
+    /// Any node can persist a value by fetching it. The coordinator does if no holder can.
+    fn queue_output(&mut self, step: StepIndex, failed_node: Option<NodeIndex>) {
+        let view = self.node.view.borrow();
+        let holders = self.progress.find_value(step).map_or(&[][..], |value| &value.holders);
+        let is_usable =
+            |n: &NodeIndex| Some(*n) != failed_node && self.node.is_reachable(&view, *n);
+        let holder = holders.iter().copied().find(is_usable).unwrap_or(self.node.index);
+        self.persistence.waiting.entry(holder).or_default().push(step);
+    }
+
+    fn call_holder(&mut self, holder: NodeIndex, steps: Vec<StepIndex>) {
+        *self.persistence.call_counts.entry(holder).or_default() += 1;
+        let values = steps.iter().filter_map(|step| self.progress.find_value(*step).cloned());
+        let request = Persist { tenant: self.progress.context().tenant, values: values.collect() };
+        let transport = self.node.transport.clone();
+        self.spawn_event(async move {
+            let reply = transport.call(holder, request, PERSIST_TIMEOUT).await.ok();
+            let results = (reply.filter(|results| results.len() == steps.len()))
+                .unwrap_or_else(|| vec![Persistence::Unavailable; steps.len()]);
+            if results.iter().all(|result| matches!(result, Persistence::Unavailable)) {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Event::Persisted(holder, steps.into_iter().zip(results).collect())
+        });
+    }
+
+    pub(super) fn handle_persistence(
+        &mut self,
+        node: NodeIndex,
+        results: Vec<(StepIndex, Persistence)>,
+    ) {
+        *self.persistence.call_counts.entry(node).or_default() -= 1;
+        for (step, result) in results {
+            match result {
+                Persistence::Durable => self.progress.handle_persistence(step, None),
+                Persistence::Missing(object) => {
+                    self.progress.handle_persistence(step, Some(object))
+                }
+                Persistence::Unavailable => self.queue_output(step, Some(node)),
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Descriptions and reports: inside a log entry if they are small, and otherwise durable objects.
+
+use super::JobError;
+use crate::Node;
+use bytes::Bytes;
+use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
+use hashfold_model::{Graph, Hash, Object, TenantId};
+use hashfold_replication::TransferMeter;
+use std::sync::Arc;
+
+/// A decoded description with its steps' computation hashes.
+#[derive(Clone)]
+pub(super) struct Description {
+    pub graph: Arc<Graph>,
+    pub hashes: Arc<Vec<Hash>>,
+}
+
+impl Node {
+    pub(super) async fn store_attachment(
+        &self,
+        tenant: TenantId,
+        bytes: Bytes,
+    ) -> Result<Attachment, JobError> {
+        if bytes.len() <= MAX_INLINE_BYTES {
+            return Ok(Attachment::Inline(bytes));
+        }
+        let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
+        let handle = object.handle();
+        let storing =
+            self.replication.store_objects(tenant, handle.hash.get_prefix(), vec![object]);
+        storing.await.map_err(|error| JobError::Unavailable(error.to_string()))?;
+        Ok(Attachment::Stored(handle))
+    }
+
+    pub(super) async fn load_attachment(&self, attachment: &Attachment) -> Result<Bytes, JobError> {
+        let handle = match attachment {
+            Attachment::Inline(bytes) => return Ok(bytes.clone()),
+            Attachment::Stored(handle) => *handle,
+        };
+        let holders = self.get_view().select_holders(handle.hash.get_prefix());
+        let location = hashfold_replication::Location { handle, holders };
+        self.replication.fetch_objects(vec![location], &TransferMeter::default()).await;
+        let store = self.store.clone();
+        let object = self.tasks.run_blocking(move || store.read_object(&handle.hash)).await;
+        let message = || format!("no reachable node holds object {}", handle.hash);
+        Ok(object.ok().flatten().ok_or_else(|| JobError::Unavailable(message()))?.bytes().clone())
+    }
+
+    pub(super) fn decode_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {
+        const BYTES_PER_STEP: usize = 64;
+        let graph = self.run_in_place(bytes.len() / BYTES_PER_STEP, || Graph::decode(bytes));
+        graph.map(Arc::new).map_err(|error| JobError::InvalidGraph(error.to_string()))
+    }
+
+    pub(super) fn hash_description(&self, graph: Arc<Graph>) -> Description {
+        let hashes = Arc::new(self.run_in_place(graph.step_count(), || graph.compute_hashes()));
+        Description { graph, hashes }
+    }
+
+    pub(super) async fn load_job_graph(&self, entry: &JobEntry) -> Result<Arc<Graph>, JobError> {
+        let attachment = &entry.spec.description;
+        let mut result = self.load_attachment(attachment).await;
+        if let (Err(_), Attachment::Stored(handle)) = (&result, attachment)
+            && self.restore_job_objects(entry.id, &[handle.hash]).await
+        {
+            result = self.load_attachment(attachment).await;
+        }
+        self.decode_description(&result?)
+    }
+}

@@ -1,0 +1,66 @@
+//! Tells a tenant what a graph would cost, from its own history alone.
+
+use super::attachments::Description;
+use super::submission::list_outputs;
+use super::{Estimate, JobError};
+use crate::Node;
+use bytes::Bytes;
+use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
+use hashfold_replication::Effort;
+
+const RECENT_JOB_COUNT: usize = 20;
+
+impl Node {
+    /// The estimate is an upper bound on the executions: it cannot foresee early cutoff.
+    pub async fn estimate_job(
+        &self,
+        tenant: TenantId,
+        description: Bytes,
+    ) -> Result<Estimate, JobError> {
+        let Description { graph, hashes } =
+            self.hash_description(self.decode_description(&description)?);
+        let records = self.replication.read_step_records(&hashes, Effort::Fast).await;
+        let prices = self.load_mean_prices(tenant).await?;
+        let mut answered = vec![true; graph.step_count()];
+        list_outputs(&graph).into_iter().for_each(|step| answered[step as usize] = false);
+        let (mut price, mut unpriced_step_count) = (0.0, 0);
+        for (index, record) in records.iter().enumerate().rev() {
+            // Another tenant's outcome is free too, but showing it would reveal their work.
+            answered[index] |= record.as_ref().is_some_and(|record| {
+                record.get_sole_evidence().is_some() && record.find_origin(tenant).is_some()
+            });
+            if answered[index] {
+                continue;
+            }
+            let step = index as StepIndex;
+            graph.iterate_demands(step).for_each(|input| answered[input as usize] = false);
+            if let Operation::Apply(_) = graph.get_operation(step) {
+                let mean_price = match graph.get_edges(step)[0] {
+                    Edge::Object(module) => prices.get(&graph.objects()[module as usize]),
+                    _ => None,
+                };
+                unpriced_step_count += u64::from(mean_price.is_none());
+                price += mean_price.unwrap_or(&1.0);
+            }
+        }
+        Ok(Estimate { answered, estimated_price: price.round() as u64, unpriced_step_count })
+    }
+
+    async fn load_mean_prices(&self, tenant: TenantId) -> Result<Map<Hash, f64>, JobError> {
+        let mut totals: Map<Hash, (u64, u64)> = Map::default();
+        let jobs = self.control.list_jobs(tenant, 0, 10 * RECENT_JOB_COUNT)?;
+        let paid =
+            jobs.iter().filter(|job| job.end.as_ref().is_some_and(|end| end.totals.price > 0));
+        for entry in paid.take(RECENT_JOB_COUNT) {
+            for usage in self.load_job_usage(entry).await? {
+                if let Ok(module) = usage.procedure.parse() {
+                    let total = totals.entry(module).or_default();
+                    *total = (total.0 + usage.price, total.1 + usage.execution_count);
+                }
+            }
+        }
+        let mean =
+            |(module, (price, count)): (Hash, (u64, u64))| (module, price as f64 / count as f64);
+        Ok(totals.into_iter().map(mean).collect())
+    }
+}

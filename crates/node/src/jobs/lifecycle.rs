@@ -1,0 +1,193 @@
+//! A job's coordinator, from its first plan to `Publish` and `Finish`.
+
+use super::report::{ProgressObserver, build_report};
+use super::submission::PreparedJob;
+use super::supervisor::LiveJob;
+use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
+use super::{AnswerStatus, JobError, JobOptions};
+use crate::Node;
+use crate::coordinator::RunDriver;
+use hashfold_control::{Command, EndState, JobEnd, JobEntry, JobTotals};
+use hashfold_model::{Hash, Outcome, wire};
+use hashfold_scheduler::{CheckPurpose, Progress, Verdict};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Sampled checks that find no idle slot within this time are dropped.
+const SAMPLED_CHECK_TIMEOUT: Duration = Duration::from_secs(600);
+
+impl Node {
+    pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
+        let mut driver = None;
+        live.run_while_current(self.run_job(&entry, live, &mut driver)).await;
+        let end = self.control.get_job(entry.id).ok().flatten().and_then(|entry| entry.end);
+        if let Some(driver) = driver
+            && end.is_some_and(|end| end.state == EndState::Succeeded)
+        {
+            tokio::time::timeout(SAMPLED_CHECK_TIMEOUT, self.check_sample(driver)).await.ok();
+        }
+    }
+
+    /// Leaves the driver in `slot`, because applying `Finish` cancels this future.
+    async fn run_job(&self, entry: &JobEntry, live: &LiveJob, slot: &mut Option<RunDriver>) {
+        let JobSettings { options, step_count } = JobSettings::from_entry(entry);
+        live.status.lock().totals.step_count = step_count;
+        let preparing = self.obtain_prepared_job(entry, &options, live);
+        let Some(PreparedJob { driver, start_time }) =
+            live.cancel_requested.run_until_cancelled(preparing).await
+        else {
+            return self.finish_cancelled_job(entry, live, StoredReport::default()).await;
+        };
+        let driver = slot.insert(driver);
+        let graph = driver.progress.graph().clone();
+        let mut observer = ProgressObserver::new(self, live, &options, start_time);
+        let running = async {
+            let driving = self.drive_job(driver, &options, &mut observer);
+            if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
+                observer.publish_status(&mut driver.progress);
+                let report = build_report(&mut driver.progress, live, &options);
+                let report = StoredReport { outputs: Vec::new(), ..report };
+                return self.finish_cancelled_job(entry, live, report).await;
+            }
+            while let Err(error) = self.finish_job(entry, live, driver, &mut observer).await {
+                tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
+                live.status.lock().waiting_for = Some(format!("publication: {error}"));
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = running => {}
+            () = self.maintain_acceptance(entry, &graph, live) => {}
+        }
+    }
+
+    /// Takes the plan that this node made at submission, or rebuilds one from the records.
+    async fn obtain_prepared_job(
+        &self,
+        entry: &JobEntry,
+        options: &JobOptions,
+        live: &LiveJob,
+    ) -> PreparedJob {
+        if let Some(prepared) = self.jobs.prepared.lock().remove(&entry.id) {
+            return prepared;
+        }
+        let start_time = Instant::now();
+        loop {
+            let context = self.create_context(entry.spec.tenant, entry.id, options);
+            let preparing =
+                async { self.prepare_job(self.load_job_graph(entry).await?, context, false).await };
+            match preparing.await {
+                Ok(driver) => return PreparedJob { driver, start_time },
+                Err(error) => {
+                    live.status.lock().waiting_for = Some(format!("its description: {error}"))
+                }
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn drive_job(
+        &self,
+        driver: &mut RunDriver,
+        options: &JobOptions,
+        observer: &mut ProgressObserver<'_>,
+    ) {
+        let is_complete = driver.drive(|progress| observer.observe(progress)).await;
+        if is_complete && options.execute_twice {
+            driver.progress.request_all_checks();
+            driver.drive(|progress| observer.observe(progress)).await;
+        }
+    }
+
+    async fn finish_job(
+        &self,
+        entry: &JobEntry,
+        live: &LiveJob,
+        driver: &mut RunDriver,
+        observer: &mut ProgressObserver<'_>,
+    ) -> Result<(), JobError> {
+        let tenant = entry.spec.tenant;
+        driver.progress.queue_remaining_origins();
+        driver.flush_records().await;
+        loop {
+            let last_fault_count = driver.apply_faults();
+            self.announce_faults(&mut driver.progress).await;
+            if driver.apply_faults() != last_fault_count {
+                continue;
+            }
+            let progress = &mut driver.progress;
+            observer.publish_status(progress);
+            let report = build_report(progress, live, observer.options);
+            let is_success = report.outputs.iter().all(|a| matches!(a.status, AnswerStatus::Ok(_)));
+            let state = if is_success { EndState::Succeeded } else { EndState::Failed };
+            let totals = live.status.lock().totals;
+            let finish = self.create_finish_command(entry, state, totals, &report).await?;
+            let entries = list_new_publications(progress, &report);
+            let publish = Command::Publish { tenant, last_fault_count, entries };
+            // A fault that this run has not seen stops the batch, and the loop applies it.
+            match self.control.propose(Command::Batch(vec![publish, finish])).await {
+                Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
+                Ok(_) => {}
+                Err(_) if driver.apply_faults() != last_fault_count => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn create_finish_command(
+        &self,
+        entry: &JobEntry,
+        state: EndState,
+        totals: JobTotals,
+        report: &StoredReport,
+    ) -> Result<Command, JobError> {
+        let bytes = wire::encode_versioned(REPORT_FORMAT_VERSION, report);
+        let report = self.store_attachment(entry.spec.tenant, bytes.into()).await?;
+        let end = JobEnd { state, totals, report, finished_at_ms: self.read_clock_ms() };
+        Ok(Command::Finish { job: entry.id, end })
+    }
+
+    async fn finish_cancelled_job(&self, entry: &JobEntry, live: &LiveJob, report: StoredReport) {
+        let totals = live.status.lock().totals;
+        loop {
+            let command =
+                self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
+            if let Ok(command) = command
+                && self.control.propose(command).await.is_ok()
+            {
+                return;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Repeats a share of the job's executions on other nodes. A difference becomes a fault.
+    async fn check_sample(&self, mut driver: RunDriver) {
+        let steps = driver.progress.sample_executed_steps(self.options.check_rate);
+        if steps.is_empty() || self.get_view().members().len() < 2 {
+            return;
+        }
+        for step in steps {
+            driver.progress.request_check(step, CheckPurpose::Sampled, &[]);
+        }
+        driver.drive(|_| false).await;
+        driver.apply_faults();
+        self.announce_faults(&mut driver.progress).await;
+    }
+}
+
+/// The outcomes that `report` shows and that the tenant has not been given before.
+fn list_new_publications(progress: &Progress, report: &StoredReport) -> Vec<(Hash, Outcome)> {
+    let outputs = progress.outputs().iter().zip(&report.outputs);
+    let publish = |(step, answer): (&u32, &super::Answer)| match progress.get_verdict(*step) {
+        Verdict::Settled(outcome) if !progress.is_published(*step) => {
+            let is_shown =
+                outcome.get_value().is_none() || matches!(answer.status, AnswerStatus::Ok(_));
+            is_shown.then_some((answer.computation, outcome))
+        }
+        _ => None,
+    };
+    outputs.filter_map(publish).collect()
+}

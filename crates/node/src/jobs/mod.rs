@@ -1,0 +1,20 @@
+//! Jobs: runs that the control log names, so that they outlive their client and coordinator.
+
+mod acceptance;
+mod attachments;
+mod estimate;
+mod lifecycle;
+mod queries;
+mod report;
+mod steps;
+mod submission;
+mod supervisor;
+mod types;
+
+pub(crate) use report::{append_diagnostic, describe_step_error};
+pub use steps::extract_ancestry;
+pub(crate) use supervisor::{JobRegistry, LiveStatus};
+pub use types::{
+    Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,
+    NodeTotals, ProcedureUsage, Timeline, TimelineSample,
+};

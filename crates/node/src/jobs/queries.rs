@@ -1,0 +1,191 @@
+//! What any node answers about any job or publication.
+
+use super::report::{FAULT_MESSAGE, append_diagnostic};
+use super::supervisor::LiveStatus;
+use super::types::{REPORT_FORMAT_VERSION, StoredReport};
+use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, ProcedureUsage, Timeline};
+use crate::Node;
+use crate::rpc::GetLiveStatus;
+use hashfold_control::{Command, JobEntry, Lookup};
+use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId, wire};
+use hashfold_replication::Effort;
+use std::{sync::Arc, time::Duration};
+
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A new coordinator has not heard the earlier requests.
+const ACCEPTANCE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Another tenant's job is not found.
+    pub(super) async fn find_job(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<JobEntry, JobError> {
+        if self.control.get_job(job)?.is_none() {
+            self.control.wait_for_read_barrier().await?;
+        }
+        let entry = self.control.get_job(job)?;
+        entry.filter(|entry| entry.spec.tenant == tenant).ok_or(JobError::NotFound)
+    }
+
+    async fn wait_for_job(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        is_done: impl Fn(&JobEntry) -> bool,
+    ) -> Result<JobEntry, JobError> {
+        let mut changes = self.control.subscribe_jobs();
+        loop {
+            let entry = self.find_job(tenant, job).await?;
+            if is_done(&entry) {
+                return Ok(entry);
+            }
+            changes.changed().await.map_err(|error| JobError::Unavailable(error.to_string()))?;
+        }
+    }
+
+    async fn ask_coordinator(
+        &self,
+        entry: &JobEntry,
+        request: GetLiveStatus,
+    ) -> Option<LiveStatus> {
+        self.transport.call(entry.coordinator, request, STATUS_TIMEOUT).await.ok().flatten()
+    }
+
+    /// Returns once the job survives the loss of any minority, or has finished.
+    pub async fn wait_until_accepted(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
+        let is_accepted = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
+        loop {
+            let entry = self.find_job(tenant, job).await?;
+            if is_accepted(&entry) {
+                return Ok(());
+            }
+            let request =
+                GetLiveStatus { job, includes_timeline: false, expedites_acceptance: true };
+            self.ask_coordinator(&entry, request).await;
+            let waiting = self.wait_for_job(tenant, job, is_accepted);
+            tokio::time::timeout(ACCEPTANCE_REQUEST_INTERVAL, waiting).await.ok();
+        }
+    }
+
+    pub async fn get_job_status(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<JobStatus, JobError> {
+        let entry = self.find_job(tenant, job).await?;
+        if entry.end.is_some() {
+            return Ok(JobStatus::from_entry(&entry));
+        }
+        let request = GetLiveStatus { job, includes_timeline: false, expedites_acceptance: false };
+        // The barrier keeps the state from going back to one that another node has left.
+        let barrier = tokio::time::timeout(STATUS_TIMEOUT, self.control.wait_for_read_barrier());
+        let (live, _) = tokio::join!(biased; self.ask_coordinator(&entry, request), barrier);
+        let entry = self.find_job(tenant, job).await?;
+        let status = JobStatus::from_entry(&entry);
+        Ok(match live {
+            _ if entry.end.is_some() => status,
+            Some(LiveStatus { totals, finished_step_count, waiting_for, .. }) => {
+                JobStatus { totals, finished_step_count, waiting_for, ..status }
+            }
+            None => {
+                let waiting_for = Some(format!("its coordinator, node {}", entry.coordinator));
+                JobStatus { waiting_for, ..status }
+            }
+        })
+    }
+
+    async fn load_stored_report(&self, entry: &JobEntry) -> Result<StoredReport, JobError> {
+        let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
+        let bytes = self.load_attachment(&end.report).await?;
+        wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
+            .map_err(|error| JobError::Unavailable(format!("report of job {}: {error}", entry.id)))
+    }
+
+    /// Waits until the job has ended. It is safe to cancel.
+    pub async fn wait_for_report(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<JobReport, JobError> {
+        let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
+        let StoredReport { usage, timeline, mut outputs } = self.load_stored_report(&entry).await?;
+        let faults = self.control.subscribe_faults().borrow().clone();
+        let is_newly_faulted = |answer: &&mut Answer| {
+            !matches!(answer.status, AnswerStatus::DeterminismFault(_))
+                && faults.contains(&answer.computation)
+        };
+        let newly_faulted: Vec<_> = outputs.iter_mut().filter(is_newly_faulted).collect();
+        if !newly_faulted.is_empty() {
+            self.control.wait_for_fault_propagation().await;
+        }
+        for answer in newly_faulted {
+            answer.status = AnswerStatus::DeterminismFault(FAULT_MESSAGE.into());
+        }
+        Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
+    }
+
+    pub async fn get_job_timeline(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<Timeline, JobError> {
+        let entry = self.find_job(tenant, job).await?;
+        if entry.end.is_some() {
+            return Ok(self.load_stored_report(&entry).await?.timeline);
+        }
+        let request = GetLiveStatus { job, includes_timeline: true, expedites_acceptance: false };
+        Ok(self.ask_coordinator(&entry, request).await.unwrap_or_default().timeline)
+    }
+
+    /// Empty for a job that has not ended.
+    pub async fn load_job_usage(&self, entry: &JobEntry) -> Result<Vec<ProcedureUsage>, JobError> {
+        Ok(self.load_stored_report(entry).await?.usage)
+    }
+
+    pub async fn load_description(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<Arc<Graph>, JobError> {
+        self.load_job_graph(&self.find_job(tenant, job).await?).await
+    }
+
+    /// Returns once the job has ended, which may be by finishing first.
+    pub async fn cancel_job(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
+        if self.find_job(tenant, job).await?.end.is_none() {
+            self.control.propose(Command::Cancel { job }).await?;
+        }
+        self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await.map(drop)
+    }
+
+    /// Finds outcomes that were returned to the tenant before. It runs nothing.
+    pub async fn lookup_results(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<Vec<Answer>, JobError> {
+        let lookups = self.control.lookup_publications(tenant, keys).await?;
+        let is_failure = |lookup: &Lookup| matches!(lookup, Lookup::Found(Outcome::Failure(_)));
+        let failed = keys.iter().zip(&lookups).filter(|(_, lookup)| is_failure(lookup));
+        let failed: Vec<Hash> = failed.map(|(key, _)| *key).collect();
+        let mut records = Vec::new().into_iter();
+        if !failed.is_empty() {
+            records = self.replication.read_step_records(&failed, Effort::Fast).await.into_iter();
+        }
+        let create_answer = |(computation, lookup): (&Hash, Lookup)| {
+            let status = match lookup {
+                Lookup::Found(Outcome::Value(handle)) => AnswerStatus::Ok(handle),
+                Lookup::Found(Outcome::Failure(failure)) => {
+                    let record = records.next().flatten().unwrap_or_default();
+                    AnswerStatus::Failed(append_diagnostic(failure, &record.diagnostic))
+                }
+                Lookup::Faulted => AnswerStatus::DeterminismFault(FAULT_MESSAGE.into()),
+                Lookup::NotFound => AnswerStatus::NotFound,
+            };
+            Answer { name: None, computation: *computation, status }
+        };
+        Ok(keys.iter().zip(lookups).map(create_answer).collect())
+    }
+}

@@ -1,0 +1,213 @@
+//! Turns a run's progress into a live status and a final report.
+
+use super::supervisor::LiveJob;
+use super::types::StoredReport;
+use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
+use crate::Node;
+use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
+use hashfold_scheduler::{Progress, StepError, Verdict};
+use std::{cell::LazyCell, fmt::Display, time::Duration};
+use tokio::time::Instant;
+
+const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// When a timeline reaches this length, every other sample is dropped.
+const MAX_SAMPLE_COUNT: usize = 128;
+/// Thousands of outputs may depend on one failed step, and each repeats this much of its error.
+const DEPENDENT_ERROR_CHARACTER_COUNT: usize = 500;
+
+pub(crate) fn append_diagnostic(summary: impl Display, diagnostic: &str) -> String {
+    match diagnostic.trim_end() {
+        "" => summary.to_string(),
+        diagnostic => format!("{summary}: {diagnostic}"),
+    }
+}
+
+pub(crate) fn describe_step_error(error: &StepError) -> String {
+    match error {
+        StepError::Failure { failure, diagnostic } => append_diagnostic(failure, diagnostic),
+        StepError::Aborted(message) => message.clone(),
+        StepError::DeterminismFault => FAULT_MESSAGE.into(),
+    }
+}
+
+pub(super) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
+
+/// Copies a run's progress to its `LiveJob` at intervals, and enforces the budget.
+pub(super) struct ProgressObserver<'a> {
+    node: &'a Node,
+    live: &'a LiveJob,
+    pub options: &'a JobOptions,
+    start_time: Instant,
+    next_status: Instant,
+    sample_interval: Duration,
+}
+
+impl<'a> ProgressObserver<'a> {
+    pub fn new(
+        node: &'a Node,
+        live: &'a LiveJob,
+        options: &'a JobOptions,
+        start_time: Instant,
+    ) -> Self {
+        live.status.lock().timeline.planning_us = start_time.elapsed().as_micros() as u64;
+        let (next_status, sample_interval) = (Instant::now(), INITIAL_SAMPLE_INTERVAL);
+        Self { node, live, options, start_time, next_status, sample_interval }
+    }
+
+    /// Returns whether the job has exceeded its budget.
+    pub fn observe(&mut self, progress: &mut Progress) -> bool {
+        let now = Instant::now();
+        if now >= self.next_status {
+            self.next_status = now + self.sample_interval.min(MAX_STATUS_INTERVAL);
+            self.update_status(progress);
+        }
+        self.options.budget.is_some_and(|budget| progress.ledger().price() > budget)
+    }
+
+    /// Like the periodic update, with the totals that take a pass over the graph.
+    pub fn publish_status(&mut self, progress: &mut Progress) {
+        self.update_status(progress);
+        self.live.status.lock().totals.memo_hit_count = progress.count_memo_hits();
+    }
+
+    fn update_status(&mut self, progress: &mut Progress) {
+        let view = self.node.get_view();
+        let create_totals = |(node, totals): (_, hashfold_scheduler::WorkerStatus)| NodeTotals {
+            node,
+            slot_count: view.find_member(node).map_or(0, |member| member.slot_count),
+            execution_count: totals.execution_count,
+            executing_us: totals.executing_us,
+            waiting_us: totals.waiting_us,
+            transferred_bytes: totals.transferred_bytes,
+        };
+        let nodes: Vec<NodeTotals> = progress.iterate_worker_totals().map(create_totals).collect();
+        let sample = TimelineSample {
+            elapsed_us: self.start_time.elapsed().as_micros() as u64,
+            executing_us: nodes.iter().map(|node| node.executing_us).sum(),
+            waiting_us: nodes.iter().map(|node| node.waiting_us).sum(),
+            finished_step_count: progress.settled_count(),
+        };
+        let mut status = self.live.status.lock();
+        status.finished_step_count = sample.finished_step_count;
+        status.waiting_for = describe_wait(progress);
+        status.totals.execution_count = progress.ledger().execution_count();
+        status.totals.transferred_bytes = nodes.iter().map(|node| node.transferred_bytes).sum();
+        let price = progress.ledger().price().min(self.options.budget.unwrap_or(u64::MAX));
+        status.totals.price = if self.options.is_free { 0 } else { price };
+
+        let timeline = &mut status.timeline;
+        let workers = view.members().iter().filter(|member| member.can_execute());
+        timeline.slot_count = workers.map(|member| u64::from(member.slot_count)).sum();
+        (timeline.duration_us, timeline.nodes) = (sample.elapsed_us, nodes);
+        // The last sample is always current, and is kept once it is an interval from the one before.
+        let interval_us = self.sample_interval.as_micros() as u64;
+        if let [.., previous, last] = timeline.samples[..]
+            && last.elapsed_us < previous.elapsed_us + interval_us
+        {
+            timeline.samples.pop();
+        }
+        timeline.samples.push(sample);
+        if timeline.samples.len() > MAX_SAMPLE_COUNT {
+            timeline.samples = timeline.samples.iter().copied().step_by(2).collect();
+            self.sample_interval *= 2;
+        }
+    }
+}
+
+fn describe_wait(progress: &Progress) -> Option<String> {
+    let unlocated = progress.unlocated_objects();
+    if let Some(index) = unlocated.first() {
+        let hash = progress.graph().objects()[*index as usize];
+        Some(format!("a reachable copy of {} inputs, such as {hash}", unlocated.len()))
+    } else if !progress.has_workers() {
+        Some("a node that can execute steps".into())
+    } else if !progress.has_assigned_steps() {
+        Some("three replicas of its results".into())
+    } else {
+        None
+    }
+}
+
+pub(super) fn build_report(
+    progress: &mut Progress,
+    live: &LiveJob,
+    options: &JobOptions,
+) -> StoredReport {
+    let timeline = live.status.lock().timeline.clone();
+    let usage = if options.is_free { Vec::new() } else { list_usage(progress) };
+    StoredReport { usage, timeline, outputs: list_answers(progress, options) }
+}
+
+fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
+    let procedures = progress.ledger().procedures().clone();
+    let graph = progress.graph();
+    let mut modules: Map<u64, Hash> = Map::default();
+    for step in progress.demanded_steps() {
+        if modules.len() == procedures.len() {
+            break;
+        }
+        if let Operation::Apply(_) = graph.get_operation(*step)
+            && let Some(module) = progress.find_hash(graph.get_edges(*step)[0])
+            && procedures.contains_key(&module.get_prefix())
+        {
+            modules.insert(module.get_prefix(), module);
+        }
+    }
+    let create_usage =
+        |(prefix, totals): (u64, hashfold_scheduler::ProcedureTotals)| ProcedureUsage {
+            procedure: modules
+                .get(&prefix)
+                .map_or_else(|| format!("{prefix:016x}"), Hash::to_string),
+            execution_count: totals.execution_count,
+            fuel: totals.fuel,
+            input_bytes: totals.input_bytes,
+            output_bytes: totals.output_bytes,
+            price: totals.price,
+        };
+    procedures.into_iter().map(create_usage).collect()
+}
+
+/// One answer for each output label, in the order of `Progress::outputs`.
+fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
+    let labels = progress.graph().labels();
+    let names: LazyCell<Map<StepIndex, &str>, _> =
+        LazyCell::new(|| labels.iter().rev().map(|label| (label.step, &label.name[..])).collect());
+    let name_step = |step: StepIndex| match names.get(&step) {
+        Some(name) => format!("step {name:?}"),
+        None => format!("step {}", progress.hashes()[step as usize]),
+    };
+    let determine_status = |step: StepIndex| match progress.get_verdict(step) {
+        Verdict::Error { cause, error } => {
+            let mut message =
+                format!("{} failed: {}", name_step(cause), describe_step_error(error));
+            if cause != step {
+                let summary: String =
+                    message.chars().take(DEPENDENT_ERROR_CHARACTER_COUNT).collect();
+                message = format!("an input is missing because {summary}");
+            }
+            match error {
+                StepError::DeterminismFault => AnswerStatus::DeterminismFault(message),
+                _ => AnswerStatus::Failed(message),
+            }
+        }
+        Verdict::Settled(Outcome::Failure(failure)) => {
+            let summary = format!("{} failed: {failure}", name_step(step));
+            AnswerStatus::Failed(append_diagnostic(summary, progress.get_diagnostic(step)))
+        }
+        Verdict::Settled(Outcome::Value(handle)) if progress.is_output_returnable(step) => {
+            AnswerStatus::Ok(handle)
+        }
+        // Only the budget stops a job before its outputs are complete.
+        _ => AnswerStatus::Failed(format!(
+            "the job stopped at its budget of {} credits",
+            options.budget.unwrap_or_default()
+        )),
+    };
+    let create_answer = |label: &hashfold_model::Label| Answer {
+        name: Some(label.name.clone()),
+        computation: progress.hashes()[label.step as usize],
+        status: determine_status(label.step),
+    };
+    labels.iter().filter(|label| label.is_output).map(create_answer).collect()
+}

@@ -1,0 +1,164 @@
+//! Finds, evaluates and verifies any step of an earlier job by its computation hash.
+
+use super::attachments::Description;
+use super::report::{FAULT_MESSAGE, describe_step_error};
+use super::{Answer, AnswerStatus, JobError, JobOptions};
+use crate::Node;
+use crate::coordinator::{RunDriver, RunGoal};
+use hashfold_model::{
+    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, REPLICA_COUNT, StepIndex, TenantId,
+};
+use hashfold_replication::Effort;
+use hashfold_scheduler::{CheckPurpose, Progress, Verdict, mark_ancestors};
+use std::sync::Arc;
+
+impl Node {
+    /// A graph of the tenant's that describes `computation`, and the step's index in it.
+    pub async fn describe_step(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+    ) -> Result<(Arc<Graph>, StepIndex), JobError> {
+        let mut records =
+            self.replication.read_step_records(&[computation], Effort::Thorough).await;
+        let Some(origin) = records.pop().flatten().and_then(|record| record.find_origin(tenant))
+        else {
+            let view = self.get_view();
+            let members = view.members().iter();
+            let down_count =
+                members.filter(|member| !self.is_reachable(&view, member.index)).count();
+            if down_count >= REPLICA_COUNT {
+                let message = format!("the record of {computation} may be on nodes that are down");
+                return Err(JobError::Unavailable(message));
+            }
+            return Err(JobError::NotFound);
+        };
+        let graph = self.load_description(tenant, origin.job).await?;
+        let Description { graph, hashes } = self.hash_description(graph);
+        let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
+        Ok((graph, step as StepIndex))
+    }
+
+    /// Returns the step's outcome through a free job, which recomputes it if its bytes are gone.
+    pub async fn evaluate_step(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+    ) -> Result<Answer, JobError> {
+        match self.run_ancestry(tenant, computation).await {
+            Ok((answer, ..)) => Ok(answer),
+            Err(JobError::NotFound) => Ok(create_unknown_answer(computation)),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn run_ancestry(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+    ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
+        let (graph, step) = self.describe_step(tenant, computation).await?;
+        let ancestry =
+            Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
+        let seed = [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()];
+        let job =
+            JobId(*Kind::Blob.hash_bytes(seed.as_flattened()).0.first_chunk().expect("32 bytes"));
+        let options = JobOptions { is_free: true, ..JobOptions::default() };
+        self.submit_job(tenant, job, ancestry.encode().into(), options).await?;
+        let answer = self.wait_for_report(tenant, job).await?.outputs.pop();
+        let cancelled = || JobError::Unavailable(format!("job {job} was cancelled"));
+        Ok((Answer { name: None, ..answer.ok_or_else(cancelled)? }, ancestry, job))
+    }
+
+    /// Executes the step, or every step that it depends on too, again on other nodes.
+    pub async fn verify_step(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+        covers_ancestry: bool,
+    ) -> Result<Answer, JobError> {
+        let (answer, graph, job) = match self.run_ancestry(tenant, computation).await {
+            Err(JobError::NotFound) => return Ok(create_unknown_answer(computation)),
+            result => result?,
+        };
+        let publication = self.control.lookup_publications(tenant, &[computation]).await?;
+        let hashfold_control::Lookup::Found(outcome) = publication[0] else { return Ok(answer) };
+
+        let Description { graph, hashes } = self.hash_description(graph);
+        let step = graph.step_count() as StepIndex - 1;
+        let options = JobOptions { execute_twice: covers_ancestry, ..JobOptions::default() };
+        let context = self.create_context(tenant, job, &options);
+        let mut progress = self.create_progress(graph, hashes, vec![step], context);
+        progress.apply_publication(step, outcome);
+        self.load_records(&mut progress, |_| true).await;
+        if covers_ancestry {
+            progress.request_all_checks();
+        } else {
+            progress.request_check(step, CheckPurpose::Requested, &[]);
+        }
+        let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        driver.drive(|_| false).await;
+        driver.apply_faults();
+        self.announce_faults(&mut driver.progress).await;
+        let status = find_verification_error(&driver.progress, step).unwrap_or(answer.status);
+        Ok(Answer { status, ..answer })
+    }
+}
+
+fn create_unknown_answer(computation: Hash) -> Answer {
+    Answer { name: None, computation, status: AnswerStatus::NotFound }
+}
+
+/// A check that could not be executed is an error, never a confirmation.
+fn find_verification_error(progress: &Progress, step: StepIndex) -> Option<AnswerStatus> {
+    if let Some(faulted) = progress.list_faulted_steps().first() {
+        let hash = progress.hashes()[*faulted as usize];
+        return Some(AnswerStatus::DeterminismFault(format!("step {hash}: {FAULT_MESSAGE}")));
+    }
+    let error = progress.find_abort().or(match progress.get_verdict(step) {
+        Verdict::Error { error, .. } => Some(error),
+        _ => None,
+    });
+    let reason = error.map(describe_step_error).or_else(|| {
+        progress.find_check_outcome(step).is_none().then(|| "an input has no value".into())
+    })?;
+    Some(AnswerStatus::Failed(format!("the step could not be executed again: {reason}")))
+}
+
+/// The graph of `output` and every step that it names. `output` is its last step.
+pub fn extract_ancestry(graph: &Graph, output: StepIndex) -> Graph {
+    let mut marks = vec![false; graph.step_count()];
+    marks[output as usize] = true;
+    mark_ancestors(graph, &mut marks);
+    let literals = graph.literals().iter().map(|bytes| (Kind::Blob.hash_bytes(bytes), bytes));
+    let literals: Map<Hash, _> = literals.collect();
+    let mut builder = GraphBuilder::default();
+    let mut new_indexes = vec![0; graph.step_count()];
+    for step in (0..=output).filter(|step| marks[*step as usize]) {
+        let convert_edge = |edge: &Edge| {
+            let target = edge.get_target() as usize;
+            edge.with_target(match graph.objects().get(target) {
+                Some(hash) if !edge.is_thunk() => match literals.get(hash) {
+                    Some(bytes) => builder.add_literal((*bytes).clone()),
+                    None => builder.add_object(*hash),
+                },
+                _ => new_indexes[target],
+            })
+        };
+        let edges: Vec<Edge> = graph.get_edges(step).iter().map(convert_edge).collect();
+        let added = builder.add_step(graph.get_operation(step), &edges, graph.get_limits(step));
+        new_indexes[step as usize] = added.expect("a decoded graph is valid");
+    }
+    let mut output_name = None;
+    for label in graph.labels().iter().filter(|label| marks[label.step as usize]) {
+        if label.step == output {
+            output_name.get_or_insert_with(|| label.name.clone());
+        } else {
+            let step = new_indexes[label.step as usize];
+            builder.add_label(Label { name: label.name.clone(), step, is_output: false });
+        }
+    }
+    let (name, step) = (output_name.unwrap_or_default(), new_indexes[output as usize]);
+    builder.add_label(Label { name, step, is_output: true });
+    builder.finish().0
+}

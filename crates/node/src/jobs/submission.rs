@@ -1,0 +1,240 @@
+//! From a description to a started job: admission, authorization, pruning and the first plan.
+
+use super::attachments::Description;
+use super::types::JobSettings;
+use super::{JobError, JobOptions};
+use crate::Node;
+use crate::coordinator::{RunDriver, RunGoal, to_placement};
+use bytes::Bytes;
+use hashfold_control::{Attachment, Command, JobSpec, Lookup};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Set, StepIndex, TenantId};
+use hashfold_replication::{LocateError, Location};
+use hashfold_scheduler::{Progress, RunContext, ValueId, mark_ancestors};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Bounds a coordinator's memory. A single job is always admitted.
+const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
+const MAX_UNFINISHED_JOB_COUNT: usize = 2048;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const THUNK_LIMIT: u64 = 1_000_000;
+
+/// A job that is ready to send its first assignments.
+pub(super) struct PreparedJob {
+    pub driver: RunDriver,
+    pub start_time: Instant,
+}
+
+/// The objects of `graph` other than its literals, with their indexes.
+pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, Hash)> + '_ {
+    let literals: Set<Hash> = graph.literals().iter().map(|b| Kind::Blob.hash_bytes(b)).collect();
+    (0..).zip(graph.objects().iter().copied()).filter(move |(_, hash)| !literals.contains(hash))
+}
+
+pub(super) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
+    graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
+}
+
+/// Counts a submission toward the node's limit until the control log does.
+struct Admission<'a>(&'a Node, u64);
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        self.0.jobs.admitted_step_count.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// Returns once `Start` is committed. Repeating the call with the same `job` is one job.
+    pub async fn submit_job(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        description: Bytes,
+        options: JobOptions,
+    ) -> Result<(), JobError> {
+        if let Some(entry) = self.control.get_job(job)? {
+            let is_same = match &entry.spec.description {
+                Attachment::Inline(bytes) => *bytes == description,
+                Attachment::Stored(handle) => handle.hash == Kind::Blob.hash_bytes(&description),
+            };
+            return (is_same && entry.spec.tenant == tenant)
+                .then_some(())
+                .ok_or(JobError::Conflict);
+        }
+        // A task of its own, so that a client that disconnects leaves nothing half done.
+        let node = self.clone();
+        let starting = async move { node.start_job(tenant, job, description, options).await };
+        let result = self.tasks.spawn_with_result(starting).await;
+        result.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
+    }
+
+    async fn start_job(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        description: Bytes,
+        options: JobOptions,
+    ) -> Result<(), JobError> {
+        let start_time = Instant::now();
+        let graph = self.decode_description(&description)?;
+        let step_count = graph.labels().len().max(graph.step_count()) as u64;
+        let _admission = self.admit_job(tenant, step_count)?;
+        let node = self.clone();
+        let storing = self
+            .tasks
+            .spawn_with_result(async move { node.store_attachment(tenant, description).await });
+        let context = self.create_context(tenant, job, &options);
+        let driver = self.prepare_job(graph.clone(), context, true).await?;
+        let stopping = || JobError::Unavailable("the node is stopping".into());
+        let spec = JobSpec {
+            tenant,
+            description: storing.await.ok_or_else(stopping)??,
+            options: JobSettings { options, step_count: graph.labels().len() as u64 }
+                .encode()
+                .into(),
+            submitted_at_ms: self.read_clock_ms(),
+        };
+        let is_self_contained = matches!(spec.description, Attachment::Inline(_))
+            && list_stored_objects(&graph).next().is_none();
+        let coverage = is_self_contained.then_some(Coverage::Empty);
+        self.jobs.prepared.lock().insert(job, PreparedJob { driver, start_time });
+        let command = Command::Start { job, spec, coordinator: self.index, coverage };
+        let result = self.control.propose(command).await;
+        let entry = self.control.get_job(job).ok().flatten();
+        if entry.is_none_or(|entry| entry.coordinator != self.index || entry.end.is_some()) {
+            self.jobs.prepared.lock().remove(&job);
+        }
+        result?;
+        Ok(())
+    }
+
+    fn admit_job(&self, tenant: TenantId, step_count: u64) -> Result<Admission<'_>, JobError> {
+        let mut local_count =
+            self.jobs.admitted_step_count.fetch_add(step_count, Ordering::Relaxed);
+        let admission = Admission(self, step_count);
+        let jobs = self.control.list_unfinished_jobs();
+        let mut tenant_count = step_count;
+        for entry in &jobs {
+            let count = JobSettings::from_entry(entry).step_count;
+            local_count += if entry.coordinator == self.index { count } else { 0 };
+            tenant_count += if entry.spec.tenant == tenant { count } else { 0 };
+        }
+        let quota = self.control.get_tenant(tenant).and_then(|t| t.quotas.queued_step_count);
+        if let Some(quota) = quota.filter(|quota| tenant_count > *quota) {
+            return Err(JobError::OverQuota(format!(
+                "the tenant would have {tenant_count} queued steps; queued_step_count is {quota}"
+            )));
+        }
+        let is_full = local_count > 0 && local_count + step_count > MAX_COORDINATED_STEP_COUNT;
+        if is_full || jobs.len() >= MAX_UNFINISHED_JOB_COUNT {
+            return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
+        }
+        Ok(admission)
+    }
+
+    pub(super) fn create_context(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        options: &JobOptions,
+    ) -> RunContext {
+        RunContext {
+            job,
+            tenant,
+            depth: 0,
+            executes_twice: options.execute_twice,
+            thunk_limit: THUNK_LIMIT,
+            thunk_holders: [self.index][..].into(),
+        }
+    }
+
+    /// Prunes and plans a job. A successor skips `authorizes`: the job was authorized before
+    /// `Start`, and objects that it cannot locate now are restored later.
+    pub(super) async fn prepare_job(
+        &self,
+        graph: Arc<Graph>,
+        context: RunContext,
+        authorizes: bool,
+    ) -> Result<RunDriver, JobError> {
+        let tenant = context.tenant;
+        let Description { hashes, .. } = self.hash_description(graph.clone());
+        let outputs = list_outputs(&graph);
+        let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
+        let publications = self.control.read_local_publications(tenant, &keys)?;
+
+        // A step that only published outputs use was authorized and recorded by an earlier job.
+        let mut is_needed = vec![context.executes_twice; graph.step_count()];
+        let mut is_covered = vec![false; graph.step_count()];
+        for (step, publication) in outputs.iter().zip(&publications) {
+            match publication {
+                Lookup::Found(outcome) if outcome.get_value().is_some() => {
+                    is_covered[*step as usize] = true
+                }
+                _ => is_needed[*step as usize] = true,
+            }
+        }
+        mark_ancestors(&graph, &mut is_covered);
+        is_needed.iter_mut().zip(&is_covered).for_each(|(needed, covered)| *needed |= !covered);
+        mark_ancestors(&graph, &mut is_needed);
+
+        let (node, needed_objects) = (self.clone(), list_needed_objects(&graph, &is_needed));
+        let locating = self.tasks.spawn_with_result(async move {
+            let hashes: Vec<Hash> = needed_objects.iter().map(|(_, hash)| *hash).collect();
+            let locations =
+                node.replication.locate_objects(authorizes.then_some(tenant), &hashes).await;
+            needed_objects.into_iter().zip(locations).collect()
+        });
+        let mut progress = self.create_progress(graph, hashes, outputs.clone(), context);
+        for (step, publication) in outputs.into_iter().zip(publications) {
+            if let Lookup::Found(outcome) = publication {
+                progress.apply_publication(step, outcome);
+            }
+        }
+        (0..)
+            .zip(is_covered)
+            .filter(|(_, is_covered)| *is_covered)
+            .for_each(|(step, _)| progress.apply_known_origin(step));
+        self.load_records(&mut progress, |step| is_needed[step as usize]).await;
+        let result = apply_locations(&mut progress, locating.await.unwrap_or_default());
+        if authorizes {
+            result?;
+        }
+        let mut driver = RunDriver::new(self, progress, RunGoal::Return);
+        driver.update_plan();
+        Ok(driver)
+    }
+}
+
+fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
+    let mut is_object_needed = vec![false; graph.objects().len()];
+    for step in (0..).zip(is_needed).filter(|(_, is_needed)| **is_needed).map(|(step, _)| step) {
+        for edge in graph.get_edges(step) {
+            if let Some(ValueId::Object(index)) = ValueId::from_edge(*edge) {
+                is_object_needed[index as usize] = true;
+            }
+        }
+    }
+    list_stored_objects(graph).filter(|(index, _)| is_object_needed[*index as usize]).collect()
+}
+
+type LocatedObject = ((u32, Hash), Result<Location, LocateError>);
+
+fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Result<(), JobError> {
+    let (mut unknown, mut unavailable) = (Vec::new(), None);
+    for ((index, hash), result) in locations {
+        match result {
+            Ok(location) => progress.set_object(index, to_placement(location)),
+            Err(LocateError::NotFound) => unknown.push(hash),
+            Err(LocateError::Unavailable) => unavailable = Some(hash),
+        }
+    }
+    match unavailable {
+        _ if !unknown.is_empty() => Err(JobError::UnknownObjects(unknown)),
+        Some(hash) => {
+            Err(JobError::Unavailable(format!("the record of object {hash} is unreachable")))
+        }
+        None => Ok(()),
+    }
+}

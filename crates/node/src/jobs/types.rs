@@ -1,0 +1,201 @@
+//! What clients learn about jobs. A `JobReport` is stored, so its layout is versioned.
+
+use hashfold_control::{ControlError, EndState, JobEntry, JobTotals, Rejection};
+use hashfold_model::{Handle, Hash, JobId, NodeIndex, wire};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+pub(super) const REPORT_FORMAT_VERSION: u8 = 1;
+const SETTINGS_FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum JobError {
+    #[error("invalid graph: {0}")]
+    InvalidGraph(String),
+    #[error("{} objects that the graph names are not stored", .0.len())]
+    UnknownObjects(Vec<Hash>),
+    #[error("not found")]
+    NotFound,
+    #[error("the job identifier is already used for another graph")]
+    Conflict,
+    #[error("{0}")]
+    OverQuota(String),
+    #[error("the cluster is overloaded; retry after {retry_after:?}")]
+    Overloaded { retry_after: Duration },
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<ControlError> for JobError {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Rejected(Rejection::JobConflict(_)) => Self::Conflict,
+            ControlError::Rejected(Rejection::UnknownJob(_)) => Self::NotFound,
+            ControlError::Rejected(rejection @ Rejection::QuotaExceeded { .. }) => {
+                Self::OverQuota(rejection.to_string())
+            }
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobOptions {
+    /// Every step runs on two nodes before anything is returned.
+    pub execute_twice: bool,
+    /// The job stops once its price exceeds this, and is charged no more.
+    pub budget: Option<u64>,
+    /// Set only by the node, for the evaluation of an earlier step.
+    pub is_free: bool,
+}
+
+/// The contents of `JobSpec::options`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct JobSettings {
+    pub options: JobOptions,
+    pub step_count: u64,
+}
+
+impl JobSettings {
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
+    }
+
+    /// Nodes refuse peers and data directories of other versions, so the bytes are this version's.
+    pub fn from_entry(entry: &JobEntry) -> Self {
+        wire::decode_versioned(SETTINGS_FORMAT_VERSION, &entry.spec.options).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Started, but not yet accepted.
+    Pending,
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub job: JobId,
+    pub state: JobState,
+    pub totals: JobTotals,
+    pub finished_step_count: u64,
+    pub waiting_for: Option<String>,
+    pub coordinator: NodeIndex,
+    pub submitted_at_ms: u64,
+    pub finished_at_ms: Option<u64>,
+}
+
+impl JobStatus {
+    /// The status that the control log holds, without a running job's progress.
+    pub fn from_entry(entry: &JobEntry) -> Self {
+        let state = match &entry.end {
+            None if entry.coverage.is_none() => JobState::Pending,
+            None => JobState::Running,
+            Some(end) => match end.state {
+                EndState::Succeeded => JobState::Succeeded,
+                EndState::Failed => JobState::Failed,
+                EndState::Cancelled => JobState::Cancelled,
+            },
+        };
+        let step_count = JobSettings::from_entry(entry).step_count;
+        let initial_totals = JobTotals { step_count, ..JobTotals::default() };
+        Self {
+            job: entry.id,
+            state,
+            totals: entry.end.as_ref().map_or(initial_totals, |end| end.totals),
+            finished_step_count: if state == JobState::Succeeded { step_count } else { 0 },
+            waiting_for: None,
+            coordinator: entry.coordinator,
+            submitted_at_ms: entry.spec.submitted_at_ms,
+            finished_at_ms: entry.end.as_ref().map(|end| end.finished_at_ms),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnswerStatus {
+    Ok(Handle),
+    Failed(String),
+    DeterminismFault(String),
+    NotFound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub name: Option<String>,
+    pub computation: Hash,
+    pub status: AnswerStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcedureUsage {
+    /// The module's hash in hexadecimal, or its first 16 digits if it was chosen at run time.
+    pub procedure: String,
+    pub execution_count: u64,
+    pub fuel: u64,
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    pub price: u64,
+}
+
+/// Totals over all workers since the job's current coordinator started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TimelineSample {
+    pub elapsed_us: u64,
+    pub executing_us: u64,
+    pub waiting_us: u64,
+    pub finished_step_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeTotals {
+    pub node: NodeIndex,
+    pub slot_count: u32,
+    pub execution_count: u64,
+    pub executing_us: u64,
+    pub waiting_us: u64,
+    pub transferred_bytes: u64,
+}
+
+/// Where a job's slot time went. Time that is neither executing nor waiting for data is idle.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    pub slot_count: u64,
+    /// From the arrival of the description until the first assignment.
+    pub planning_us: u64,
+    pub duration_us: u64,
+    pub samples: Vec<TimelineSample>,
+    pub nodes: Vec<NodeTotals>,
+}
+
+/// The part of a report that the control log does not hold.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct StoredReport {
+    pub usage: Vec<ProcedureUsage>,
+    pub timeline: Timeline,
+    pub outputs: Vec<Answer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobReport {
+    pub status: JobStatus,
+    /// Empty for a cancelled job.
+    pub outputs: Vec<Answer>,
+    pub usage: Vec<ProcedureUsage>,
+    pub timeline: Timeline,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Estimate {
+    /// For each step, whether the tenant's earlier jobs make executing it unnecessary.
+    pub answered: Vec<bool>,
+    /// The mean price of each procedure in the tenant's recent jobs, summed over the other steps.
+    pub estimated_price: u64,
+    /// Steps whose procedure has no recent price. They count as the minimum price.
+    pub unpriced_step_count: u64,
+}

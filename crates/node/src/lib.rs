@@ -1,0 +1,195 @@
+//! One node of a cluster: a voter, a replica holder, a worker, and the coordinator of some jobs.
+//!
+//! It reaches the outside only through the [`Disk`], [`Transport`] and [`Engine`] that it is
+//! given, so the simulation runs this same code.
+
+mod coordinator;
+mod faults;
+mod jobs;
+mod options;
+mod rpc;
+mod worker;
+
+pub use hashfold_scheduler::PlacementPolicy;
+pub use jobs::{
+    Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,
+    NodeTotals, ProcedureUsage, Timeline, TimelineSample, extract_ancestry,
+};
+pub use options::NodeOptions;
+
+use hashfold_control::{Command, Control, ControlError};
+use hashfold_model::{ClusterView, Engine, NodeIndex};
+use hashfold_replication::Replication;
+use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
+use hashfold_transport::{Rpc, Tasks, Transport};
+use std::{ops::Deref, sync::Arc, time::Duration};
+use tokio::{runtime, sync::watch, time::Instant};
+
+const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Store(#[from] hashfold_store::Error),
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error("cannot start an execution thread: {0}")]
+    Thread(#[from] std::io::Error),
+}
+
+/// A handle to a running node. It stops when its `Tasks` shut down.
+#[derive(Clone)]
+pub struct Node(Arc<Services>);
+
+/// The parts of a node.
+pub struct Services {
+    options: NodeOptions,
+    index: NodeIndex,
+    start_time: Instant,
+    tasks: Tasks,
+    transport: Transport,
+    store: ObjectStore,
+    control: Control,
+    replication: Replication,
+    engine: Arc<dyn Engine>,
+    view: watch::Receiver<Arc<ClusterView>>,
+    worker: worker::Worker,
+    runs: coordinator::RunRegistry,
+    jobs: jobs::JobRegistry,
+}
+
+impl Deref for Node {
+    type Target = Services;
+
+    fn deref(&self) -> &Services {
+        &self.0
+    }
+}
+
+impl Node {
+    /// Returns before the cluster has formed. See `Control::wait_until_ready`.
+    pub async fn start(
+        options: NodeOptions,
+        disk: Arc<dyn Disk>,
+        transport: Transport,
+        tasks: Tasks,
+        engine: Arc<dyn Engine>,
+    ) -> Result<Self, StartError> {
+        let store_options = ObjectStoreOptions {
+            memory_cache_bytes: options.memory_cache_bytes,
+            disk_cache_bytes: options.disk_cache_bytes,
+            ..ObjectStoreOptions::default()
+        };
+        let store = ObjectStore::open(disk.clone(), store_options, &tasks)?;
+        let control =
+            Control::start(options.control.clone(), disk.clone(), transport.clone(), tasks.clone())
+                .await?;
+        let view = control.subscribe_view();
+        let (reporter, conflicts) = faults::create_reporter();
+        let replication = Replication::start(
+            options.replication.clone(),
+            disk,
+            Arc::new(store.clone()),
+            transport.clone(),
+            tasks.clone(),
+            view.clone(),
+            reporter,
+        )?;
+        let index = transport.get_local_index();
+        let node = Self(Arc::new(Services {
+            worker: worker::Worker::new(&options, index),
+            runs: coordinator::RunRegistry::new(options.seed),
+            jobs: jobs::JobRegistry::default(),
+            start_time: Instant::now(),
+            options,
+            index,
+            tasks,
+            transport,
+            store,
+            control,
+            replication,
+            engine,
+            view,
+        }));
+        node.start_worker()?;
+        node.start_coordinator();
+        node.start_job_supervisor();
+        node.tasks.spawn(node.clone().announce_drains());
+        node.tasks.spawn(node.clone().commit_conflicts(conflicts));
+        Ok(node)
+    }
+
+    /// Lets the control log remove this node once it has handed over its replicas.
+    async fn announce_drains(self) {
+        loop {
+            self.replication.wait_until_drained().await;
+            self.control.propose(Command::MarkDrained { node: self.index }).await.ok();
+            tokio::time::sleep(DRAIN_ANNOUNCEMENT_INTERVAL).await;
+        }
+    }
+
+    /// Holds the node weakly, since the node owns the transport that owns the handler.
+    fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
+        &self,
+        handler: fn(Node, NodeIndex, R) -> F,
+    ) {
+        let services = Arc::downgrade(&self.0);
+        self.transport.register(move |from, request: R| {
+            let reply = services.upgrade().map(|services| handler(Node(services), from, request));
+            async move {
+                match reply {
+                    Some(reply) => reply.await,
+                    None => std::future::pending().await,
+                }
+            }
+        });
+    }
+}
+
+impl Services {
+    pub fn control(&self) -> &Control {
+        &self.control
+    }
+
+    pub fn replication(&self) -> &Replication {
+        &self.replication
+    }
+
+    pub fn store(&self) -> &ObjectStore {
+        &self.store
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.transport
+    }
+
+    pub fn tasks(&self) -> &Tasks {
+        &self.tasks
+    }
+
+    /// Milliseconds since the Unix epoch. No decision depends on it.
+    pub fn read_clock_ms(&self) -> u64 {
+        self.options.clock_origin_ms + self.start_time.elapsed().as_millis() as u64
+    }
+
+    fn get_view(&self) -> Arc<ClusterView> {
+        self.view.borrow().clone()
+    }
+
+    fn is_reachable(&self, view: &ClusterView, node: NodeIndex) -> bool {
+        node == self.index || view.is_up(node) && self.transport.is_reachable(node)
+    }
+
+    /// Runs `work` on the current task. If it covers many items, other tasks move to another
+    /// thread first.
+    fn run_in_place<T>(&self, item_count: usize, work: impl FnOnce() -> T) -> T {
+        const LARGE_ITEM_COUNT: usize = 10_000;
+        if item_count >= LARGE_ITEM_COUNT
+            && runtime::Handle::current().runtime_flavor() == runtime::RuntimeFlavor::MultiThread
+        {
+            tokio::task::block_in_place(work)
+        } else {
+            work()
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! A node's configuration.
+
+use hashfold_control::ControlOptions;
+use hashfold_replication::ReplicationOptions;
+use hashfold_scheduler::PlacementPolicy;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub control: ControlOptions,
+    pub replication: ReplicationOptions,
+    /// The number of steps that execute at once.
+    pub slot_count: u32,
+    pub memory_cache_bytes: u64,
+    pub disk_cache_bytes: u64,
+    /// Bounds the inputs that are fetched for steps that have not started.
+    pub prefetch_budget_bytes: u64,
+    /// The share of executions that is repeated on another node, in idle slots.
+    pub check_rate: f64,
+    pub placement: PlacementPolicy,
+    pub execution_stack_bytes: usize,
+    /// Must differ at every start.
+    pub seed: u64,
+    /// Milliseconds since the Unix epoch at start.
+    pub clock_origin_ms: u64,
+}
+
+impl NodeOptions {
+    pub fn new(control: ControlOptions) -> Self {
+        Self {
+            slot_count: control.descriptor.slot_count,
+            seed: control.seed,
+            replication: ReplicationOptions::new(control.seed),
+            control,
+            memory_cache_bytes: 512 << 20,
+            disk_cache_bytes: 16 << 30,
+            prefetch_budget_bytes: 256 << 20,
+            check_rate: 0.01,
+            placement: PlacementPolicy::Planned,
+            execution_stack_bytes: 64 << 20,
+            clock_origin_ms: 0,
+        }
+    }
+
+    /// Executions that wait for data or for awaited thunks keep their thread and instance, but not
+    /// their slot. The engine must be able to hold this many instances.
+    pub fn count_execution_threads(&self) -> u32 {
+        2 * self.slot_count + 2
+    }
+}

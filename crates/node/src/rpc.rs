@@ -1,0 +1,75 @@
+//! The calls between coordinators and workers.
+
+use crate::jobs::LiveStatus;
+use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_scheduler::{
+    Assignment, KnownValue, Placement, Report, RunContext, RunId, WorkerStatus,
+};
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// The transport fails a call to a dead or paused peer much sooner.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+macro_rules! define_rpc {
+    ($request:ty, $method:literal, $reply:ty) => {
+        impl Rpc for $request {
+            const METHOD: u16 = $method;
+            const LANE: Lane = Lane::Small;
+            type Reply = $reply;
+        }
+    };
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Assign {
+    pub run: RunId,
+    pub context: RunContext,
+    pub assignment: Assignment,
+}
+define_rpc!(Assign, 400, Option<WorkerStatus>);
+
+/// If it is lost, the coordinator sends the values once the consumer is idle.
+#[derive(Serialize, Deserialize)]
+pub struct Deliver {
+    pub run: RunId,
+    pub values: Vec<KnownValue>,
+}
+define_rpc!(Deliver, 401, ());
+
+/// The reply is false if the run has ended.
+#[derive(Serialize, Deserialize)]
+pub struct ReportSteps {
+    pub run: RunId,
+    pub report: Arc<Report>,
+}
+define_rpc!(ReportSteps, 402, bool);
+
+/// If it is lost, the worker drops the run at its next report or after a timeout.
+#[derive(Serialize, Deserialize)]
+pub struct EndRun(pub RunId);
+define_rpc!(EndRun, 403, ());
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Persistence {
+    Durable,
+    Missing(Hash),
+    Unavailable,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Persist {
+    pub tenant: TenantId,
+    pub values: Vec<Placement>,
+}
+define_rpc!(Persist, 404, Vec<Persistence>);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetLiveStatus {
+    pub job: JobId,
+    pub includes_timeline: bool,
+    /// A client waits for the job to be accepted.
+    pub expedites_acceptance: bool,
+}
+define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);

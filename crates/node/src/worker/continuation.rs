@@ -1,0 +1,244 @@
+//! Steps that wait without a slot or an instance, and are then replayed or continued.
+
+use super::Task;
+use super::execution::{Continuation, Stop};
+use super::recording::CompletedStep;
+use crate::Node;
+use crate::coordinator::{Evaluated, NestedRequest, to_location};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use hashfold_model::{
+    Argument, Handle, Hash, Limit, NodeList, Object, Operation, Outcome, Thunk, Value,
+};
+use hashfold_replication::Effort;
+use hashfold_scheduler::{ExecutionMode, Placement, RunContext};
+use smallvec::SmallVec;
+use std::sync::{Arc, atomic::Ordering};
+
+const MAX_AWAIT_DEPTH: u32 = 4096;
+/// A tail call that would read more remote bytes than this is placed near its data instead.
+const MAX_PULLED_BYTES: u64 = 1 << 20;
+/// An execution that still misses an object after this many fetches should run elsewhere.
+const MAX_FETCH_COUNT: u32 = 1000;
+
+/// The evaluation of awaited thunks. It continues if the awaiting instance is discarded.
+pub(super) type Evaluation = Shared<BoxFuture<'static, Arc<Result<Evaluated, Stop>>>>;
+
+pub(super) enum Suspension {
+    Await(Evaluation),
+    /// The returned thunk has demands or remote inputs.
+    TailCall(Hash),
+    /// The current reduction is long, and may be memoized.
+    Lookup,
+    Fetch(Handle),
+}
+
+enum Resumption {
+    Execute,
+    /// The current reduction's outcome is already recorded.
+    Known(Outcome, NodeList),
+}
+
+impl Continuation {
+    pub(super) fn add_evaluation(
+        &mut self,
+        evaluated: &Result<Evaluated, Stop>,
+    ) -> Result<(), Stop> {
+        let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
+        self.charges.extend_from_slice(&evaluated.charges);
+        for (thunk, outcome, holders) in &evaluated.outcomes {
+            self.awaited.insert(*thunk, *outcome);
+            if let Outcome::Value(handle) = *outcome {
+                self.placements.insert(handle.hash, Placement { handle, holders: holders.clone() });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    pub(super) fn start_evaluation(
+        &self,
+        task: &Task,
+        continuation: &Continuation,
+        thunks: Vec<Hash>,
+    ) -> Evaluation {
+        let (node, run) = (self.clone(), task.run.clone());
+        let mut thunk_holders = run.context.thunk_holders.clone();
+        thunk_holders.retain(|holder| *holder != self.index);
+        thunk_holders.truncate(3);
+        thunk_holders.insert(0, self.index);
+        let handles = (continuation.placements.values().map(|placement| placement.handle))
+            .chain(task.values.iter().filter_map(Value::get_handle));
+        let request = NestedRequest {
+            context: RunContext { depth: run.context.depth + 1, thunk_holders, ..run.context },
+            parent_key: continuation.key,
+            placements: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
+            limits: task.limits,
+            ignores_records: task.mode == ExecutionMode::Recompute { is_deep: true },
+            meter: run.meter.clone(),
+            thunks,
+        };
+        let evaluation = self.tasks.spawn_with_result(async move {
+            let (thunk_count, limit) = (request.thunks.len() as u64, run.context.thunk_limit);
+            if run.thunk_count.fetch_add(thunk_count, Ordering::Relaxed) + thunk_count > limit {
+                return Err(Stop::Aborted(Limit::ThunkCount(limit).to_string()));
+            }
+            if request.context.depth > MAX_AWAIT_DEPTH {
+                let limit = Limit::AwaitDepth(MAX_AWAIT_DEPTH.into());
+                return Err(Stop::Aborted(limit.to_string()));
+            }
+            let evaluation = run.cancellation.run_until_cancelled(node.evaluate_thunks(request));
+            let evaluated = evaluation.await.ok_or(Stop::Unable)??;
+            run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);
+            Ok(evaluated)
+        });
+        evaluation.map(|r| Arc::new(r.unwrap_or(Err(Stop::Unable)))).boxed().shared()
+    }
+
+    pub(super) async fn resume_when_ready(
+        self,
+        task: Task,
+        mut continuation: Continuation,
+        suspension: Suspension,
+    ) {
+        let waiting = Box::pin(self.wait_for_suspension(&task, &mut continuation, suspension));
+        let Some(result) = task.run.cancellation.run_until_cancelled(waiting).await else { return };
+        self.update_worker(|state| match result {
+            Ok(Resumption::Execute) => state.queue.resume_step(task.ticket, Box::new(continuation)),
+            Ok(Resumption::Known(outcome, holders)) => {
+                let executor = holders.first().copied().unwrap_or(self.index);
+                let completed = CompletedStep::from_known_outcome(
+                    &task,
+                    continuation,
+                    outcome,
+                    (executor, holders),
+                );
+                state.complete_step(completed, false);
+            }
+            Err(stop) => state.stop_step(task.ticket, stop),
+        });
+    }
+
+    async fn wait_for_suspension(
+        &self,
+        task: &Task,
+        continuation: &mut Continuation,
+        suspension: Suspension,
+    ) -> Result<Resumption, Stop> {
+        continuation.is_speculative = false;
+        match suspension {
+            Suspension::Await(evaluation) => continuation.add_evaluation(&*evaluation.await)?,
+            Suspension::TailCall(thunk) => {
+                return self.prepare_tail_call(task, continuation, thunk).await;
+            }
+            Suspension::Lookup => return Ok(self.look_up_reduction(task, continuation).await),
+            Suspension::Fetch(handle) => {
+                continuation.fetch_count += 1;
+                if continuation.fetch_count > MAX_FETCH_COUNT {
+                    return Err(Stop::Unable);
+                }
+                // The step was never looked up if it was speculative, but executing it is right.
+                let location = to_location(continuation.locate_object(task, handle));
+                let results = self.replication.fetch_objects(vec![location], &task.run.meter).await;
+                if results.iter().any(Result::is_err) {
+                    return Err(Stop::Missing(handle.hash));
+                }
+            }
+        }
+        Ok(Resumption::Execute)
+    }
+
+    async fn look_up_reduction(&self, task: &Task, continuation: &Continuation) -> Resumption {
+        if task.mode != ExecutionMode::First || continuation.find_procedure().is_none() {
+            return Resumption::Execute;
+        }
+        let mut records =
+            self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
+        match records.pop().flatten().and_then(|record| self.find_usable_evidence(&record)) {
+            Some(evidence) => Resumption::Known(evidence.outcome, [evidence.node][..].into()),
+            None => Resumption::Execute,
+        }
+    }
+
+    /// Evaluates the demands of a returned thunk, and makes it the current reduction. The step
+    /// keeps no state for earlier reductions but their keys, so a loop of tail calls has no depth.
+    async fn prepare_tail_call(
+        &self,
+        task: &Task,
+        continuation: &mut Continuation,
+        hash: Hash,
+    ) -> Result<Resumption, Stop> {
+        let (hints, meter) = (&task.run.context.thunk_holders, &task.run.meter);
+        let Thunk { operation, arguments } =
+            self.load_thunk(hash, hints, meter).await.ok_or(Stop::Missing(hash))?;
+        let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
+        if !demands.is_empty() {
+            let evaluation = self.start_evaluation(task, continuation, demands);
+            continuation.add_evaluation(&*evaluation.await)?;
+        }
+        let mut values = SmallVec::new();
+        for argument in arguments {
+            let target = argument.get_target();
+            let handle = match argument {
+                Argument::Lazy(_) => {
+                    values.push(Value::Thunk(target));
+                    continue;
+                }
+                Argument::Strict(_) | Argument::Shallow(_) => match continuation.awaited[&target] {
+                    Outcome::Value(handle) => handle,
+                    Outcome::Failure(failure) => {
+                        let message = format!("an argument of a tail call failed: {failure}");
+                        return Err(Stop::Aborted(message));
+                    }
+                },
+                Argument::Object(_) | Argument::Reference(_) => {
+                    let placement = match continuation.placements.get(&target) {
+                        Some(placement) => placement.clone(),
+                        None => (self.identify_object(target, hints, meter).await)
+                            .ok_or(Stop::Missing(target))?,
+                    };
+                    continuation.placements.entry(target).or_insert(placement).handle
+                }
+            };
+            values.push(Value::substitute(argument, handle));
+        }
+        continuation.begin_reduction(operation, values);
+        self.place_reduction(task, continuation).await
+    }
+
+    /// Brings small inputs here. With large remote inputs, the reduction goes to them instead.
+    async fn place_reduction(
+        &self,
+        task: &Task,
+        continuation: &mut Continuation,
+    ) -> Result<Resumption, Stop> {
+        let readable = continuation.values.iter().filter_map(|value| match value {
+            Value::Object(handle) => Some(*handle),
+            _ => None,
+        });
+        let remote: Vec<Handle> = readable
+            .filter(|h| {
+                !self.engine.is_prepared(&h.hash) && self.store.find_handle(&h.hash).is_none()
+            })
+            .collect();
+        let remote_bytes = match *continuation.operation {
+            Operation::SelectRange { length, .. } => length,
+            _ => remote.iter().fold(0u64, |total, handle| total.saturating_add(handle.size)),
+        };
+        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_AWAIT_DEPTH / 2 {
+            let arguments = continuation.values.iter().map(Value::to_argument).collect();
+            let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
+            self.store.insert_cached(Object::from_thunk(&thunk));
+            let key = continuation.key;
+            let evaluation = self.start_evaluation(task, continuation, vec![key]);
+            continuation.add_evaluation(&*evaluation.await)?;
+            let outcome = continuation.awaited[&key];
+            let holders = outcome.get_value().map(|h| continuation.locate_object(task, h).holders);
+            return Ok(Resumption::Known(outcome, holders.unwrap_or_default()));
+        }
+        let locations = remote.iter().map(|h| to_location(continuation.locate_object(task, *h)));
+        // An input that cannot be fetched is reported by the execution, if it reads it.
+        let fetching = self.replication.fetch_closures(locations.collect(), &task.run.meter);
+        Ok(tokio::join!(biased; self.look_up_reduction(task, continuation), fetching).0)
+    }
+}

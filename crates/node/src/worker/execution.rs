@@ -1,0 +1,291 @@
+//! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
+
+use super::continuation::Suspension;
+use super::host::NodeHost;
+use super::recording::CompletedStep;
+use super::{State, Task};
+use crate::Node;
+use hashfold_model::{
+    Abort, Argument, Completion, Handle, Hash, Kind, Limit, Limits, Map, NodeList, Operation,
+    Outcome, Thunk, Usage, Value, rules,
+};
+use hashfold_scheduler::{Charge, ExecutionMode, Placement, StepResult, Ticket};
+use smallvec::SmallVec;
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// About the time of a lookup. A step that needs more is looked up before it runs again.
+const SPECULATION_FUEL: u64 = 4_000_000;
+
+/// An application that returned a thunk.
+pub(super) struct TailCall {
+    pub key: Hash,
+    pub thunk: Hash,
+    pub procedure: Hash,
+    pub usage: Usage,
+}
+
+/// Everything needed to resume a step by replay: the current reduction, and what it has awaited.
+pub(crate) struct Continuation {
+    pub(super) operation: Arc<Operation>,
+    pub(super) values: SmallVec<[Value; 5]>,
+    /// The resolved key of `operation` on `values`.
+    pub(super) key: Hash,
+    pub(super) usage: Usage,
+    pub(super) is_speculative: bool,
+    pub(super) awaited: Map<Hash, Outcome>,
+    /// Objects that the step learned of at run time.
+    pub(super) placements: Map<Hash, Placement>,
+    pub(super) tail_calls: Vec<TailCall>,
+    /// Executions of awaited thunks that the job pays for.
+    pub(super) charges: Vec<Charge>,
+    pub(super) fetch_count: u32,
+}
+
+pub(super) enum Ending {
+    Outcome {
+        outcome: Outcome,
+        diagnostic: String,
+    },
+    Suspended(Suspension),
+    /// A speculative first reduction turned out to be long.
+    NeedsLookup,
+    Stopped(Stop),
+}
+
+/// Why a step ends here without an outcome.
+#[derive(Clone)]
+pub(crate) enum Stop {
+    Aborted(String),
+    Faulted,
+    Missing(Hash),
+    Unable,
+}
+
+pub(super) struct Attempt {
+    pub continuation: Continuation,
+    pub ending: Ending,
+    /// Whether the bytes of the outcome are in the local store.
+    pub is_local: bool,
+    pub executing: Duration,
+    pub waiting: Duration,
+}
+
+impl Continuation {
+    pub(super) fn new(task: &Task) -> Self {
+        let mut buffer = Vec::with_capacity(512);
+        Self {
+            key: rules::compute_resolved_key(&task.operation, &task.values, &mut buffer),
+            operation: task.operation.clone(),
+            values: task.values.clone(),
+            usage: Usage::default(),
+            is_speculative: task.is_speculative,
+            awaited: Map::default(),
+            placements: Map::default(),
+            tail_calls: Vec::new(),
+            charges: Vec::new(),
+            fetch_count: 0,
+        }
+    }
+
+    /// The resolved key of the step itself.
+    pub(super) fn get_first_key(&self) -> Hash {
+        self.tail_calls.first().map_or(self.key, |call| call.key)
+    }
+
+    /// The module of the current reduction, unless it is a selection or a collection.
+    pub(super) fn find_procedure(&self) -> Option<Hash> {
+        let is_application = matches!(*self.operation, Operation::Apply(_));
+        self.values.first().filter(|_| is_application)?.get_handle().map(|module| module.hash)
+    }
+
+    pub(super) fn remember_handles(&mut self, handles: &[Handle]) {
+        for handle in handles {
+            let unlocated = Placement { handle: *handle, holders: NodeList::new() };
+            self.placements.entry(handle.hash).or_insert(unlocated);
+        }
+    }
+
+    /// The nodes that probably hold `handle`. An object that is no argument and was not awaited is
+    /// part of a tree, so the holders of the tree arguments are the best guess.
+    pub(super) fn locate_object(&self, task: &Task, handle: Handle) -> Placement {
+        let arguments = task.values.iter().map(Value::get_handle).zip(&task.holders);
+        let known = self.placements.get(&handle.hash).map(|placement| &placement.holders);
+        let holders = (known.filter(|holders| !holders.is_empty()))
+            .or_else(|| Some(arguments.clone().find(|(value, _)| *value == Some(handle))?.1));
+        let holders = holders.cloned().unwrap_or_else(|| {
+            let trees = arguments.filter(|(value, _)| value.is_some_and(|h| h.kind == Kind::Tree));
+            trees.flat_map(|(_, holders)| holders.iter().copied()).take(4).collect()
+        });
+        Placement { handle, holders }
+    }
+
+    /// Makes `operation` on `values` the current reduction.
+    pub(super) fn begin_reduction(&mut self, operation: Operation, values: SmallVec<[Value; 5]>) {
+        self.key = rules::compute_resolved_key(&operation, &values, &mut Vec::new());
+        (self.operation, self.values) = (Arc::new(operation), values);
+        self.awaited.clear();
+        (self.usage, self.fetch_count) = (Usage::default(), 0);
+    }
+}
+
+impl State {
+    pub(super) fn stop_step(&mut self, ticket: Ticket, stop: Stop) {
+        let result = match stop {
+            Stop::Missing(object) => return self.queue.report_missing_object(ticket, object),
+            Stop::Aborted(message) => StepResult::Aborted(message),
+            Stop::Faulted => StepResult::Faulted,
+            Stop::Unable => StepResult::Unable,
+        };
+        self.queue.fail_step(ticket, result);
+    }
+}
+
+impl Node {
+    pub(super) fn execute_task(&self, task: &mut Task) -> Attempt {
+        let start_time = Instant::now();
+        let mut continuation =
+            task.continuation.take().map_or_else(|| Continuation::new(task), |c| *c);
+        let mut host = NodeHost::new(self, task, &mut continuation);
+        let ending = loop {
+            if let Some(ending) = self.reduce_once(task, &mut host) {
+                break ending;
+            }
+        };
+        let is_local = match &ending {
+            Ending::Outcome { outcome: Outcome::Value(handle), .. } => {
+                host.last_stored == Some(handle.hash) && !host.may_reach_remote_objects(handle)
+                    || handle.kind == Kind::Blob && self.store.find_handle(&handle.hash).is_some()
+            }
+            _ => false,
+        };
+        let (blocked, waiting) = (host.blocked_time, host.data_wait_time);
+        let executing = start_time.elapsed().saturating_sub(blocked);
+        Attempt { continuation, ending, is_local, executing, waiting }
+    }
+
+    /// Returns `None` after a tail call that can run at once.
+    fn reduce_once(&self, task: &Task, host: &mut NodeHost<'_>) -> Option<Ending> {
+        if task.run.cancellation.is_cancelled() {
+            return Some(Ending::Stopped(Stop::Unable));
+        }
+        let (operation, values) =
+            (host.continuation.operation.clone(), host.continuation.values.clone());
+        let is_speculative = host.continuation.is_speculative;
+        let fuel = task.limits.fuel.min(if is_speculative { SPECULATION_FUEL } else { u64::MAX });
+        let reduction = rules::Reduction {
+            operation: &operation,
+            values: &values,
+            limits: Limits { fuel, ..task.limits },
+            cancellation_group: task.run.cancellation_group,
+            use_alternate_backend: matches!(
+                task.mode,
+                ExecutionMode::Check { uses_alternate_backend: true, .. }
+            ),
+        };
+        let execution = rules::reduce(&reduction, &*self.engine, host);
+        let interruption = host.interruption.take();
+        let continuation = &mut *host.continuation;
+        continuation.usage = execution.usage;
+        Some(match (execution.result, interruption) {
+            (Ok(Completion::Outcome(outcome)), _) => {
+                Ending::Outcome { outcome, diagnostic: execution.diagnostic }
+            }
+            (Ok(Completion::TailCall { thunk, references }), _) => {
+                let procedure = continuation.find_procedure().unwrap_or_default();
+                let (key, usage) = (continuation.key, execution.usage);
+                continuation.tail_calls.push(TailCall { key, thunk, procedure, usage });
+                continuation.remember_handles(&references);
+                let thunk_limit = task.run.context.thunk_limit;
+                if task.run.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit {
+                    let message = Limit::ThunkCount(thunk_limit).to_string();
+                    return Some(Ending::Stopped(Stop::Aborted(message)));
+                }
+                let Some((operation, values)) = self.resolve_locally(&thunk, continuation) else {
+                    return Some(Ending::Suspended(Suspension::TailCall(thunk)));
+                };
+                continuation.begin_reduction(operation, values);
+                continuation.is_speculative = task.mode == ExecutionMode::First;
+                return None;
+            }
+            (Err(Abort::Limit(_) | Abort::Suspended), _) if is_speculative => {
+                if continuation.tail_calls.is_empty() {
+                    Ending::NeedsLookup
+                } else {
+                    Ending::Suspended(Suspension::Lookup)
+                }
+            }
+            (Err(_), Some(ending)) => ending,
+            (Err(Abort::Limit(limit)), None) => {
+                let message = crate::jobs::append_diagnostic(limit, &execution.diagnostic);
+                Ending::Stopped(Stop::Aborted(message))
+            }
+            (Err(Abort::MissingObject(handle)), None) => {
+                Ending::Suspended(Suspension::Fetch(handle))
+            }
+            (Err(abort), None) => {
+                if abort != Abort::Cancelled {
+                    tracing::warn!(%abort, "cannot execute a step");
+                }
+                Ending::Stopped(Stop::Unable)
+            }
+        })
+    }
+
+    /// The operation and arguments of `thunk`, if it has no demands and its inputs are here.
+    fn resolve_locally(
+        &self,
+        thunk: &Hash,
+        continuation: &Continuation,
+    ) -> Option<(Operation, SmallVec<[Value; 5]>)> {
+        let object = self.store.read_object(thunk).ok()??;
+        let Thunk { operation, arguments } = Thunk::decode(object.bytes()).ok()?;
+        let is_range = matches!(operation, Operation::SelectRange { .. });
+        let resolve_argument = |argument: &Argument| match argument {
+            Argument::Lazy(hash) => Some(Value::Thunk(*hash)),
+            Argument::Strict(_) | Argument::Shallow(_) => None,
+            Argument::Object(hash) | Argument::Reference(hash) => {
+                let handle = continuation.placements.get(hash)?.handle;
+                let is_usable = !argument.is_readable() && !is_range
+                    || self.engine.is_prepared(hash)
+                    || self.store.find_handle(hash).is_some();
+                is_usable.then(|| Value::substitute(*argument, handle))
+            }
+        };
+        Some((operation, arguments.iter().map(resolve_argument).collect::<Option<_>>()?))
+    }
+
+    pub(super) fn conclude_attempt(&self, state: &mut State, task: Task, attempt: Attempt) {
+        let Attempt { continuation, ending, is_local, executing, waiting } = attempt;
+        state.queue.add_execution_time(&task, executing, waiting);
+        match ending {
+            Ending::Outcome { outcome, diagnostic } => {
+                let holders = match outcome {
+                    Outcome::Value(handle) if !is_local => {
+                        let mut holders = continuation.locate_object(&task, handle).holders;
+                        if handle.kind == Kind::Tree || holders.is_empty() {
+                            holders.retain(|node| *node != self.index);
+                            holders.insert(0, self.index);
+                        }
+                        holders
+                    }
+                    _ => NodeList::from_slice(&[self.index]),
+                };
+                let completed = CompletedStep::from_execution(
+                    &task,
+                    continuation,
+                    (outcome, diagnostic),
+                    (self.index, holders),
+                );
+                state.complete_step(completed, is_local);
+            }
+            Ending::Suspended(suspension) => {
+                state.queue.suspend_step(task.ticket);
+                self.tasks.spawn(self.clone().resume_when_ready(task, continuation, suspension));
+            }
+            Ending::NeedsLookup => state.queue.request_lookup(&task),
+            Ending::Stopped(stop) => state.stop_step(task.ticket, stop),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! What an execution reads and awaits: the local store first, then other nodes.
+
+use super::Task;
+use super::continuation::Suspension;
+use super::execution::{Continuation, Ending, Stop};
+use crate::Node;
+use crate::coordinator::to_location;
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+use hashfold_model::{Abort, Handle, Hash, Host, Kind, Object, Outcome, Tree, Value};
+use hashfold_store::CHUNK_BYTES;
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// An instance that awaits thunks for longer than this is discarded, and replayed later.
+const INSTANCE_RETENTION: Duration = Duration::from_secs(10);
+/// Sequential reads of a remote blob double their window up to this size.
+const MAX_WINDOW_BYTES: u64 = 16 * CHUNK_BYTES;
+/// A step may read several remote blobs in turn.
+const MAX_STREAM_COUNT: usize = 8;
+
+/// Verified bytes of a remote blob, and the request for the bytes after them.
+struct Stream {
+    blob: Hash,
+    offset: u64,
+    window: Bytes,
+    read_ahead: Option<BoxFuture<'static, Option<Bytes>>>,
+}
+
+pub(super) struct NodeHost<'a> {
+    node: &'a Node,
+    task: &'a Task,
+    pub continuation: &'a mut Continuation,
+    /// Why the host aborted the execution, if the `Abort` does not say.
+    pub interruption: Option<Ending>,
+    pub last_stored: Option<Hash>,
+    pub blocked_time: Duration,
+    pub data_wait_time: Duration,
+    streams: Vec<Stream>,
+}
+
+/// Reads only the local store, to compile a module that was just fetched.
+pub(super) struct LocalHost<'a>(pub &'a Node);
+
+impl Host for LocalHost<'_> {
+    fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
+        // A disk error is treated as a missing copy, which another node replaces.
+        let bytes = self.0.store.read_blob(&blob.hash, offset, length_hint).ok().flatten();
+        bytes.ok_or(Abort::MissingObject(*blob))
+    }
+
+    fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
+        let object = self.0.store.read_object(&tree.hash).ok().flatten();
+        let decoded = object.and_then(|object| Tree::decode(object.bytes()).ok());
+        decoded.map(Arc::new).ok_or(Abort::MissingObject(*tree))
+    }
+
+    fn store_object(&mut self, object: Object) -> Result<(), Abort> {
+        self.0.store.insert_cached(object);
+        Ok(())
+    }
+
+    fn await_thunks(&mut self, _: &[Hash], _: &[Handle]) -> Result<Vec<Outcome>, Abort> {
+        Err(Abort::Suspended)
+    }
+}
+
+impl<'a> NodeHost<'a> {
+    pub fn new(node: &'a Node, task: &'a Task, continuation: &'a mut Continuation) -> Self {
+        Self {
+            node,
+            task,
+            continuation,
+            interruption: None,
+            last_stored: None,
+            blocked_time: Duration::ZERO,
+            data_wait_time: Duration::ZERO,
+            streams: Vec::new(),
+        }
+    }
+
+    /// A tree may name objects that the step received by reference or awaited.
+    pub fn may_reach_remote_objects(&self, result: &Handle) -> bool {
+        let has_references = self.task.values.iter().any(|v| !matches!(v, Value::Object(_)));
+        result.kind == Kind::Tree && (has_references || !self.continuation.placements.is_empty())
+    }
+
+    fn block_on<T: Send + 'static>(
+        &mut self,
+        is_optional: bool,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (start_time, cancellation) = (Instant::now(), self.task.run.cancellation.clone());
+        let future = cancellation.run_until_cancelled_owned(future);
+        let result = self.node.block_without_slot(is_optional, future).flatten();
+        self.blocked_time += start_time.elapsed();
+        result
+    }
+
+    /// `future` yields `None` if no node supplies `object`.
+    fn wait_for_data<T: Send + 'static>(
+        &mut self,
+        object: &Handle,
+        future: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> Result<T, Abort> {
+        let earlier_time = self.blocked_time;
+        let result = self.block_on(false, future);
+        self.data_wait_time += self.blocked_time - earlier_time;
+        if matches!(result, Some(None)) {
+            self.interruption = Some(Ending::Stopped(Stop::Missing(object.hash)));
+        }
+        result.flatten().ok_or(Abort::MissingObject(*object))
+    }
+
+    fn request_range(
+        &self,
+        blob: &Handle,
+        offset: u64,
+        length: u64,
+    ) -> BoxFuture<'static, Option<Bytes>> {
+        let location = to_location(self.continuation.locate_object(self.task, *blob));
+        let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
+        let length = length.min(blob.size - offset);
+        let request =
+            async move { replication.read_range(&location, offset, length, &meter).await };
+        self.node.tasks.spawn_with_result(request).map(|result| result?.ok()).boxed()
+    }
+
+    /// Requests the start of the argument after `blob`, which a wide reduce reads next.
+    fn read_ahead_next_argument(&mut self, blob: &Handle) {
+        let values = self.continuation.values.iter();
+        let mut later = values.skip_while(|value| **value != Value::Object(*blob)).skip(1);
+        if let Some(Value::Object(next)) = later.next()
+            && next.kind == Kind::Blob
+            && next.size > 0
+            && self.node.store.find_handle(&next.hash).is_none()
+            && self.streams.iter().all(|stream| stream.blob != next.hash)
+        {
+            let read_ahead = Some(self.request_range(next, 0, MAX_WINDOW_BYTES / 2));
+            self.streams.push(Stream {
+                blob: next.hash,
+                offset: 0,
+                window: Bytes::new(),
+                read_ahead,
+            });
+        }
+    }
+
+    fn stream_blob(
+        &mut self,
+        blob: &Handle,
+        offset: u64,
+        length_hint: u64,
+    ) -> Result<Bytes, Abort> {
+        if self.node.tasks.is_simulated() {
+            return Err(Abort::MissingObject(*blob));
+        }
+        let position = self.streams.iter().position(|stream| stream.blob == blob.hash);
+        let mut previous = position.map(|position| self.streams.remove(position));
+        let stream = match previous.take_if(|stream| stream.contains(offset)) {
+            Some(stream) => stream,
+            None => {
+                let previous = previous.filter(|stream| stream.get_end() == offset);
+                let is_sequential = previous.is_some();
+                // A window ends on a chunk boundary, since whole chunks move anyway.
+                let end =
+                    (offset + length_hint.clamp(1, MAX_WINDOW_BYTES)).next_multiple_of(CHUNK_BYTES);
+                let request = (previous.and_then(|stream| stream.read_ahead))
+                    .unwrap_or_else(|| self.request_range(blob, offset, end - offset));
+                let window = self.wait_for_data(blob, request)?;
+                let mut stream = Stream { blob: blob.hash, offset, window, read_ahead: None };
+                let is_selection = self.continuation.find_procedure().is_none();
+                if stream.get_end() == blob.size && offset > 0 {
+                    self.read_ahead_next_argument(blob);
+                } else if stream.get_end() < blob.size && is_sequential && !is_selection {
+                    let length = (2 * stream.window.len() as u64).next_multiple_of(CHUNK_BYTES);
+                    let length = length.min(MAX_WINDOW_BYTES);
+                    stream.read_ahead = Some(self.request_range(blob, stream.get_end(), length));
+                }
+                stream
+            }
+        };
+        let bytes = stream.window.slice((offset - stream.offset) as usize..);
+        self.streams.push(stream);
+        if self.streams.len() > MAX_STREAM_COUNT {
+            self.streams.remove(0);
+        }
+        Ok(bytes)
+    }
+}
+
+impl Stream {
+    fn get_end(&self) -> u64 {
+        self.offset + self.window.len() as u64
+    }
+
+    fn contains(&self, offset: u64) -> bool {
+        (self.offset..self.get_end()).contains(&offset)
+    }
+}
+
+impl Host for NodeHost<'_> {
+    fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
+        (LocalHost(self.node).read_blob(blob, offset, length_hint))
+            .or_else(|_| self.stream_blob(blob, offset, length_hint))
+    }
+
+    fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
+        LocalHost(self.node).read_tree(tree).or_else(|_| {
+            let location = to_location(self.continuation.locate_object(self.task, *tree));
+            let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
+            self.wait_for_data(tree, async move {
+                replication.fetch_objects(vec![location], &meter).await.pop()?.ok()
+            })?;
+            LocalHost(self.node).read_tree(tree)
+        })
+    }
+
+    fn store_object(&mut self, object: Object) -> Result<(), Abort> {
+        self.last_stored = Some(object.handle().hash);
+        LocalHost(self.node).store_object(object)
+    }
+
+    fn await_thunks(
+        &mut self,
+        thunks: &[Hash],
+        references: &[Handle],
+    ) -> Result<Vec<Outcome>, Abort> {
+        if self.continuation.is_speculative {
+            return Err(Abort::Suspended);
+        }
+        let awaited = &self.continuation.awaited;
+        let unknown: Vec<Hash> =
+            thunks.iter().filter(|t| !awaited.contains_key(t)).copied().collect();
+        if !unknown.is_empty() {
+            self.continuation.remember_handles(references);
+            let evaluation = self.node.start_evaluation(self.task, self.continuation, unknown);
+            let retained = evaluation.clone();
+            let ticket = self.task.ticket;
+            self.node.update_worker(|state| state.queue.set_awaiting(ticket, true));
+            let result = self
+                .block_on(true, async { tokio::time::timeout(INSTANCE_RETENTION, retained).await });
+            self.node.update_worker(|state| state.queue.set_awaiting(ticket, false));
+            let result = match result {
+                Some(Ok(evaluated)) => {
+                    self.continuation.add_evaluation(&evaluated).map_err(Ending::Stopped)
+                }
+                _ => Err(Ending::Suspended(Suspension::Await(evaluation))),
+            };
+            if let Err(ending) = result {
+                self.interruption = Some(ending);
+                return Err(Abort::Suspended);
+            }
+        }
+        Ok(thunks.iter().map(|thunk| self.continuation.awaited[thunk]).collect())
+    }
+}

@@ -1,0 +1,225 @@
+//! Drives the node's [`Queue`]: takes assignments, and performs the queue's effects in batches.
+
+mod continuation;
+mod effects;
+mod execution;
+mod host;
+mod recording;
+mod slots;
+
+use crate::rpc::{Assign, Deliver, EndRun};
+use crate::{Node, NodeOptions};
+use execution::Continuation;
+pub(crate) use execution::Stop;
+use hashfold_model::{JobId, Map, NodeIndex, Object};
+use hashfold_replication::TransferMeter;
+use hashfold_scheduler::{KnownValue, Queue, QueueOptions, RunContext, RunId, WorkerStatus};
+use parking_lot::{Condvar, Mutex};
+use recording::CompletedStep;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+/// A coordinator probes every worker that has its steps far more often than this.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(60);
+const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+type Task = hashfold_scheduler::Task<Arc<WorkerRun>, Continuation>;
+
+/// What the steps of one run share on this node.
+pub(crate) struct WorkerRun {
+    context: RunContext,
+    cancellation_group: u64,
+    cancellation: CancellationToken,
+    meter: TransferMeter,
+    /// Bytes that other nodes received for thunks that this run's steps awaited.
+    nested_bytes: AtomicU64,
+    /// The thunks that this node has evaluated at run time for the job.
+    thunk_count: Arc<AtomicU64>,
+}
+
+struct State {
+    queue: Queue<Arc<WorkerRun>, Continuation>,
+    /// Steps to record and then report.
+    completed: Vec<CompletedStep>,
+    thunk_counts: Map<JobId, Weak<AtomicU64>>,
+    next_cancellation_group: u64,
+    busy_slot_count: u32,
+    /// Threads whose execution has given up its slot.
+    blocked_count: u32,
+    /// Blocked threads that can continue. They take slots before new steps do.
+    resuming_count: u32,
+    is_closed: bool,
+}
+
+pub(crate) struct Worker {
+    state: Mutex<State>,
+    step_available: Condvar,
+    slot_available: Condvar,
+    /// Replaces `step_available` in the simulation, which has no threads.
+    simulated_step_available: Notify,
+    effects_available: Notify,
+    completed_available: Notify,
+    slot_became_idle: Notify,
+}
+
+impl Worker {
+    pub fn new(options: &NodeOptions, local_node: NodeIndex) -> Self {
+        let queue_options = QueueOptions {
+            local_node,
+
+            prefetch_budget_bytes: options.prefetch_budget_bytes.min(options.disk_cache_bytes / 4),
+            shared_input_limit_bytes: options.disk_cache_bytes / 2,
+        };
+        Self {
+            state: Mutex::new(State {
+                queue: Queue::new(queue_options, options.seed),
+                completed: Vec::new(),
+                thunk_counts: Map::default(),
+                next_cancellation_group: 0,
+                busy_slot_count: 0,
+                blocked_count: 0,
+                resuming_count: 0,
+                is_closed: false,
+            }),
+            step_available: Condvar::new(),
+            slot_available: Condvar::new(),
+            simulated_step_available: Notify::new(),
+            effects_available: Notify::new(),
+            completed_available: Notify::new(),
+            slot_became_idle: Notify::new(),
+        }
+    }
+}
+
+impl State {
+    fn get_status(&mut self, id: RunId) -> Option<WorkerStatus> {
+        let (mut status, run) = self.queue.get_status(id)?;
+        status.transferred_bytes +=
+            run.meter.get_byte_count() + run.nested_bytes.load(Ordering::Relaxed);
+        Some(status)
+    }
+}
+
+impl Node {
+    pub(crate) fn start_worker(&self) -> std::io::Result<()> {
+        self.register(|node, _, request: Assign| async move { node.handle_assignment(request) });
+        self.register(|node, _, Deliver { run, mut values }| async move {
+            node.cache_inline_values(&mut values);
+            node.update_worker(|state| state.queue.handle_deliveries(run, values));
+        });
+        self.register(|node, _, EndRun(run)| async move { node.end_run(run) });
+        self.tasks.spawn(self.clone().perform_effects());
+        self.tasks.spawn(self.clone().record_completed_steps());
+        self.tasks.spawn(self.clone().remove_abandoned_runs());
+        self.start_slots()
+    }
+
+    /// Changes the worker's state, and wakes whoever has work as a result.
+    fn update_worker<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.worker.state.lock();
+        self.advance_clock(&mut state);
+        let result = update(&mut state);
+        self.wake_consumers(&state);
+        result
+    }
+
+    fn advance_clock(&self, state: &mut State) {
+        let idle_slot_count = self.options.slot_count.saturating_sub(state.busy_slot_count);
+        state.queue.set_time(self.start_time.elapsed(), idle_slot_count);
+    }
+
+    fn wake_consumers(&self, state: &State) {
+        let worker = &self.worker;
+        if state.busy_slot_count < self.options.slot_count {
+            if state.resuming_count > 0 {
+                worker.slot_available.notify_one();
+            } else if state.queue.count_runnable_steps() == 0 {
+                worker.slot_became_idle.notify_waiters();
+            } else if self.tasks.is_simulated() {
+                worker.simulated_step_available.notify_one();
+            } else {
+                worker.step_available.notify_one();
+            }
+        }
+        if state.queue.has_effects() {
+            worker.effects_available.notify_one();
+        }
+        if !state.completed.is_empty() {
+            worker.completed_available.notify_one();
+        }
+    }
+
+    /// Lets a batch grow for up to `delay` while every slot has work, when waiting is free.
+    async fn wait_while_saturated(&self, delay: Duration) {
+        let became_idle = self.worker.slot_became_idle.notified();
+        if self.worker.state.lock().queue.count_runnable_steps() > 0 {
+            tokio::time::timeout(delay, became_idle).await.ok();
+        }
+    }
+
+    /// Verifies bytes that came with a message (I9). Bytes that do not match are discarded.
+    fn cache_inline_values(&self, values: &mut [KnownValue]) {
+        for value in values {
+            let Some(bytes) = &value.bytes else { continue };
+            // A copy, because a slice would keep the whole message in the cache.
+            let object = Object::from_blob(bytes.to_vec());
+            if object.handle() == value.placement.handle {
+                self.store.insert_cached(object);
+            } else {
+                value.bytes = None;
+            }
+        }
+    }
+
+    fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
+        let Assign { run, context, mut assignment } = request;
+        if self.options.slot_count == 0 {
+            return None;
+        }
+        self.cache_inline_values(&mut assignment.values);
+        self.update_worker(|state| {
+            let State { queue, thunk_counts, next_cancellation_group, .. } = state;
+            queue.handle_assignment(run, &context, assignment, || {
+                let counter = thunk_counts.entry(context.job).or_default();
+                let thunk_count = counter.upgrade().unwrap_or_default();
+                *counter = Arc::downgrade(&thunk_count);
+                *next_cancellation_group += 1;
+                Arc::new(WorkerRun {
+                    context: context.clone(),
+                    cancellation_group: *next_cancellation_group,
+                    cancellation: CancellationToken::new(),
+                    meter: TransferMeter::default(),
+                    nested_bytes: AtomicU64::new(0),
+                    thunk_count,
+                })
+            });
+            state.get_status(run)
+        })
+    }
+
+    fn end_run(&self, id: RunId) {
+        if let Some(run) = self.update_worker(|state| state.queue.remove_run(id)) {
+            run.cancellation.cancel();
+            self.engine.cancel(run.cancellation_group);
+        }
+    }
+
+    /// Drops the runs of coordinators that are down or silent.
+    async fn remove_abandoned_runs(self) {
+        let mut views = self.view.clone();
+        loop {
+            tokio::time::timeout(ABANDONMENT_CHECK_INTERVAL, views.changed()).await.ok();
+            let view = self.get_view();
+            let runs = self.update_worker(|state| {
+                state.thunk_counts.retain(|_, counter| counter.strong_count() > 0);
+                let mut runs = state.queue.list_abandoned_runs(ABANDONMENT_TIMEOUT);
+                runs.extend(state.queue.list_runs().filter(|run| !view.is_up(run.coordinator)));
+                runs
+            });
+            runs.into_iter().for_each(|run| self.end_run(run));
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Records every finished execution (I6), and reports it once the record is acknowledged.
+
+use super::execution::{Continuation, TailCall};
+use super::{State, Task};
+use crate::Node;
+use crate::rpc::{CALL_TIMEOUT, ReportSteps};
+use hashfold_model::{
+    Evidence, Handle, Hash, JobId, Kind, NodeIndex, NodeList, Origin, Outcome, StepRecord, Usage,
+    rules,
+};
+use hashfold_scheduler::{
+    Charge, ExecutionMode, FinishedStep, Placement, Report, RunId, StepReport, StepResult, Ticket,
+};
+use smallvec::smallvec;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
+
+/// Each batch contacts up to every node, so busy workers of a larger cluster send fewer.
+const BATCHING_DELAY_PER_NODE: Duration = Duration::from_micros(400);
+const MINIMUM_BATCHING_DELAY: Duration = Duration::from_millis(20);
+const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const REPORT_ATTEMPT_COUNT: usize = 3;
+
+pub(super) struct CompletedStep {
+    ticket: Ticket,
+    job: JobId,
+    mode: ExecutionMode,
+    /// Set for a described step whose resolved key is its computation hash.
+    origin: Option<Origin>,
+    computation: Option<Hash>,
+    /// The last reduction. Earlier ones are in `tail_calls`.
+    key: Hash,
+    procedure: Option<Hash>,
+    /// `None` if the last reduction was a memo hit.
+    usage: Option<Usage>,
+    tail_calls: Vec<TailCall>,
+    finished: FinishedStep,
+}
+
+impl CompletedStep {
+    pub fn from_execution(
+        task: &Task,
+        continuation: Continuation,
+        (outcome, diagnostic): (Outcome, String),
+        source: (NodeIndex, NodeList),
+    ) -> Self {
+        let usage = Some(continuation.usage);
+        let mut completed = Self::from_known_outcome(task, continuation, outcome, source);
+        (completed.usage, completed.finished.was_executed) = (usage, true);
+        completed.finished.diagnostic = diagnostic;
+        completed
+    }
+
+    pub fn from_known_outcome(
+        task: &Task,
+        continuation: Continuation,
+        outcome: Outcome,
+        (executor, holders): (NodeIndex, NodeList),
+    ) -> Self {
+        let context = &task.run.context;
+        let is_described = context.depth == 0 && task.computation.is_none();
+        let key_prefix = continuation.get_first_key().get_prefix();
+        Self {
+            ticket: task.ticket,
+            job: context.job,
+            mode: task.mode,
+            origin: is_described.then_some(Origin { tenant: context.tenant, job: context.job }),
+            computation: task.computation,
+            key: continuation.key,
+            procedure: continuation.find_procedure(),
+            usage: None,
+            finished: FinishedStep {
+                key_prefix,
+                outcome,
+                holders,
+                executor,
+                was_executed: !continuation.tail_calls.is_empty(),
+                charges: continuation.charges.into(),
+                diagnostic: String::new(),
+            },
+            tail_calls: continuation.tail_calls,
+        }
+    }
+
+    /// The record of the `position`-th reduction's resolved key, without a claim.
+    fn create_outcome_record(&self, position: usize) -> StepRecord {
+        let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;
+        let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
+        StepRecord {
+            evidence: smallvec![Evidence { outcome, node: executor }],
+            origins: self.origin.filter(|_| position == 0).into_iter().collect(),
+            parents: parent.or(self.computation).into_iter().collect(),
+            diagnostic: diagnostic.clone(),
+            ..StepRecord::default()
+        }
+    }
+
+    /// Appends a record for each execution: the tail calls, then the last reduction.
+    fn append_execution_records(&self, node: NodeIndex, records: &mut Vec<(Hash, StepRecord)>) {
+        let claim = (self.mode == ExecutionMode::First).then_some(self.job);
+        for call in &self.tail_calls {
+            let thunk = Handle { kind: Kind::Thunk, size: 0, hash: call.thunk };
+            let record = StepRecord {
+                evidence: smallvec![Evidence { outcome: Outcome::Value(thunk), node }],
+                usage: call.usage,
+                claims: claim.into_iter().collect(),
+                parents: [call.key].into_iter().chain(self.computation).collect(),
+                ..StepRecord::default()
+            };
+            records.push((rules::compute_tail_call_key(&call.key), record));
+        }
+        let mut record = self.create_outcome_record(self.tail_calls.len());
+        if let Some(usage) = self.usage.filter(|_| self.procedure.is_some()) {
+            (record.usage, record.claims) = (usage, claim.into_iter().collect());
+        }
+        records.push((self.key, record));
+    }
+
+    /// Takes the acknowledged form of the execution records. Returns whether one has a conflict.
+    fn add_charges(&mut self, records: &mut impl Iterator<Item = StepRecord>) -> bool {
+        let calls = self.tail_calls.iter().map(|call| (call.key, Some(call.procedure)));
+        let mut has_conflict = false;
+        for ((key, procedure), record) in calls.chain([(self.key, self.procedure)]).zip(records) {
+            has_conflict |= record.has_conflict();
+            if let Some(procedure) = procedure.filter(|_| record.is_claimed_only_by(self.job)) {
+                self.finished.charges.push(Charge {
+                    key_prefix: key.get_prefix(),
+                    procedure_prefix: procedure.get_prefix(),
+                    usage: record.usage,
+                });
+            }
+            if self.finished.diagnostic.is_empty() {
+                self.finished.diagnostic = record.diagnostic;
+            }
+        }
+        has_conflict
+    }
+}
+
+impl State {
+    /// Releases the step's consumers at once. Its record and report follow in a batch.
+    pub(super) fn complete_step(&mut self, completed: CompletedStep, is_local: bool) {
+        let FinishedStep { key_prefix, outcome, ref holders, .. } = completed.finished;
+        let value =
+            outcome.get_value().map(|handle| Placement { handle, holders: holders.clone() });
+        self.queue.finish_step(completed.ticket, key_prefix, value.map(|value| (value, is_local)));
+        self.completed.push(completed);
+    }
+}
+
+impl Node {
+    pub(super) async fn record_completed_steps(self) {
+        let batches = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT));
+        loop {
+            self.worker.completed_available.notified().await;
+            let node_count = self.view.borrow().members().len() as u32;
+            let delay = MINIMUM_BATCHING_DELAY.max(BATCHING_DELAY_PER_NODE * node_count);
+            self.wait_while_saturated(delay).await;
+            let permit = batches.clone().acquire_owned().await;
+            let completed = std::mem::take(&mut self.worker.state.lock().completed);
+            if completed.is_empty() {
+                continue;
+            }
+            let node = self.clone();
+            self.tasks.spawn(async move {
+                let reports = node.record_batch(completed).await;
+                drop(permit);
+                node.start_reports(reports);
+            });
+        }
+    }
+
+    /// Retries until three replicas have the records that `create_records` returns.
+    pub(crate) async fn write_records(
+        &self,
+        create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
+    ) -> Vec<StepRecord> {
+        loop {
+            let records = create_records();
+            if records.is_empty() {
+                return Vec::new();
+            }
+            match self.replication.write_step_records(records).await {
+                Ok(records) => return records,
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn record_batch(&self, mut steps: Vec<CompletedStep>) -> Vec<(RunId, StepReport)> {
+        let create_execution_records = || {
+            let mut records = Vec::with_capacity(steps.len());
+            steps.iter().for_each(|step| step.append_execution_records(self.index, &mut records));
+            records
+        };
+        let mut records = self.write_records(create_execution_records).await.into_iter();
+        let mut conflicts: Vec<bool> =
+            steps.iter_mut().map(|s| s.add_charges(&mut records)).collect();
+
+        // A key that reached its outcome through tail calls follows their records (I7).
+        let chains = || steps.iter().enumerate().filter(|(index, _)| !conflicts[*index]);
+        let callers: Vec<(usize, usize)> = chains()
+            .flat_map(|(index, step)| (0..step.tail_calls.len()).map(move |call| (index, call)))
+            .collect();
+        let create_record = |(index, call): &(usize, usize)| {
+            (steps[*index].tail_calls[*call].key, steps[*index].create_outcome_record(*call))
+        };
+        let records = self.write_records(|| callers.iter().map(create_record).collect()).await;
+        for ((index, _), record) in callers.iter().zip(records) {
+            conflicts[*index] |= record.has_conflict();
+        }
+
+        let create_report = |(step, has_conflict): (CompletedStep, bool)| {
+            // The coordinator compares a check's outcome itself, and may need it to find a suspect.
+            let result = if has_conflict && !matches!(step.mode, ExecutionMode::Check { .. }) {
+                StepResult::Faulted
+            } else {
+                StepResult::Finished(step.finished)
+            };
+            (step.ticket.run, StepReport { step: step.ticket.step, result })
+        };
+        steps.into_iter().zip(conflicts).map(create_report).collect()
+    }
+
+    pub(super) fn start_reports(&self, reports: Vec<(RunId, StepReport)>) {
+        let mut runs: BTreeMap<RunId, Vec<StepReport>> = BTreeMap::new();
+        reports.into_iter().for_each(|(run, report)| runs.entry(run).or_default().push(report));
+        for (run, steps) in runs {
+            self.tasks.spawn(self.clone().report_steps(run, steps));
+        }
+    }
+
+    /// A worker that cannot report drops the run. The coordinator then sees a new session, and
+    /// assigns the steps again.
+    async fn report_steps(self, run: RunId, steps: Vec<StepReport>) {
+        let count = steps.len() as u32;
+        let Some(mut status) = self.worker.state.lock().get_status(run) else { return };
+        status.active_count = status.active_count.saturating_sub(count);
+        let report = Arc::new(Report { steps, status });
+        for _ in 0..REPORT_ATTEMPT_COUNT {
+            let request = ReportSteps { run, report: report.clone() };
+            match self.transport.call(run.coordinator, request, CALL_TIMEOUT).await {
+                Ok(true) => return self.worker.state.lock().queue.acknowledge_reports(run, count),
+                Ok(false) => break,
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+        self.end_run(run);
+    }
+}

@@ -1,0 +1,123 @@
+//! The threads that execute steps. At most `slot_count` of them run at once.
+
+use super::execution::Attempt;
+use super::{State, Task};
+use crate::Node;
+use parking_lot::MutexGuard;
+use std::time::Duration;
+
+/// Virtual time that one unit of fuel takes in the simulation.
+const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
+
+/// Ends the threads when the node's tasks are dropped.
+struct CloseGuard(Node);
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        self.0.worker.state.lock().is_closed = true;
+        self.0.worker.step_available.notify_all();
+    }
+}
+
+impl Node {
+    pub(super) fn start_slots(&self) -> std::io::Result<()> {
+        if self.tasks.is_simulated() {
+            (0..self.options.slot_count)
+                .for_each(|_| self.tasks.spawn(self.clone().run_simulated_slot()));
+            return Ok(());
+        }
+        let guard = CloseGuard(self.clone());
+        self.tasks.spawn(async move {
+            let _guard = guard;
+            std::future::pending().await
+        });
+        for index in 0..self.options.count_execution_threads() {
+            let node = self.clone();
+            std::thread::Builder::new()
+                .name(format!("execution-{index}"))
+                .stack_size(self.options.execution_stack_bytes)
+                .spawn(move || node.run_execution_thread())?;
+        }
+        Ok(())
+    }
+
+    fn take_slot(&self, state: &mut State) -> Option<Task> {
+        let is_free = state.busy_slot_count < self.options.slot_count && state.resuming_count == 0;
+        let task = is_free.then(|| state.queue.start_step()).flatten();
+        state.busy_slot_count += u32::from(task.is_some());
+        self.wake_consumers(state);
+        task
+    }
+
+    fn release_slot(&self, state: &mut State, task: Task, attempt: Attempt) {
+        self.advance_clock(state);
+        state.busy_slot_count -= 1;
+        self.conclude_attempt(state, task, attempt);
+    }
+
+    fn run_execution_thread(self) {
+        let mut state = self.worker.state.lock();
+        while !state.is_closed {
+            if let Some(mut task) = self.take_slot(&mut state) {
+                let attempt = MutexGuard::unlocked(&mut state, || self.execute_task(&mut task));
+                self.release_slot(&mut state, task, attempt);
+            } else {
+                self.worker.step_available.wait(&mut state);
+                self.advance_clock(&mut state);
+            }
+        }
+    }
+
+    async fn run_simulated_slot(self) {
+        loop {
+            let task = self.take_slot(&mut self.worker.state.lock());
+            let Some(mut task) = task else {
+                self.worker.simulated_step_available.notified().await;
+                continue;
+            };
+            let mut attempt = self.execute_task(&mut task);
+            let fuel = attempt.continuation.usage.fuel;
+            attempt.executing = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
+            tokio::time::sleep(attempt.executing).await;
+            self.release_slot(&mut self.worker.state.lock(), task, attempt);
+        }
+    }
+
+    /// Blocks the calling execution on `future`, and lends its slot to another step meanwhile.
+    ///
+    /// If no thread is spare, it keeps the slot, or with `is_optional` returns `None` at once.
+    /// A future that needs a slot must be optional. It also returns `None` when the node stops.
+    pub(super) fn block_without_slot<T: Send + 'static>(
+        &self,
+        is_optional: bool,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        if self.tasks.is_simulated() {
+            return None;
+        }
+        let spare_count = self.options.count_execution_threads() - self.options.slot_count;
+        let is_released = self.update_worker(|state| {
+            let is_released = state.blocked_count < spare_count;
+            state.blocked_count += u32::from(is_released);
+            state.busy_slot_count -= u32::from(is_released);
+            is_released
+        });
+        if is_optional && !is_released {
+            return None;
+        }
+        let result = futures::executor::block_on(self.tasks.spawn_with_result(future));
+        if is_released {
+            let mut state = self.worker.state.lock();
+            state.resuming_count += 1;
+            while state.busy_slot_count >= self.options.slot_count {
+                self.worker.slot_available.wait(&mut state);
+            }
+            self.advance_clock(&mut state);
+            state.resuming_count -= 1;
+            state.blocked_count -= 1;
+            state.busy_slot_count += 1;
+            self.wake_consumers(&state);
+        }
+        result
+    }
+}
