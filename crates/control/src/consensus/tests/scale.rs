@@ -1,7 +1,7 @@
 //! A discrete-event simulation that is light enough for thousands of voters.
 //!
-//! Messages take 1 ms, and disks no time. `HASHFOLD_VOTER_COUNT` sets the size, and
-//! `HASHFOLD_DIRECT=1` turns relays off. Run it with `--release -- --nocapture` for the figures.
+//! Messages take 1 ms, and disks no time. `HASHFOLD_VOTER_COUNT` sets the size. Run it with
+//! `--release -- --nocapture` for the figures.
 
 use crate::consensus::{Consensus, ConsensusOptions, Packet, SavedState, StateTask};
 use crate::entry::Applicant;
@@ -42,10 +42,7 @@ struct Cost {
 }
 
 fn create_node(now: Instant, state: &State, local_index: NodeIndex) -> Node {
-    let mut tuning = Tuning::default();
-    if std::env::var_os("HASHFOLD_DIRECT").is_some() {
-        tuning.max_direct_member_count = usize::MAX;
-    }
+    let tuning = Tuning::default();
     let (address, seed_peers, seed) = (String::new(), Vec::new(), local_index.into());
     let options = ConsensusOptions { local_index, address, seed_peers, seed, tuning };
     let saved = SavedState::new(0, state.clone(), true);

@@ -1,0 +1,161 @@
+//! Runs control logs in this process, over TLS on loopback and real disks.
+//!
+//! Publishing tens of millions of results through jobs would measure the executions instead.
+
+use crate::cluster::LocalCluster;
+use crate::keys::{derive_key, derive_result};
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_control::{
+    Attachment, Bootstrap, Command, Control, ControlError, ControlOptions, Coverage, EndState,
+    JobEnd, JobSpec, NodeDescriptor,
+};
+use hashfold_model::{JobId, Outcome, TenantId};
+use hashfold_store::RealDisk;
+use hashfold_transport::Tasks;
+use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
+use serde_json::{Value, json};
+use std::net::TcpListener;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const TENANT: TenantId = TenantId(0);
+/// The outputs of one large job.
+const PUBLISH_ENTRY_COUNT: u64 = 200_000;
+const LATENCY_SAMPLE_COUNT: u64 = 500;
+const JOB_COUNT: u64 = 20_000;
+const CONCURRENT_JOB_COUNT: usize = 256;
+
+async fn start_nodes(directories: &[PathBuf], tasks: &Tasks) -> Result<Vec<Control>> {
+    let credentials = Credentials::generate()?;
+    let listeners = directories.iter().map(|_| TcpListener::bind("127.0.0.1:0"));
+    let listeners: Vec<_> = listeners.collect::<Result<_, _>>()?;
+    let mut peers = Vec::new();
+    for (index, listener) in (0..).zip(&listeners) {
+        peers.push((index, listener.local_addr()?.to_string()));
+    }
+    let mut nodes = Vec::new();
+    for ((index, address), listener) in peers.iter().cloned().zip(listeners) {
+        let (credentials, protocol_version) = (credentials.clone(), PROTOCOL_VERSION);
+        let options = TlsOptions { index, address: address.clone(), credentials, protocol_version };
+        let transport = start_transport(options, listener, tasks)?;
+        // A node of the real cluster commits its own descriptor again when it starts.
+        let (endpoint, failure_domain) = Default::default();
+        let descriptor = NodeDescriptor { address, endpoint, slot_count: 0, failure_domain };
+        let bootstrap = Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
+        let options = ControlOptions::new(descriptor, peers.clone(), Some(bootstrap), rand::random());
+        let disk = Arc::new(RealDisk::open(&directories[index as usize])?);
+        nodes.push(Control::start(options, disk, transport, tasks.clone()).await?);
+    }
+    for node in &nodes {
+        node.wait_until_ready().await;
+    }
+    Ok(nodes)
+}
+
+fn create_publish(numbers: Range<u64>) -> Command {
+    let entries = numbers.map(|number| (derive_key(number), Outcome::Value(derive_result(number))));
+    Command::Publish { tenant: TENANT, last_fault_count: 0, entries: entries.collect() }
+}
+
+async fn propose_with_retries(node: &Control, command: Command) -> Result<()> {
+    loop {
+        match node.propose(command.clone()).await {
+            Err(ControlError::Unavailable) => eprintln!("a proposal timed out; retrying"),
+            result => {
+                ensure!(result?.faulted_keys.is_empty(), "a key has a different publication");
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Returns publications a second, until every node has applied all of them.
+async fn publish_keys(nodes: &[Control], key_count: u64) -> Result<f64> {
+    let started_at = Instant::now();
+    for (start, node) in (0..key_count).step_by(PUBLISH_ENTRY_COUNT as usize).zip(nodes.iter().cycle()) {
+        propose_with_retries(node, create_publish(start..key_count.min(start + PUBLISH_ENTRY_COUNT))).await?;
+    }
+    for node in nodes {
+        while node.wait_for_read_barrier().await.is_err() {}
+    }
+    Ok(key_count as f64 / started_at.elapsed().as_secs_f64())
+}
+
+/// The two entries of a job with one output.
+async fn commit_job(node: &Control, number: u64) -> Result<()> {
+    let (job, attachment) = (JobId(rand::random()), Attachment::Inline(vec![0; 256].into()));
+    let (description, options) = (attachment.clone(), Default::default());
+    let spec = JobSpec { tenant: TENANT, description, options, submitted_at_ms: 0 };
+    let start = Command::Start { job, spec, coordinator: 0, coverage: Some(Coverage::Empty) };
+    propose_with_retries(node, start).await?;
+    let (state, totals) = (EndState::Succeeded, Default::default());
+    let end = JobEnd { state, totals, report: attachment, finished_at_ms: 0 };
+    let commands = vec![create_publish(number..number + 1), Command::Finish { job, end }];
+    propose_with_retries(node, Command::Batch(commands)).await
+}
+
+fn measure_directory_bytes(directory: &Path) -> Result<u64> {
+    // A file may be deleted by a merge meanwhile.
+    let entries = std::fs::read_dir(directory)?.filter_map(|entry| entry.ok()?.metadata().ok());
+    Ok(entries.map(|metadata| metadata.len()).sum())
+}
+
+/// The nodes end without a shutdown, as in a crash.
+fn run_with_nodes(
+    directories: &[PathBuf],
+    measure: impl AsyncFnOnce(&[Control]) -> Result<Value>,
+) -> Result<Value> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        let tasks = Tasks::new();
+        let result = async { measure(&start_nodes(directories, &tasks).await?).await }.await;
+        tasks.shut_down();
+        result
+    });
+    runtime.shutdown_timeout(Duration::from_secs(10));
+    result
+}
+
+pub fn load_cluster(cluster: &LocalCluster, key_count: u64) -> Result<Value> {
+    let nodes = cluster.list_nodes()?;
+    cluster.run_command(&["cluster", "down"])?;
+    let directories: Vec<_> = nodes.iter().map(|node| node.data_directory.join("store")).collect();
+    run_with_nodes(&directories, async |nodes| {
+        let rate = publish_keys(nodes, key_count).await?;
+        Ok(json!({
+            "publications_per_second": rate.round(),
+            "bytes_per_publication": measure_directory_bytes(&directories[0])? / key_count.max(1),
+        }))
+    })
+}
+
+pub fn measure_commits(node_count: u32, key_count: u64, work_directory: &Path) -> Result<Value> {
+    ensure!(node_count > 0, "node_count is 0, expected at least 1");
+    let parent = tempfile::tempdir_in(work_directory)?;
+    let directories: Vec<_> = (0..node_count).map(|node| parent.path().join(node.to_string())).collect();
+    run_with_nodes(&directories, async |nodes| {
+        let select_node = |number: u64| &nodes[number as usize % nodes.len()];
+        let mut latencies_us = Vec::new();
+        for number in 0..LATENCY_SAMPLE_COUNT {
+            let started_at = Instant::now();
+            propose_with_retries(select_node(number), create_publish(number..number + 1)).await?;
+            latencies_us.push(started_at.elapsed().as_micros());
+        }
+        latencies_us.sort_unstable();
+        let started_at = Instant::now();
+        let jobs = stream::iter(0..JOB_COUNT).map(|number| commit_job(select_node(number), number));
+        jobs.buffer_unordered(CONCURRENT_JOB_COUNT).try_collect::<()>().await?;
+        let job_rate = JOB_COUNT as f64 / started_at.elapsed().as_secs_f64();
+        let publication_rate = publish_keys(nodes, key_count).await?;
+        Ok(json!({
+            "commit_p50_us": latencies_us[latencies_us.len() / 2],
+            "commit_p99_us": latencies_us[latencies_us.len() * 99 / 100],
+            "jobs_per_second": job_rate.round(),
+            "publications_per_second": publication_rate.round(),
+            "term": nodes[0].get_status().term,
+        }))
+    })
+}

@@ -1,0 +1,56 @@
+//! The publications of the benchmark, each derived from its number, and their popularity.
+
+use anyhow::Result;
+use hashfold_model::{Handle, Hash, Kind};
+use rand::{Rng, RngExt};
+use rand_distr::{Distribution, Zipf};
+
+/// A prime above any key count. It spreads popular keys over old and new publications.
+const RANK_MULTIPLIER: u128 = 1_000_000_000_039;
+
+/// The SplitMix64 finalizer.
+fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+fn derive_hash(number: u64, salt: u64) -> Hash {
+    let words = [0, 1, 2, 3].map(|word| mix_bits(mix_bits(number) ^ (salt * 4 + word)).to_le_bytes());
+    Hash(words.as_flattened().try_into().expect("four words have 32 bytes"))
+}
+
+pub fn derive_key(number: u64) -> Hash {
+    derive_hash(number, 1)
+}
+
+pub fn derive_result(number: u64) -> Handle {
+    Handle { kind: Kind::Blob, size: 1024 + number % 1024, hash: derive_hash(number, 2) }
+}
+
+/// Numbers below `key_count` are published.
+#[derive(Clone, Copy)]
+pub struct KeyDistribution {
+    pub key_count: u64,
+    miss_share: f64,
+    hot_key_share: f64,
+    ranks: Zipf<f64>,
+}
+
+impl KeyDistribution {
+    pub fn new(options: &crate::LookupOptions) -> Result<Self> {
+        let crate::LookupOptions { key_count, miss_share, hot_key_share, .. } = *options;
+        let ranks = Zipf::new(key_count as f64, options.zipf_exponent)?;
+        Ok(Self { key_count, miss_share, hot_key_share, ranks })
+    }
+
+    pub fn draw_number(&self, random: &mut impl Rng) -> u64 {
+        let choice: f64 = random.random();
+        if choice < self.miss_share {
+            return random.random_range(self.key_count..u64::MAX);
+        }
+        let is_hot = choice < self.miss_share + self.hot_key_share;
+        let rank = if is_hot { 1 } else { self.ranks.sample(random) as u128 };
+        (rank * RANK_MULTIPLIER % u128::from(self.key_count)) as u64
+    }
+}
