@@ -1,0 +1,104 @@
+//! The fragments on this node's disk: at most one of each pack.
+//!
+//! A table maps each pack to its fragment's hash. An entry is written before its fragment, and both
+//! are synced before the fragment is acknowledged. The scrub repairs either from the other.
+
+use crate::coding::Fragment;
+use crate::state::{decode_record, open_table, put_record, visit_records};
+use hashfold_model::{Hash, Object};
+use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions, Result, Table, Update};
+use hashfold_transport::Tasks;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FragmentRecord {
+    pub hash: Hash,
+    pub index: usize,
+    /// The fragment is deleted when the pack horizon passes this time.
+    pub renewed_at_ms: u64,
+}
+
+#[derive(Clone)]
+pub struct FragmentStore {
+    pub table: Table,
+    /// Separate from the node's objects, so that replication does not copy fragments.
+    pub objects: ObjectStore,
+}
+
+impl FragmentStore {
+    pub fn open(disk: Arc<dyn Disk>, tasks: &Tasks) -> Result<Self> {
+        let name = "fragments".into();
+        let options = ObjectStoreOptions { name, memory_cache_bytes: 0, ..Default::default() };
+        let objects = ObjectStore::open(disk.clone(), options, tasks)?;
+        Ok(Self { table: open_table(disk, "fragment_records", tasks)?, objects })
+    }
+
+    pub fn find_record(&self, pack: &Hash) -> Result<Option<FragmentRecord>> {
+        Ok(decode_record(self.table.get(pack)?.as_deref()))
+    }
+
+    pub fn list_records(&self) -> Result<Vec<(Hash, FragmentRecord)>> {
+        let mut records = Vec::new();
+        visit_records(&self.table, |page| {
+            records.extend(page);
+            Ok(())
+        })?;
+        Ok(records)
+    }
+
+    /// Returns whether `object` is a fragment, and is now synced.
+    pub async fn insert_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
+        let Some(Fragment { layout, index, .. }) = Fragment::parse(object.bytes()) else {
+            return Ok(false);
+        };
+        self.table.update_batch(&[layout.pack], |_, value| {
+            let old_time_ms =
+                decode_record(value).map_or(0, |old: FragmentRecord| old.renewed_at_ms);
+            let renewed_at_ms = renewed_at_ms.max(old_time_ms);
+            put_record(&FragmentRecord { hash: object.handle().hash, index, renewed_at_ms })
+        })?;
+        tokio::try_join!(biased; self.objects.insert_durable(vec![(object, 0)]), self.table.sync())?;
+        Ok(true)
+    }
+
+    /// Blocks.
+    pub fn read_fragment(&self, pack: &Hash) -> Result<Option<Object>> {
+        self.find_record(pack)?.map_or(Ok(None), |record| self.objects.read_object(&record.hash))
+    }
+
+    /// Returns whether each pack's fragment is here, and is now kept until `renewed_at_ms`.
+    pub async fn renew_fragments(&self, packs: &[Hash], renewed_at_ms: u64) -> Result<Vec<bool>> {
+        let mut is_renewed = vec![false; packs.len()];
+        self.table.update_batch(packs, |index, value| {
+            match decode_record::<FragmentRecord>(value) {
+                Some(record) if self.objects.is_durable(&record.hash) => {
+                    is_renewed[index] = true;
+                    let renewed_at_ms = renewed_at_ms.max(record.renewed_at_ms);
+                    put_record(&FragmentRecord { renewed_at_ms, ..record })
+                }
+                _ => Update::Keep,
+            }
+        })?;
+        self.table.sync().await.map(|()| is_renewed)
+    }
+
+    /// Blocks.
+    pub fn remove_expired_fragments(&self, horizon_ms: u64) -> Result<()> {
+        visit_records(&self.table, |page: Vec<(Hash, FragmentRecord)>| {
+            let packs: Vec<Hash> = page.iter().map(|(pack, _)| *pack).collect();
+            let mut hashes = Vec::new();
+            // The time is read again here, so that a concurrent renewal is not undone.
+            self.table.update_batch(&packs, |_, value| {
+                match decode_record::<FragmentRecord>(value) {
+                    Some(record) if record.renewed_at_ms < horizon_ms => {
+                        hashes.push(record.hash);
+                        Update::Delete
+                    }
+                    _ => Update::Keep,
+                }
+            })?;
+            self.objects.remove_objects(&hashes)
+        })
+    }
+}

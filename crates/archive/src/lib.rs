@@ -1,0 +1,140 @@
+//! Packs: the inputs of accepted jobs, erasure-coded across all voters (invariant I10).
+//!
+//! One holder of each object, its *packer*, batches objects into packs and sends one fragment to
+//! every node. A job's [`Coverage`] names a manifest of its packs, so the control log needs no
+//! entry for a pack. `docs/storage.md` describes the protocol.
+
+mod background;
+mod coding;
+mod expiry;
+mod fragments;
+mod manifest;
+mod packer;
+mod protect;
+mod requirement;
+mod restore;
+mod scrub;
+mod state;
+mod transfer;
+
+pub use background::PauseGuard;
+
+use hashfold_control::Control;
+use hashfold_model::{Coverage, Hash, TenantId};
+use hashfold_replication::{Location, Replication};
+use hashfold_store::{Disk, ObjectStore};
+use hashfold_transport::{Tasks, Transport};
+use serde::{Deserialize, Serialize};
+use state::State;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ArchiveOptions {
+    /// The wall-clock time at the start. A wrong value costs space or repacking, never a pack
+    /// that an unfinished job needs.
+    pub started_at_ms: u64,
+    /// A pack expires between half and all of this time after the last job that names it began,
+    /// and never before that job ends.
+    pub retention: Duration,
+    /// The pause between two verifications of all local fragments.
+    pub scrub_interval: Duration,
+}
+
+impl ArchiveOptions {
+    pub fn new(started_at_ms: u64) -> Self {
+        let day = Duration::from_secs(24 * 3600);
+        Self { started_at_ms, retention: 8 * day, scrub_interval: day }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ArchiveError {
+    /// The operation is safe to repeat, and keeps its progress.
+    #[error("too few nodes are reachable or have free space")]
+    Unavailable,
+    #[error("no reachable replica or pack has object {0}")]
+    Missing(Hash),
+}
+
+impl From<hashfold_store::Error> for ArchiveError {
+    fn from(error: hashfold_store::Error) -> Self {
+        tracing::warn!(%error, "the archive's local storage failed");
+        Self::Unavailable
+    }
+}
+
+type Result<T> = std::result::Result<T, ArchiveError>;
+
+/// One node's access to the packs. Every method is cancel-safe.
+#[derive(Clone)]
+pub struct Archive {
+    state: Arc<State>,
+}
+
+impl Archive {
+    pub fn start(
+        options: ArchiveOptions,
+        disk: Arc<dyn Disk>,
+        store: Arc<ObjectStore>,
+        replication: Replication,
+        control: Control,
+        transport: Transport,
+        tasks: Tasks,
+    ) -> hashfold_store::Result<Self> {
+        let state = Arc::new(State {
+            fragments: fragments::FragmentStore::open(disk.clone(), &tasks)?,
+            packer: packer::Packer::open(disk, &tasks)?,
+            background: background::BackgroundQueue::default(),
+            restorer: restore::Restorer::default(),
+            view: control.subscribe_view(),
+            started_at: tokio::time::Instant::now(),
+            options,
+            store,
+            replication,
+            control,
+            transport,
+            tasks,
+        });
+        transfer::register_handlers(&state);
+        protect::register_handlers(&state);
+        restore::register_handlers(&state);
+        background::start_tasks(&state);
+        state.tasks.spawn(state.clone().run_expiry());
+        state.tasks.spawn(state.clone().run_scrub());
+        Ok(Self { state })
+    }
+
+    /// Makes `roots`, with everything that a tree reaches, survive the loss of any minority. The
+    /// coverage is valid for the current voters and, if possible, after pending membership
+    /// changes. Objects that are already packed cost one index lookup each.
+    pub async fn protect_objects(
+        &self,
+        tenant: TenantId,
+        roots: Vec<Location>,
+    ) -> Result<Coverage> {
+        self.state.protect_objects(tenant, roots).await
+    }
+
+    /// Decodes objects that `coverage` covers, and stores their replicas, records and grants again.
+    /// It needs only a majority of the voters. After `Missing`, the other objects are restored.
+    pub async fn restore_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<()> {
+        self.state.restore_objects(coverage, tenant, hashes).await
+    }
+
+    /// Suspends this node's packing of uploads while the guard lives. Packing that
+    /// [`protect_objects`](Self::protect_objects) requests continues.
+    pub fn pause_background_packing(&self) -> PauseGuard {
+        self.state.background.pause()
+    }
+
+    /// The size of the fragments on this node's disk.
+    pub fn get_fragment_bytes(&self) -> u64 {
+        self.state.fragments.objects.get_usage().durable_bytes
+    }
+}

@@ -1,0 +1,306 @@
+//! Packs the objects for which this node is the packer, and remembers where they are.
+//!
+//! The index is never needed to restore an object. Losing it only causes repacking, so nothing
+//! waits for it to be synced.
+
+use crate::coding::Piece;
+use crate::manifest::{Listing, shorten_hash};
+use crate::requirement::{PackStatus, Requirement};
+use crate::state::{State, decode_record, encode_record, open_table, visit_records};
+use crate::{ArchiveError, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_model::{Hash, Kind, Map};
+use hashfold_replication::{Location, TransferMeter};
+use hashfold_store::{CHUNK_BYTES, Disk, Table};
+use hashfold_transport::Tasks;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The most object bytes that a node packs at once, and so the largest pack of blobs. At 1,000
+/// nodes a fragment then has 73 KiB, which outweighs the cost of its message.
+pub const BATCH_BYTES: u64 = 32 << 20;
+/// About the size of a piece's header.
+const PIECE_OVERHEAD_BYTES: u64 = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Input {
+    pub location: Location,
+    /// The length of the object's bytes, which for a tree differs from its size.
+    pub length: u64,
+}
+
+impl Input {
+    pub fn hash(&self) -> Hash {
+        self.location.handle.hash
+    }
+
+    pub fn get_weight(&self) -> u64 {
+        self.length.saturating_add(PIECE_OVERHEAD_BYTES)
+    }
+}
+
+/// Packs that together hold some objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub listings: Vec<Listing>,
+    /// The maximum over the packs.
+    pub required_count: usize,
+    /// The minimum over the packs.
+    pub renewed_at_ms: u64,
+}
+
+impl Receipt {
+    pub fn new(renewed_at_ms: u64) -> Self {
+        Self { listings: Vec::new(), required_count: 0, renewed_at_ms }
+    }
+
+    pub fn include_pack(&mut self, requirement: &Requirement, status: &PackStatus) {
+        self.required_count = self.required_count.max(requirement.get_required_count(status));
+        self.renewed_at_ms = self.renewed_at_ms.min(status.renewed_at_ms);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.listings.extend(other.listings);
+        self.required_count = self.required_count.max(other.required_count);
+        self.renewed_at_ms = self.renewed_at_ms.min(other.renewed_at_ms);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum IndexRecord {
+    /// Under an object's hash: the packs that hold it.
+    Object(Vec<Hash>),
+    /// Under a pack's name.
+    Pack(PackStatus),
+}
+
+pub struct Packer {
+    index: Table,
+    /// Held for one batch. It bounds memory, keeps concurrent requests from packing an object
+    /// twice, and lets a small request pass between the batches of a large one.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Packer {
+    pub fn open(disk: Arc<dyn Disk>, tasks: &Tasks) -> hashfold_store::Result<Self> {
+        Ok(Self { index: open_table(disk, "packs", tasks)?, turn: Default::default() })
+    }
+
+    fn read_statuses(&self, packs: &[Hash]) -> hashfold_store::Result<Map<Hash, PackStatus>> {
+        let mut statuses = Map::default();
+        self.index.read_batch(packs, |index, value| {
+            if let Some(IndexRecord::Pack(status)) = decode_record(value) {
+                statuses.insert(packs[index], status);
+            }
+        })?;
+        Ok(statuses)
+    }
+
+    fn write_records(&self, records: impl Iterator<Item = (Hash, IndexRecord)>) -> Result<()> {
+        let values: Vec<_> = records.map(|(key, record)| (key, encode_record(&record))).collect();
+        let entries: Vec<_> = values.iter().map(|(key, value)| (*key, Some(&value[..]))).collect();
+        Ok(self.index.write_batch(&entries)?)
+    }
+
+    /// Groups `inputs` by their packs. Those that were never packed have an empty list.
+    fn group_by_packs(&self, inputs: Vec<Input>) -> Result<BTreeMap<Vec<Hash>, Vec<Input>>> {
+        let hashes: Vec<Hash> = inputs.iter().map(Input::hash).collect();
+        let (mut groups, mut inputs) = (BTreeMap::<_, Vec<_>>::new(), inputs.into_iter());
+        self.index.read_batch(&hashes, |_, value| {
+            let packs = match decode_record(value) {
+                Some(IndexRecord::Object(packs)) => packs,
+                _ => Vec::new(),
+            };
+            groups.entry(packs).or_default().extend(inputs.next());
+        })?;
+        Ok(groups)
+    }
+
+    /// Blocks. Forgets the packs that have expired, and their objects.
+    pub fn remove_expired_records(&self, horizon_ms: u64) -> hashfold_store::Result<()> {
+        let is_expired = |status: &PackStatus| status.renewed_at_ms < horizon_ms;
+        visit_records(&self.index, |page| {
+            let mut deletions = Vec::new();
+            for (key, record) in page {
+                let is_obsolete = match record {
+                    IndexRecord::Pack(status) => is_expired(&status),
+                    IndexRecord::Object(packs) => {
+                        self.read_statuses(&packs)?.values().all(is_expired)
+                    }
+                };
+                deletions.extend(is_obsolete.then_some((key, None)));
+            }
+            self.index.write_batch(&deletions)
+        })
+    }
+}
+
+/// Splits `inputs` into consecutive groups of at most `max_bytes`, or of one larger object.
+pub fn split_inputs(inputs: Vec<Input>, max_bytes: u64) -> Vec<Vec<Input>> {
+    let (mut groups, mut group_bytes) = (Vec::<Vec<Input>>::new(), 0u64);
+    for input in inputs {
+        group_bytes = group_bytes.saturating_add(input.get_weight());
+        match groups.last_mut() {
+            Some(group) if group_bytes <= max_bytes => group.push(input),
+            _ => {
+                group_bytes = input.get_weight();
+                groups.push(vec![input]);
+            }
+        }
+    }
+    groups
+}
+
+/// The contents of one pack.
+enum PackPlan<'a> {
+    Objects(&'a [Input]),
+    BlobRange { blob: &'a Location, offset: u64, length: u64 },
+}
+
+fn plan_packs(group: &[Input], pack_bytes: u64) -> Vec<PackPlan<'_>> {
+    match group {
+        [Input { location: blob, length }]
+            if blob.handle.kind == Kind::Blob && *length > pack_bytes =>
+        {
+            let offsets = (0..*length).step_by(pack_bytes as usize);
+            offsets.map(|offset| PackPlan::BlobRange { blob, offset, length: pack_bytes }).collect()
+        }
+        _ => vec![PackPlan::Objects(group)],
+    }
+}
+
+impl State {
+    /// Returns packs that meet `requirement` and hold all `inputs`, creating those that it must.
+    pub async fn pack_objects(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        inputs: Vec<Input>,
+    ) -> Result<Receipt> {
+        let mut receipt = Receipt::new(self.get_renewal_time_ms());
+        let unpacked = self.collect_packed(requirement, inputs, &mut receipt).await?;
+        for batch in split_inputs(unpacked, BATCH_BYTES) {
+            let _turn = self.packer.turn.lock().await;
+            let batch = self.collect_packed(requirement, batch, &mut receipt).await?;
+            self.pack_batch(requirement, batch, &mut receipt).await?;
+        }
+        let index = self.packer.index.clone();
+        self.tasks.spawn(async move { _ = index.sync().await.map_err(ArchiveError::from) });
+        Ok(receipt)
+    }
+
+    /// Adds the inputs that are in sufficient packs to `receipt`, and returns the others.
+    async fn collect_packed(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        inputs: Vec<Input>,
+        receipt: &mut Receipt,
+    ) -> Result<Vec<Input>> {
+        let state = self.clone();
+        let groups = self.tasks.run_blocking(move || state.packer.group_by_packs(inputs)).await?;
+        let packs: Vec<Hash> = groups.keys().flatten().copied().collect();
+        let mut statuses = self.packer.read_statuses(&packs)?;
+        statuses.retain(|_, status| requirement.is_met_by(status));
+
+        let half_retention_ms = self.options.retention.as_millis() as u64 / 2;
+        let min_renewed_at_ms = self.get_clock_ms().saturating_sub(half_retention_ms);
+        let min_renewed_at_ms = min_renewed_at_ms.max(self.control.get_pack_horizon_ms());
+        let mut old_packs: Vec<_> =
+            statuses.extract_if(|_, status| status.renewed_at_ms < min_renewed_at_ms).collect();
+        if !old_packs.is_empty() {
+            self.renew_packs(requirement, &mut old_packs).await;
+            old_packs.retain(|(_, status)| requirement.is_met_by(status));
+            let records = old_packs.iter().map(|(pack, s)| (*pack, IndexRecord::Pack(s.clone())));
+            self.packer.write_records(records)?;
+            statuses.extend(old_packs);
+        }
+
+        let mut unpacked = Vec::new();
+        for (packs, inputs) in groups {
+            if packs.is_empty() || !packs.iter().all(|pack| statuses.contains_key(pack)) {
+                unpacked.extend(inputs);
+                continue;
+            }
+            packs.iter().for_each(|pack| receipt.include_pack(requirement, &statuses[pack]));
+            let objects = inputs.iter().map(|input| shorten_hash(&input.hash())).collect();
+            receipt.listings.push(Listing { packs, objects });
+        }
+        Ok(unpacked)
+    }
+
+    async fn pack_batch(
+        &self,
+        requirement: &Requirement,
+        inputs: Vec<Input>,
+        receipt: &mut Receipt,
+    ) -> Result<()> {
+        let data_count =
+            requirement.choose_data_count(self.list_available_disks(requirement).len());
+        // Fragments of less than a chunk share segment files and syncs on their holders.
+        let chunk_count = data_count.ok_or(ArchiveError::Unavailable)? as u64 * 7 / 8;
+        let pack_bytes = (chunk_count * CHUNK_BYTES).clamp(CHUNK_BYTES, BATCH_BYTES);
+        // The fragments in flight have about three times `BATCH_BYTES`, unless one pack has more.
+        let fragment_bytes = pack_bytes * requirement.disks.len() as u64 / (chunk_count + 1);
+        let concurrency = (3 * BATCH_BYTES / fragment_bytes.max(1)).max(1) as usize;
+
+        let groups = split_inputs(inputs, pack_bytes);
+        let mut creations = Vec::new();
+        for (group_index, group) in groups.iter().enumerate() {
+            creations.extend(plan_packs(group, pack_bytes).into_iter().map(|plan| async move {
+                let (pack, status) =
+                    self.create_pack(requirement, self.load_pieces(plan).await?).await?;
+                Ok::<_, ArchiveError>((group_index, pack, status))
+            }));
+        }
+        let mut creations = stream::iter(creations).buffered(concurrency);
+        let mut packs_by_group = vec![Vec::new(); groups.len()];
+        while let Some((group_index, pack, status)) = creations.try_next().await? {
+            receipt.include_pack(requirement, &status);
+            self.packer.write_records([(pack, IndexRecord::Pack(status))].into_iter())?;
+            packs_by_group[group_index].push(pack);
+        }
+        for (group, packs) in groups.iter().zip(packs_by_group) {
+            let records =
+                group.iter().map(|input| (input.hash(), IndexRecord::Object(packs.clone())));
+            self.packer.write_records(records)?;
+            let objects = group.iter().map(|input| shorten_hash(&input.hash())).collect();
+            receipt.listings.push(Listing { packs, objects });
+        }
+        Ok(())
+    }
+
+    /// Reads the local copies, or fetches those that this node lacks.
+    async fn load_pieces(&self, plan: PackPlan<'_>) -> Result<Vec<Piece>> {
+        let (store, meter) = (self.store.clone(), TransferMeter::default());
+        let find_position = move |hash: &Hash| {
+            store.find_replica(hash).map_or(hash.get_prefix(), |replica| replica.position)
+        };
+        let inputs = match plan {
+            PackPlan::Objects(inputs) => inputs,
+            PackPlan::BlobRange { blob, offset, length } => {
+                let bytes = self.replication.read_range(blob, offset, length, &meter).await;
+                let bytes = bytes.map_err(|missing| ArchiveError::Missing(missing.0))?;
+                let position = find_position(&blob.handle.hash);
+                return Ok(vec![Piece { handle: blob.handle, position, bytes }]);
+            }
+        };
+        let hashes: Vec<Hash> = inputs.iter().map(Input::hash).collect();
+        let _pins: Vec<_> = hashes.iter().map(|hash| self.store.pin(*hash)).collect();
+        let absent = inputs.iter().filter(|input| self.store.find_handle(&input.hash()).is_none());
+        let absent: Vec<Location> = absent.map(|input| input.location.clone()).collect();
+        if !absent.is_empty() {
+            let results = self.replication.fetch_objects(absent, &meter).await;
+            results
+                .into_iter()
+                .try_for_each(|r| r.map_err(|missing| ArchiveError::Missing(missing.0)))?;
+        }
+        let store = self.store.clone();
+        let read_piece = move |hash: &Hash| {
+            // A damaged copy has been dropped, so the next attempt fetches another.
+            let object = store.read_object(hash)?.ok_or(ArchiveError::Unavailable)?;
+            let (handle, bytes) = (object.handle(), object.bytes().clone());
+            Ok(Piece { handle, position: find_position(hash), bytes })
+        };
+        self.tasks.run_blocking(move || hashes.iter().map(read_piece).collect()).await
+    }
+}

@@ -1,0 +1,244 @@
+//! Builds a job's coverage: asks each object's packer for its packs, and packs the manifest.
+
+use crate::coding::Piece;
+use crate::manifest::Manifest;
+use crate::packer::{Input, Receipt};
+use crate::requirement::Requirement;
+use crate::{ArchiveError, Result, state::State};
+use futures::{StreamExt, future::join_all, stream};
+use hashfold_model::{
+    Coverage, DiskId, Hash, Kind, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex, NodeList,
+    Object, REPLICA_COUNT, Set, TenantId, Tree,
+};
+use hashfold_replication::{Location, PersistError, TransferMeter};
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A packer that dies fails its call at once, so this bounds only a packer that is stuck.
+const PACKING_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_INLINE_MANIFEST_BYTES: usize = 2048;
+/// Each failed attempt excludes packers. After all holders, this node packs an object itself.
+const ATTEMPT_COUNT: usize = REPLICA_COUNT + 2;
+const TREE_READ_CONCURRENCY: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct PackObjects {
+    requirement: Requirement,
+    inputs: Vec<Input>,
+}
+
+impl Rpc for PackObjects {
+    const METHOD: u16 = 310;
+    const LANE: Lane = Lane::Small;
+    type Reply = Result<Receipt>;
+}
+
+pub fn register_handlers(state: &Arc<State>) {
+    state.register(|state, request: PackObjects| async move {
+        state.pack_objects(&request.requirement, request.inputs).await
+    });
+}
+
+/// Rendezvous hashing, so that every caller picks the same holder whatever their order.
+fn select_packer(location: &Location, candidates: &Set<NodeIndex>) -> Option<NodeIndex> {
+    let compute_rank = |node: &NodeIndex| {
+        let value = location.handle.hash.get_prefix() ^ u64::from(*node);
+        let value = value.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (value ^ value >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+    };
+    location.holders.iter().copied().filter(|n| candidates.contains(n)).max_by_key(compute_rank)
+}
+
+impl State {
+    pub fn group_by_packer(
+        &self,
+        inputs: Vec<Input>,
+        excluded_nodes: &Set<NodeIndex>,
+    ) -> BTreeMap<NodeIndex, Vec<Input>> {
+        let view = self.get_view();
+        let nodes = view.members().iter().map(|member| member.index);
+        let candidates: Set<NodeIndex> =
+            nodes.filter(|n| self.is_available(&view, *n) && !excluded_nodes.contains(n)).collect();
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for input in inputs {
+            let packer = select_packer(&input.location, &candidates);
+            groups
+                .entry(packer.unwrap_or(self.transport.get_local_index()))
+                .or_default()
+                .push(input);
+        }
+        groups
+    }
+
+    pub async fn protect_objects(
+        &self,
+        tenant: TenantId,
+        roots: Vec<Location>,
+    ) -> Result<Coverage> {
+        if roots.is_empty() {
+            return Ok(Coverage::Empty);
+        }
+        let (voters, pending_voters) =
+            (self.control.get_voters(), self.control.get_pending_voters());
+        if pending_voters != voters {
+            // A membership change that cannot be covered waits; the job does not.
+            match self.cover_objects(tenant, roots.clone(), &voters, &pending_voters).await {
+                Err(ArchiveError::Unavailable) => {}
+                result => return result,
+            }
+        }
+        self.cover_objects(tenant, roots, &voters, &voters).await
+    }
+
+    async fn cover_objects(
+        &self,
+        tenant: TenantId,
+        roots: Vec<Location>,
+        voters: &[DiskId],
+        pending_voters: &[DiskId],
+    ) -> Result<Coverage> {
+        if voters.len().max(pending_voters.len()) <= MAX_VOTERS_WITHOUT_PACKS {
+            return self.cover_with_replicas(tenant, roots, voters).await;
+        }
+        let requirement = Requirement::new(&self.get_view(), voters, pending_voters);
+        let target_count = self.list_available_disks(&requirement).len();
+        requirement.choose_data_count(target_count).ok_or(ArchiveError::Unavailable)?;
+        let mut receipt = self.request_packs(&requirement, self.expand_trees(roots).await?).await?;
+        let mut manifest = Manifest::Listings(std::mem::take(&mut receipt.listings)).encode();
+        if manifest.len() > MAX_INLINE_MANIFEST_BYTES {
+            let object = Object::from_blob(manifest);
+            let piece =
+                Piece { handle: object.handle(), position: 0, bytes: object.bytes().clone() };
+            let (pack, status) = self.create_pack(&requirement, vec![piece]).await?;
+            receipt.include_pack(&requirement, &status);
+            manifest = Manifest::Packed { pack, hash: object.handle().hash }.encode();
+        }
+        Ok(Coverage::Packs {
+            holders: requirement.disks,
+            required_count: receipt.required_count as u32,
+            renewed_at_ms: receipt.renewed_at_ms,
+            manifest: manifest.into(),
+        })
+    }
+
+    /// A record's holders are trusted only while no member has lost a disk or is leaving.
+    /// Otherwise the replicas are confirmed, and completed if repair has not done so yet.
+    async fn cover_with_replicas(
+        &self,
+        tenant: TenantId,
+        mut roots: Vec<Location>,
+        voters: &[DiskId],
+    ) -> Result<Coverage> {
+        let view = self.get_view();
+        let mut disks = voters.to_vec();
+        disks.retain(|(node, incarnation)| {
+            let member = view.find_member(*node);
+            member.is_some_and(|m| m.role == MemberRole::Voter && m.incarnation == *incarnation)
+        });
+        // A gap in the indexes means that a member was removed.
+        let is_unchanged = voters.iter().zip(0..).all(|(voter, index)| *voter == (index, 0));
+        if is_unchanged && disks == voters {
+            roots.retain(|root| root.holders.iter().any(|node| *node as usize >= voters.len()));
+        }
+        if !roots.is_empty() {
+            for result in self.replication.confirm_objects(tenant, roots).await {
+                result.map_err(|error| match error {
+                    PersistError::Missing(handle) => ArchiveError::Missing(handle.hash),
+                    PersistError::Unavailable => ArchiveError::Unavailable,
+                })?;
+            }
+        }
+        // A member that was promoted meanwhile may hold one of the confirmed replicas.
+        if self.control.get_voters() != voters {
+            return Err(ArchiveError::Unavailable);
+        }
+        Ok(Coverage::Replicas { disks })
+    }
+
+    /// Lists the distinct objects that `roots` reach, with their holders.
+    async fn expand_trees(&self, roots: Vec<Location>) -> Result<Vec<Input>> {
+        let mut seen_hashes = Set::with_capacity_and_hasher(roots.len(), Default::default());
+        let (mut inputs, mut level) = (Vec::with_capacity(roots.len()), roots);
+        let meter = TransferMeter::default();
+        while !level.is_empty() {
+            level.retain(|location| seen_hashes.insert(location.handle.hash));
+            self.fill_missing_holders(&mut level).await;
+            let mut reads = Vec::new();
+            for location in std::mem::take(&mut level) {
+                if location.handle.kind == Kind::Blob {
+                    inputs.push(Input { length: location.handle.size, location });
+                    continue;
+                }
+                let (hash, holders) = (location.handle.hash, location.holders.clone());
+                let read = self.replication.fetch_by_hash(hash, holders, &meter);
+                reads.push(async move { (location, read.await) });
+            }
+            let mut reads = stream::iter(reads).buffered(TREE_READ_CONCURRENCY);
+            while let Some((location, object)) = reads.next().await {
+                let object = object.map_err(|missing| ArchiveError::Missing(missing.0))?;
+                inputs.push(Input { location, length: object.bytes().len() as u64 });
+                if object.handle().kind == Kind::Tree {
+                    let tree = Tree::decode(object.bytes()).expect("an object's encoding is valid");
+                    let handles = tree.entries().iter().map(|entry| entry.handle);
+                    level.extend(
+                        handles.map(|handle| Location { handle, holders: NodeList::new() }),
+                    );
+                }
+            }
+        }
+        Ok(inputs)
+    }
+
+    async fn fill_missing_holders(&self, locations: &mut [Location]) {
+        let unknown: Vec<_> = locations.iter_mut().filter(|l| l.holders.is_empty()).collect();
+        let hashes: Vec<Hash> = unknown.iter().map(|location| location.handle.hash).collect();
+        if !hashes.is_empty() {
+            let results = self.replication.locate_objects(None, &hashes).await;
+            for (location, result) in unknown.into_iter().zip(results) {
+                location.holders = result.map(|found| found.holders).unwrap_or_default();
+            }
+        }
+    }
+
+    async fn request_packs(
+        &self,
+        requirement: &Requirement,
+        mut inputs: Vec<Input>,
+    ) -> Result<Receipt> {
+        let mut receipt = Receipt::new(self.get_renewal_time_ms());
+        let mut failed_nodes = Set::default();
+        for _ in 0..ATTEMPT_COUNT {
+            let groups = self.group_by_packer(std::mem::take(&mut inputs), &failed_nodes);
+            let replies = join_all(groups.iter().map(|(node, inputs)| {
+                let request =
+                    PackObjects { requirement: requirement.clone(), inputs: inputs.clone() };
+                self.transport.call(*node, request, PACKING_TIMEOUT)
+            }))
+            .await;
+            let mut failed_count = 0;
+            let group_count = groups.len();
+            for ((node, group), reply) in groups.into_iter().zip(replies) {
+                match reply {
+                    Ok(Ok(part)) => receipt.merge(part),
+                    Ok(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
+                    Ok(Err(ArchiveError::Unavailable)) | Err(_) => {
+                        failed_count += 1;
+                        failed_nodes.insert(node);
+                        inputs.extend(group);
+                    }
+                }
+            }
+            if inputs.is_empty() {
+                return Ok(receipt);
+            }
+            // When most packers fail, the fault is not theirs, and others would fail too.
+            if failed_count > REPLICA_COUNT.max(group_count / 2) {
+                break;
+            }
+        }
+        Err(ArchiveError::Unavailable)
+    }
+}

@@ -1,0 +1,175 @@
+//! Restores objects from packs. The decoding is spread over the available nodes.
+
+use crate::coding::Piece;
+use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
+use crate::{ArchiveError, Result, state::State};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use hashfold_model::{Coverage, Hash, Kind, Map, NodeIndex, Object, Set, TenantId};
+use hashfold_transport::{Lane, Rpc};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+/// A node that dies fails its call at once, so this bounds only a node that is stuck.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(3600);
+const CONCURRENT_DECODE_COUNT: usize = 2;
+const ATTEMPT_COUNT: usize = 3;
+
+pub struct Restorer {
+    decode_permits: Semaphore,
+    /// The last packed manifest, since a job restores in several calls.
+    manifest: Mutex<Option<(Hash, Arc<Vec<Listing>>)>>,
+}
+
+impl Default for Restorer {
+    fn default() -> Self {
+        Self { decode_permits: Semaphore::new(CONCURRENT_DECODE_COUNT), manifest: Mutex::default() }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RestoreObjects {
+    tenant: TenantId,
+    /// As in a [`Listing`].
+    packs: Vec<Hash>,
+    hashes: Set<Hash>,
+}
+
+impl Rpc for RestoreObjects {
+    const METHOD: u16 = 320;
+    const LANE: Lane = Lane::Small;
+    /// The hashes that were in the packs, and are restored.
+    type Reply = Result<Vec<Hash>>;
+}
+
+pub fn register_handlers(state: &Arc<State>) {
+    state.register(|state, request: RestoreObjects| async move {
+        let _permit = state.restorer.decode_permits.acquire().await;
+        state.restore_from_packs(request).await
+    });
+}
+
+impl State {
+    pub async fn restore_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<()> {
+        let Some(first_hash) = hashes.first() else { return Ok(()) };
+        let Coverage::Packs { manifest, .. } = coverage else {
+            return Err(ArchiveError::Missing(*first_hash));
+        };
+        let mut candidates = Map::<ShortHash, Vec<Hash>>::default();
+        hashes
+            .iter()
+            .for_each(|hash| candidates.entry(shorten_hash(hash)).or_default().push(*hash));
+        let listings = self.read_listings(manifest).await?;
+        let mut hashes_by_packs = BTreeMap::<&[Hash], Set<Hash>>::new();
+        for listing in listings.iter() {
+            for matches in listing.objects.iter().filter_map(|object| candidates.get(object)) {
+                hashes_by_packs.entry(&listing.packs).or_default().extend(matches);
+            }
+        }
+
+        let view = self.get_view();
+        let mut nodes: Vec<NodeIndex> = view.members().iter().map(|member| member.index).collect();
+        nodes.retain(|node| self.is_available(&view, *node));
+        let mut requests = Vec::new();
+        for (packs, hashes) in hashes_by_packs {
+            let request = RestoreObjects { tenant, packs: packs.to_vec(), hashes };
+            requests.push(self.delegate_restoration(request, &nodes, requests.len()));
+        }
+        let concurrency = CONCURRENT_DECODE_COUNT * nodes.len().max(1);
+        let results: Vec<_> = stream::iter(requests).buffer_unordered(concurrency).collect().await;
+        let mut restored_hashes = Set::default();
+        for result in results {
+            restored_hashes.extend(result?);
+        }
+        let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
+        missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
+    }
+
+    /// Asks the reachable `nodes` in turn from `first_index`, and this node last.
+    async fn delegate_restoration(
+        &self,
+        request: RestoreObjects,
+        nodes: &[NodeIndex],
+        first_index: usize,
+    ) -> Result<Vec<Hash>> {
+        let (before, after) = nodes.split_at(first_index % nodes.len().max(1));
+        let mut candidates = after.iter().chain(before);
+        for attempt in 1..=ATTEMPT_COUNT {
+            let node = candidates.find(|node| self.transport.is_reachable(**node));
+            let node = node.copied().filter(|_| attempt < ATTEMPT_COUNT);
+            let node = node.unwrap_or(self.transport.get_local_index());
+            if let Ok(Ok(hashes)) =
+                self.transport.call(node, request.clone(), RESTORE_TIMEOUT).await
+            {
+                return Ok(hashes);
+            }
+        }
+        Err(ArchiveError::Unavailable)
+    }
+
+    async fn read_listings(&self, manifest: &[u8]) -> Result<Arc<Vec<Listing>>> {
+        let (pack, hash) = match Manifest::decode(manifest).ok_or(ArchiveError::Unavailable)? {
+            Manifest::Listings(listings) => return Ok(Arc::new(listings)),
+            Manifest::Packed { pack, hash } => (pack, hash),
+        };
+        if let Some((_, listings)) =
+            self.restorer.manifest.lock().clone().filter(|(h, _)| *h == hash)
+        {
+            return Ok(listings);
+        }
+        let bytes = self.read_pieces(pack).await?.pop().map(|piece| piece.bytes);
+        let bytes = bytes.filter(|bytes| Kind::Blob.hash_bytes(bytes) == hash);
+        let Some(Manifest::Listings(listings)) = bytes.as_deref().and_then(Manifest::decode) else {
+            return Err(ArchiveError::Unavailable);
+        };
+        Ok(self.restorer.manifest.lock().insert((hash, Arc::new(listings))).1.clone())
+    }
+
+    /// Every object is verified against its hash before it is stored.
+    async fn restore_from_packs(&self, request: RestoreObjects) -> Result<Vec<Hash>> {
+        let Some((first_pack, other_packs)) = request.packs.split_first() else {
+            return Ok(Vec::new());
+        };
+        let mut pieces = self.read_pieces(*first_pack).await?;
+        pieces.retain(|piece| request.hashes.contains(&piece.handle.hash));
+        let hashes = pieces.iter().map(|piece| piece.handle.hash).collect();
+        let result = if !other_packs.is_empty()
+            && let Some(first) = pieces.pop()
+        {
+            let rest = stream::iter(other_packs.to_vec()).then(|pack| self.read_blob_range(pack));
+            let body = stream::iter([Ok(first.bytes)]).chain(rest);
+            let hash = Some(first.handle.hash);
+            self.replication
+                .store_stream(request.tenant, first.position, hash, body)
+                .await
+                .map(drop)
+        } else {
+            let verify = |Piece { handle, position, bytes }| {
+                let object = Object::new(handle.kind, bytes).ok();
+                Some((object.filter(|object| object.handle() == handle)?, position))
+            };
+            let verify_all = move || pieces.into_iter().map(verify).collect::<Option<Vec<_>>>();
+            let objects =
+                self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?;
+            self.replication.restore_objects(request.tenant, objects).await
+        };
+        result.map(|()| hashes).map_err(|error| {
+            tracing::warn!(%error, pack = %first_pack, "cannot store restored objects");
+            ArchiveError::Unavailable
+        })
+    }
+
+    async fn read_blob_range(&self, pack: Hash) -> std::io::Result<Bytes> {
+        let mut pieces = self.read_pieces(pack).await.map_err(std::io::Error::other)?;
+        Ok(pieces.pop().map(|piece| piece.bytes).unwrap_or_default())
+    }
+}

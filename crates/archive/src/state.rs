@@ -1,0 +1,95 @@
+//! The state that all parts of the archive share.
+
+use crate::ArchiveOptions;
+use crate::background::BackgroundQueue;
+use crate::fragments::FragmentStore;
+use crate::packer::Packer;
+use crate::restore::Restorer;
+use hashfold_control::Control;
+use hashfold_model::{ClusterView, Hash, NodeIndex, wire};
+use hashfold_replication::Replication;
+use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
+use hashfold_transport::{Rpc, Tasks, Transport};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+const RECORD_VERSION: u8 = 1;
+const SCAN_LIMIT: usize = 4096;
+
+pub struct State {
+    pub options: ArchiveOptions,
+    pub started_at: Instant,
+    pub store: Arc<ObjectStore>,
+    pub replication: Replication,
+    pub control: Control,
+    pub transport: Transport,
+    pub tasks: Tasks,
+    pub view: watch::Receiver<Arc<ClusterView>>,
+    pub fragments: FragmentStore,
+    pub packer: Packer,
+    pub background: BackgroundQueue,
+    pub restorer: Restorer,
+}
+
+impl State {
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        self.view.borrow().clone()
+    }
+
+    pub fn is_available(&self, view: &ClusterView, node: NodeIndex) -> bool {
+        view.is_up(node) && self.transport.is_reachable(node)
+    }
+
+    pub fn get_clock_ms(&self) -> u64 {
+        self.options.started_at_ms + self.started_at.elapsed().as_millis() as u64
+    }
+
+    /// The time with which packs are created or renewed. It is never below the pack horizon.
+    pub fn get_renewal_time_ms(&self) -> u64 {
+        self.get_clock_ms().max(self.control.get_pack_horizon_ms())
+    }
+
+    pub fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
+        self: &Arc<Self>,
+        handler: fn(Arc<Self>, R) -> F,
+    ) {
+        let state = self.clone();
+        self.transport.register(move |_, request| handler(state.clone(), request));
+    }
+}
+
+/// Both of the archive's tables hold only what can be rebuilt.
+pub fn open_table(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> hashfold_store::Result<Table> {
+    let options = TableOptions { memory_table_bytes: 4 << 20, tolerates_data_loss: true };
+    Table::open(disk, name, options, tasks)
+}
+
+pub fn encode_record(record: &impl Serialize) -> Vec<u8> {
+    wire::encode_versioned(RECORD_VERSION, record)
+}
+
+pub fn put_record(record: &impl Serialize) -> Update {
+    Update::Put(encode_record(record))
+}
+
+/// A record of another format version reads as absent.
+pub fn decode_record<T: DeserializeOwned>(value: Option<&[u8]>) -> Option<T> {
+    wire::decode_versioned(RECORD_VERSION, value?).ok()
+}
+
+/// Calls `visit` with all records of `table`, a page at a time.
+pub fn visit_records<T: DeserializeOwned>(
+    table: &Table,
+    mut visit: impl FnMut(Vec<(Hash, T)>) -> hashfold_store::Result<()>,
+) -> hashfold_store::Result<()> {
+    let mut next = Some(Hash::default());
+    while let Some(start) = next {
+        let page = table.scan(start, SCAN_LIMIT)?;
+        next = page.get(SCAN_LIMIT - 1).and_then(|(key, _)| key.get_successor());
+        let records = page.iter().filter_map(|(key, v)| Some((*key, decode_record(Some(v))?)));
+        visit(records.collect())?;
+    }
+    Ok(())
+}

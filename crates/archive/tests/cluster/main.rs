@@ -1,0 +1,235 @@
+//! The archive on a simulated network, with the real control log and replication.
+
+mod harness;
+
+use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};
+use hashfold_archive::ArchiveError;
+use hashfold_control::Command;
+use hashfold_model::{Coverage, Hash, Object};
+use hashfold_replication::Location;
+use hashfold_store::{Disk, remove_files};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const SMALL_SIZES: [usize; 600] = [1000; 600];
+
+async fn check_loss_of_minority(node_count: u32, seed: u64, large_sizes: &[usize]) {
+    let mut cluster = Cluster::start(node_count, seed).await;
+    let objects = cluster.upload_tree(&[&SMALL_SIZES, large_sizes].concat()).await;
+    let coverage = cluster.accept_job(&objects).await;
+    let object_bytes: u64 = objects.iter().map(|object| object.bytes().len() as u64).sum();
+    assert!(cluster.get_fragment_bytes() < 3 * object_bytes);
+
+    cluster.destroy_minority();
+    let lost_hashes = cluster.list_lost_hashes(&objects).await;
+    assert!(!lost_hashes.is_empty(), "seed {seed}: three replicas alone must not suffice");
+    cluster.get_client().archive.restore_objects(&coverage, TENANT, &lost_hashes).await.unwrap();
+    assert_eq!(cluster.list_lost_hashes(&objects).await, [], "seed {seed}");
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn seven_nodes_survive_the_loss_of_three() {
+    for seed in 0..10 {
+        check_loss_of_minority(7, seed, &[0, 1 << 20, 2 << 20, (2 << 20) + 1, 5_000_000]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ninety_nine_nodes_survive_the_loss_of_forty_nine() {
+    check_loss_of_minority(99, 0, &[3 << 20, 33 << 20]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragments_survive_a_power_loss_of_all_nodes() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    (0..7).for_each(|node| cluster.crash_node(node));
+    for node in 3..7 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_for_voter_count(7).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bare_majority_accepts_a_job_that_another_majority_restores() {
+    let mut cluster = Cluster::start(7, 0).await;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_voter_count(7).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    for node in 4..7 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_for_voter_count(7).await;
+    (0..3).for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_voter_count(7).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_cost_redundancy_and_then_acceptance() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let first_objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let second_objects = cluster.upload_tree(&SMALL_SIZES).await;
+    (5..7).for_each(|node| cluster.disks[&node].set_capacity(Some(0)));
+    let coverage = cluster.protect_tree(&first_objects).await;
+
+    (3..5).for_each(|node| cluster.disks[&node].set_capacity(Some(0)));
+    let root = Location { handle: second_objects[0].handle(), holders: Default::default() };
+    let result = cluster.get_client().archive.protect_objects(TENANT, vec![root]).await;
+    assert_eq!(result, Err(ArchiveError::Unavailable));
+
+    cluster.disks.values().for_each(|disk| disk.set_capacity(None));
+    (0..3).for_each(|node| cluster.crash_node(node));
+    cluster.assert_restorable(&coverage, &first_objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_are_packed_once_in_the_background_unless_paused() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let processes = cluster.processes.values();
+    let guards: Vec<_> = processes.map(|node| node.archive.pause_background_packing()).collect();
+    let objects = cluster.upload_tree(&[20_000; 200]).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(cluster.get_fragment_bytes(), 0);
+    drop(guards);
+    let packed_bytes = 200 * 20_000 * 7 / 3;
+    wait_until("the upload is packed", || cluster.get_fragment_bytes() >= packed_bytes).await;
+    let (coverage, _) =
+        tokio::join!(cluster.protect_tree(&objects), cluster.protect_tree(&objects));
+    assert!(cluster.get_fragment_bytes() < packed_bytes + packed_bytes / 50);
+
+    let unknown_hash = Hash([9; 32]);
+    let result =
+        cluster.get_client().archive.restore_objects(&coverage, TENANT, &[unknown_hash]).await;
+    assert_eq!(result, Err(ArchiveError::Missing(unknown_hash)));
+}
+
+/// Waits until the job's coverage blocks a membership change, and then replaces the coverage.
+async fn unblock_membership_change(
+    cluster: &Cluster,
+    objects: &[Object],
+    voter_count: usize,
+) -> Coverage {
+    let control = &cluster.get_client().control;
+    let is_blocked = || {
+        control.get_pending_voters().len() == voter_count
+            && !control.list_blocking_jobs().is_empty()
+    };
+    wait_until("the job blocks the change", is_blocked).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(is_blocked());
+    let coverage = cluster.accept_job(objects).await;
+    cluster.wait_for_voter_count(voter_count).await;
+    coverage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_growing_cluster_replaces_replicas_with_packs() {
+    let mut cluster = Cluster::start(5, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    assert!(matches!(cluster.accept_job(&objects).await, Coverage::Replicas { .. }));
+    assert_eq!(cluster.get_fragment_bytes(), 0);
+    for node in 5..9 {
+        cluster.start_node(node).await;
+    }
+    let coverage = unblock_membership_change(&cluster, &objects, 9).await;
+    cluster.destroy_minority();
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_nodes_vote_again_only_after_repacking() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    for node in 4..7 {
+        cluster.crash_node(node);
+        cluster.disks[&node].wipe();
+    }
+    cluster.assert_restorable(&coverage, &objects).await;
+    for node in 4..7 {
+        cluster.start_node(node).await;
+    }
+    let coverage = unblock_membership_change(&cluster, &objects, 7).await;
+    (0..3).for_each(|node| cluster.crash_node(node));
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_node_of_five_votes_again_only_after_its_replicas_are_replaced() {
+    let mut cluster = Cluster::start(5, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    cluster.accept_job(&objects).await;
+    cluster.crash_node(4);
+    cluster.disks[&4].wipe();
+    cluster.start_node(4).await;
+    unblock_membership_change(&cluster, &objects, 5).await;
+    (0..2).for_each(|node| cluster.crash_node(node));
+    assert_eq!(cluster.list_lost_hashes(&objects).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_are_removed_only_after_repacking() {
+    let mut cluster = Cluster::start(13, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    (7..13).for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_voter_count(13).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+    let removals = (7..13).map(|node| Command::Remove { node }).collect();
+    cluster.get_client().control.propose(Command::Batch(removals)).await.unwrap();
+    let coverage = unblock_membership_change(&cluster, &objects, 7).await;
+    cluster.destroy_minority();
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_repairs_fragments_and_their_records() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    sleep(Duration::from_secs(5)).await;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    for _ in 0..30 {
+        cluster.disks[&3].flip_random_bit("fragments.durable.0").unwrap();
+    }
+    remove_files(&cluster.disks[&4], "fragment_records").unwrap();
+    remove_files(&cluster.disks[&5], "fragments").unwrap();
+    cluster.disks[&6].remove_file("fragments.durable.00000000.segment").unwrap();
+    for node in 4..7 {
+        cluster.start_node(node).await;
+    }
+    sleep(2 * SCRUB_INTERVAL).await;
+    // Any three fragments decode, so two rounds need each of the four repaired nodes.
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.assert_restorable(&coverage, &objects).await;
+    cluster.start_node(3).await;
+    cluster.wait_for_voter_count(7).await;
+    cluster.crash_node(4);
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_expire_unless_a_job_is_unfinished_or_renews_them() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    let packed_bytes = cluster.get_fragment_bytes();
+    sleep(2 * RETENTION).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+
+    let coverage = cluster.protect_tree(&objects).await;
+    assert!(cluster.get_fragment_bytes() < packed_bytes + packed_bytes / 10);
+    cluster.finish_job().await;
+    sleep(RETENTION / 2).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+
+    wait_until("all packs have expired", || cluster.get_fragment_bytes() == 0).await;
+    let coverage = cluster.protect_tree(&objects).await;
+    cluster.destroy_minority();
+    cluster.assert_restorable(&coverage, &objects).await;
+}
