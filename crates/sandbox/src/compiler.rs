@@ -26,7 +26,11 @@ pub fn compute_artifact_key(
         .update(&module.0)
         .update(&runtime.fingerprint.to_le_bytes())
         .update(&REWRITE_VERSION.to_le_bytes())
-        .update(&[SEMANTICS_VERSION, runtime.backend as u8, options.nan_canonicalization as u8])
+        .update(&[
+            SEMANTICS_VERSION,
+            runtime.kind.get_index() as u8,
+            options.nan_canonicalization as u8,
+        ])
         .finalize()
 }
 

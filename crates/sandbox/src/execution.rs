@@ -7,7 +7,7 @@ use crate::guest_memory::GuestMemory;
 use crate::limiter::Limiter;
 use crate::meter::{Account, OPERATION_FUEL};
 use crate::process::{Process, Termination};
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, RuntimeKind};
 use crate::slots::SlotGuard;
 use hashfold_instrument::{CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, START_EXPORT};
 use hashfold_model::{
@@ -15,8 +15,8 @@ use hashfold_model::{
 };
 use std::sync::OnceLock;
 use wasmtime::{
-    Caller, Error, Extern, Global, InstancePre, Linker, Memory, Module, ModuleExport, OutOfMemory,
-    Store, ThrownException, Trap,
+    Caller, Error, Extern, Global, InstancePre, Memory, Module, ModuleExport, OutOfMemory, Store,
+    ThrownException, Trap,
 };
 
 /// The data of a Wasmtime store.
@@ -41,7 +41,7 @@ pub fn enter_host_call<'a>(
 
 /// A compiled WASI command.
 pub struct Command {
-    pub runtime_index: usize,
+    pub runtime_kind: RuntimeKind,
     module: Module,
     /// The start function, if any, then the entry point.
     entry_points: Vec<ModuleExport>,
@@ -53,14 +53,14 @@ pub struct Command {
 
 impl Command {
     /// Returns the reason if the entry point has the wrong type.
-    pub fn new(module: Module, runtime_index: usize, slot_count: u32) -> Result<Self, String> {
+    pub fn new(module: Module, runtime_kind: RuntimeKind, slot_count: u32) -> Result<Self, String> {
         let entry_type = module.get_export(ENTRY_POINT).and_then(|export| export.func().cloned());
         if entry_type.is_none_or(|entry| entry.params().len() + entry.results().len() > 0) {
             return Err(format!("{ENTRY_POINT:?} must have no parameters and no results"));
         }
         let find_export = |name| module.get_export_index(name);
         Ok(Self {
-            runtime_index,
+            runtime_kind,
             entry_points: [START_EXPORT, ENTRY_POINT].into_iter().filter_map(find_export).collect(),
             memory: find_export("memory"),
             fuel_counter: find_export(FUEL_EXPORT).expect("instrumentation exports the counter"),
@@ -88,7 +88,7 @@ impl Command {
 
         let termination = match store.data_mut().process.mount_arguments(request.arguments) {
             Ok(()) => self
-                .run_instance(&runtime.linker, slot, request.limits.fuel, &mut store)
+                .run_instance(runtime, slot, request.limits.fuel, &mut store)
                 .map_or_else(classify_error, |()| Termination::Exit(0)),
             Err(termination) => termination,
         };
@@ -130,18 +130,17 @@ impl Command {
 
     fn run_instance(
         &self,
-        linker: &Linker<State>,
+        runtime: &Runtime,
         slot: &SlotGuard<'_>,
         fuel_limit: u64,
         store: &mut Store<State>,
     ) -> wasmtime::Result<()> {
-        let control =
-            slot.prepare_control_memory(self.runtime_index, store.engine(), fuel_limit)?;
+        let control = slot.prepare_control_memory(runtime, fuel_limit)?;
         let cell = &self.linked_modules[slot.index];
         let linked_module = match cell.get() {
             Some(linked_module) => linked_module,
             None => {
-                let mut linker = linker.clone();
+                let mut linker = runtime.linker.clone();
                 linker.define(&*store, CONTROL_MODULE, CONTROL_MEMORY, control.clone())?;
                 let linked_module =
                     Box::new(linker.instantiate_pre(&self.module).map_err(classify_link_error)?);

@@ -25,12 +25,16 @@ pub enum NanCanonicalization {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MemoryAllocator {
-    /// Memories grow without system calls. On systems other than Linux, this is `Pooled`.
+    /// `Pooled` for modules of at least 4 MiB, which are mostly interpreters, and `Aliased` for
+    /// the others. The other variants are for tests and measurements (`journal/sandbox.md`).
     #[default]
+    ByModuleSize,
+    /// Memories grow without system calls, so short executions scale over threads. Compiled code
+    /// reloads the memory's base address, which costs loops 2% and CPython 25% or more. On systems
+    /// other than Linux, this is `Pooled`.
     Aliased,
-    /// Wasmtime's pooling allocator. It maps data segments instead of copying them, and compiled
-    /// code keeps the memory's base address in a register, but every `memory.grow` interrupts the
-    /// process's other threads. Use it if all procedures run for seconds (`journal/sandbox.md`).
+    /// Wasmtime's pooling allocator. It maps data segments instead of copying them, but every
+    /// `memory.grow` interrupts the process's other threads.
     Pooled,
 }
 

@@ -1,4 +1,4 @@
-//! One configured Wasmtime engine, with its instance pool and the imports.
+//! One configured Wasmtime engine, with its memory allocator and the imports.
 
 use crate::execution::State;
 use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
@@ -17,8 +17,23 @@ const RESIDENT_MEMORY_BYTES: usize = 4 << 20;
 /// The unused slots that keep their memory. Each has a module's data segments mapped already.
 const WARM_SLOT_COUNT: u32 = 12;
 
+pub const RUNTIME_COUNT: usize = 4;
+
+/// The settings that differ between the runtimes of one sandbox.
+#[derive(Clone, Copy)]
+pub struct RuntimeKind {
+    pub uses_winch: bool,
+    pub uses_pool: bool,
+}
+
+impl RuntimeKind {
+    pub fn get_index(self) -> usize {
+        2 * usize::from(self.uses_winch) + usize::from(self.uses_pool)
+    }
+}
+
 pub struct Runtime {
-    pub backend: Backend,
+    pub kind: RuntimeKind,
     pub engine: Engine,
     pub linker: Linker<State>,
     /// Identifies the Wasmtime version, the target CPU and all settings that affect compiled code.
@@ -26,18 +41,18 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    pub fn new(backend: Backend, options: &SandboxOptions) -> Result<Self> {
-        let engine = Engine::new(&create_config(backend, options)?)?;
+    pub fn new(kind: RuntimeKind, options: &SandboxOptions) -> Result<Self> {
+        let engine = Engine::new(&create_config(kind, options)?)?;
         let mut linker = Linker::new(&engine);
         wasi::define_imports(&mut linker)?;
         handles::define_imports(&mut linker)?;
         let mut hasher = DefaultHasher::new();
         engine.precompile_compatibility_hash().hash(&mut hasher);
-        Ok(Self { backend, engine, linker, fingerprint: hasher.finish() })
+        Ok(Self { kind, engine, linker, fingerprint: hasher.finish() })
     }
 }
 
-fn create_config(backend: Backend, options: &SandboxOptions) -> Result<Config> {
+fn create_config(kind: RuntimeKind, options: &SandboxOptions) -> Result<Config> {
     let mut config = Config::new();
     // Instrumentation has validated the procedure against the allowlist. The code that it adds
     // needs threads and multiple memories.
@@ -45,14 +60,14 @@ fn create_config(backend: Backend, options: &SandboxOptions) -> Result<Config> {
         | WasmFeatures::EXTENDED_CONST
         | WasmFeatures::MULTI_MEMORY
         | WasmFeatures::THREADS;
-    if backend == Backend::Winch {
+    if kind.uses_winch {
         features -= WasmFeatures::GC_TYPES;
         config.strategy(Strategy::Winch);
     } else {
         features |= WasmFeatures::EXCEPTIONS | WasmFeatures::TAIL_CALL;
         config.collector(Collector::DeferredReferenceCounting);
     }
-    if backend == Backend::CraneliftBaseline {
+    if options.backend == Backend::CraneliftBaseline && !kind.uses_winch {
         // An explicit target disables the detection of CPU features.
         config.target(&target_lexicon::HOST.to_string())?;
     }
@@ -69,11 +84,12 @@ fn create_config(backend: Backend, options: &SandboxOptions) -> Result<Config> {
         .wasm_backtrace_details(WasmBacktraceDetails::Disable)
         .generate_address_map(false)
         .native_unwind_info(false);
-    match options.memory_allocator {
-        #[cfg(target_os = "linux")]
-        crate::MemoryAllocator::Aliased => crate::aliased_memory::configure_memories(&mut config),
-        _ => _ = config.allocation_strategy(create_pool_config(options.instance_count)),
+    #[cfg(target_os = "linux")]
+    if !kind.uses_pool {
+        crate::aliased_memory::configure_memories(&mut config);
+        return Ok(config);
     }
+    config.allocation_strategy(create_pool_config(options.instance_count));
     Ok(config)
 }
 

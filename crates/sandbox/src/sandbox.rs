@@ -7,9 +7,12 @@ use crate::compiler::{
 use crate::execution::{Command, report_termination};
 use crate::module_cache::ModuleCache;
 use crate::process::Termination;
-use crate::runtime::Runtime;
-use crate::slots::{RUNTIME_COUNT, Slots};
-use crate::{Backend, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES, SandboxOptions};
+use crate::runtime::{RUNTIME_COUNT, Runtime, RuntimeKind};
+use crate::slots::Slots;
+use crate::{
+    Backend, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES, MemoryAllocator,
+    SandboxOptions,
+};
 use hashfold_model::{
     Abort, Engine, Execution, Failure, Handle, Hash, Host, Kind, Request, SEMANTICS_VERSION, Usage,
     rules,
@@ -18,8 +21,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use wasmtime::Module;
 
-const CRANELIFT_INDEX: usize = 0;
-const WINCH_INDEX: usize = 1;
+const MAIN_RUNTIME: RuntimeKind = RuntimeKind { uses_winch: false, uses_pool: false };
+/// See `MemoryAllocator::ByModuleSize`.
+const LARGE_MODULE_BYTES: u64 = 4 << 20;
 /// At 12 GiB of address space each, more instances would exhaust the 128 TiB of a process.
 const MAX_INSTANCE_COUNT: u32 = 4096;
 
@@ -38,7 +42,7 @@ type PreparedModule = Result<Command, String>;
 
 pub struct Sandbox {
     options: SandboxOptions,
-    /// Winch starts when it is first used.
+    /// Each starts when it is first used.
     runtimes: [OnceLock<Result<Runtime, String>>; RUNTIME_COUNT],
     modules: ModuleCache<PreparedModule>,
     artifacts: Option<ArtifactCache>,
@@ -62,19 +66,14 @@ impl Sandbox {
             options,
         };
         sandbox
-            .get_runtime(CRANELIFT_INDEX)
+            .get_runtime(MAIN_RUNTIME)
             .map_err(|error| SandboxError::Engine(error.to_string()))?;
         Ok(sandbox)
     }
 
-    fn get_runtime(&self, index: usize) -> Result<&Runtime, Abort> {
-        let runtime = self.runtimes[index].get_or_init(|| {
-            let backend = match self.options.backend {
-                _ if index == WINCH_INDEX => Backend::Winch,
-                Backend::Winch => Backend::Cranelift,
-                backend => backend,
-            };
-            Runtime::new(backend, &self.options).map_err(|error| format!("{error:#}"))
+    fn get_runtime(&self, kind: RuntimeKind) -> Result<&Runtime, Abort> {
+        let runtime = self.runtimes[kind.get_index()].get_or_init(|| {
+            Runtime::new(kind, &self.options).map_err(|error| format!("{error:#}"))
         });
         runtime.as_ref().map_err(|message| Abort::Transient(message.clone()))
     }
@@ -86,13 +85,17 @@ impl Sandbox {
         host: &mut dyn Host,
     ) -> Result<Arc<PreparedModule>, Abort> {
         self.modules.get_or_load((module.hash, use_alternate_backend), || {
+            let uses_pool = match self.options.memory_allocator {
+                MemoryAllocator::ByModuleSize => module.size >= LARGE_MODULE_BYTES,
+                allocator => allocator == MemoryAllocator::Pooled,
+            };
             if use_alternate_backend != (self.options.backend == Backend::Winch) {
-                match self.load_module(module, WINCH_INDEX, host) {
+                match self.load_module(module, RuntimeKind { uses_winch: true, uses_pool }, host) {
                     Err(Abort::Transient(error)) => tracing::debug!(error, "Winch is not used"),
                     result => return result,
                 }
             }
-            self.load_module(module, CRANELIFT_INDEX, host)
+            self.load_module(module, RuntimeKind { uses_winch: false, uses_pool }, host)
         })
     }
 
@@ -100,7 +103,7 @@ impl Sandbox {
     fn load_module(
         &self,
         module: &Handle,
-        runtime_index: usize,
+        runtime_kind: RuntimeKind,
         host: &mut dyn Host,
     ) -> Result<(PreparedModule, u64), Abort> {
         let reject_module = |reason: String| Ok((Err(reason), 0));
@@ -116,7 +119,7 @@ impl Sandbox {
                 "the module has {size} bytes; the maximum is {MAX_MODULE_BYTES}"
             ));
         }
-        let runtime = self.get_runtime(runtime_index)?;
+        let runtime = self.get_runtime(runtime_kind)?;
         let key = compute_artifact_key(&module.hash, runtime, &self.options);
         let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
             Some(artifact) => artifact,
@@ -139,7 +142,7 @@ impl Sandbox {
         // or earlier and with a matching checksum.
         let compiled =
             unsafe { Module::deserialize(&runtime.engine, &artifact) }.map_err(convert_error)?;
-        let command = Command::new(compiled, runtime_index, self.options.instance_count);
+        let command = Command::new(compiled, runtime_kind, self.options.instance_count);
         Ok((command, artifact.len() as u64))
     }
 
@@ -152,7 +155,7 @@ impl Sandbox {
         let module = request.arguments[0].get_handle().expect("a validated procedure is an object");
         match &*self.prepare_module(&module, request.use_alternate_backend, host)? {
             Ok(command) => {
-                Ok(command.execute(self.get_runtime(command.runtime_index)?, &slot, request, host))
+                Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
             Err(reason) => Err(Termination::Failure(Failure::InvalidModule, reason.clone())),
         }
@@ -182,8 +185,7 @@ impl Engine for Sandbox {
     }
 
     fn get_description(&self) -> String {
-        let fingerprint =
-            self.get_runtime(CRANELIFT_INDEX).map_or(0, |runtime| runtime.fingerprint);
+        let fingerprint = self.get_runtime(MAIN_RUNTIME).map_or(0, |runtime| runtime.fingerprint);
         format!(
             "hashfold {} semantics {SEMANTICS_VERSION} wasmtime {} {:?} {} {fingerprint:016x}",
             env!("CARGO_PKG_VERSION"),

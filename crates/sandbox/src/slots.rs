@@ -4,15 +4,14 @@
 //! owns one such memory for each runtime, and a cancellation lowers the word. A thread returns to
 //! the slot that it used last, so threads do not contend.
 
+use crate::runtime::{RUNTIME_COUNT, Runtime};
 use hashfold_instrument::CANCELLED_LIMIT;
 use hashfold_model::Abort;
 use parking_lot::Mutex;
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use wasmtime::{Engine, MemoryType, SharedMemory};
-
-pub const RUNTIME_COUNT: usize = 2;
+use wasmtime::{MemoryType, SharedMemory};
 
 thread_local! {
     static LAST_SLOT_INDEX: Cell<usize> = const { Cell::new(0) };
@@ -78,18 +77,17 @@ pub struct SlotGuard<'a> {
 }
 
 impl SlotGuard<'_> {
-    /// Returns the slot's control memory for `engine`, set to stop the procedure at `fuel_limit`.
+    /// Returns the slot's control memory for `runtime`, set to stop the procedure at `fuel_limit`.
     pub fn prepare_control_memory(
         &self,
-        runtime_index: usize,
-        engine: &Engine,
+        runtime: &Runtime,
         fuel_limit: u64,
     ) -> wasmtime::Result<&SharedMemory> {
-        let cell = &self.slot.control_memories[runtime_index];
+        let cell = &self.slot.control_memories[runtime.kind.get_index()];
         let memory = match cell.get() {
             Some(memory) => memory,
             None => {
-                let memory = SharedMemory::new(engine, MemoryType::shared(1, 1))?;
+                let memory = SharedMemory::new(&runtime.engine, MemoryType::shared(1, 1))?;
                 cell.get_or_init(|| memory)
             }
         };

@@ -1,9 +1,8 @@
-//! Sources of nondeterminism in the host: clocks, randomness, float modes and reused memory.
+//! Sources of nondeterminism in the host: clocks, randomness and float modes.
 
 mod common;
 
 use common::{SANDBOX, Step, create_sandbox, format_command};
-use hashfold_model::{Failure, TrapKind};
 use hashfold_sandbox::SandboxOptions;
 
 fn run_probe(commands: &[&str]) -> Vec<String> {
@@ -67,52 +66,6 @@ fn unsupported_or_invalid_call_has_a_fixed_errno() {
     assert_eq!(call_import("fd_write", &[1, 0, -1, 0]), inval);
     assert_eq!(call_import("poll_oneoff", &[0, 0, 0, 0]), inval);
     assert_eq!(call_import("clock_res_get", &[4, 0]), inval);
-}
-
-#[test]
-fn reused_memory_and_tables_start_clean() {
-    let sandbox = create_sandbox(SandboxOptions { instance_count: 1, ..Default::default() });
-    // Both modules sum 8 MiB, which is more than stays resident, and then write all of it.
-    let body = "(local $address i32) (local $sum i64)
-        (drop (memory.grow (i32.const 127)))
-        (loop $sum_words
-          (local.set $sum (i64.add (local.get $sum) (i64.load (local.get $address))))
-          (local.set $address (i32.add (local.get $address) (i32.const 8)))
-          (br_if $sum_words (i32.lt_u (local.get $address) (i32.const 0x800000))))
-        (if (i32.eqz (ref.is_null (table.get (i32.const 0)))) (then unreachable))
-        (table.set (i32.const 0) (ref.func $write))
-        (memory.fill (i32.const 0) (i32.const 0xa5) (i32.const 0x800000))
-        (i64.store (i32.const 16) (local.get $sum))";
-    // More modules than the pool keeps warm slots, so that slots change their module.
-    let mut steps: Vec<_> = (1..=16u8)
-        .map(|value| {
-            let address = 4096 * u32::from(value - 1);
-            let declarations = format!(r#"(table 1 funcref) (elem declare func $write) (data (i32.const {address}) "\{value:02x}")"#);
-            (Step::from_text(&format_command(&declarations, body, 8)), u64::from(value))
-        })
-        .collect();
-    for _ in 0..2 {
-        for (step, expected) in &mut steps {
-            for _ in 0..2 {
-                assert_eq!(step.compute_bytes_on(&sandbox), expected.to_le_bytes());
-            }
-        }
-    }
-}
-
-#[test]
-fn memory_that_an_earlier_execution_grew_is_out_of_bounds() {
-    let declarations = r#"(import "wasi_snapshot_preview1" "args_sizes_get" (func $sizes (param i32 i32) (result i32)))"#;
-    let body = "(drop (call $sizes (i32.const 0) (i32.const 4)))
-        (drop (memory.grow (i32.sub (i32.load (i32.const 0)) (i32.const 1))))
-        (i32.store (i32.const 16) (i32.load (i32.const 65536)))";
-    let mut step = Step::from_text(&format_command(declarations, body, 4));
-    for _ in 0..3 {
-        step.application.args = vec!["grow".into()];
-        assert_eq!(step.compute_bytes_on(&*SANDBOX), [0; 4]);
-        step.application.args.clear();
-        assert_eq!(step.expect_failure().0, Failure::Trap(TrapKind::MemoryOutOfBounds));
-    }
 }
 
 #[cfg(target_arch = "x86_64")]

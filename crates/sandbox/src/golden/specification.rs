@@ -3,7 +3,7 @@
 //!
 //! Stricter than the scripts: where they allow any NaN, the positive canonical one is required.
 
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, RuntimeKind};
 use crate::{Backend, EXECUTION_STACK_BYTES, SandboxOptions};
 use hashfold_instrument::{CONTROL_MEMORY, CONTROL_MODULE, Options, instrument_module};
 use std::path::{Path, PathBuf};
@@ -32,8 +32,9 @@ fn float_scripts_pass() {
     let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(is_selected).collect();
     assert!(!paths.is_empty(), "{directory} contains no float script");
     for backend in [Backend::Cranelift, Backend::CraneliftBaseline, Backend::Winch] {
-        let options = SandboxOptions { instance_count: 1, ..Default::default() };
-        let Ok(runtime) = Runtime::new(backend, &options) else {
+        let options = SandboxOptions { instance_count: 1, backend, ..Default::default() };
+        let kind = RuntimeKind { uses_winch: backend == Backend::Winch, uses_pool: false };
+        let Ok(runtime) = Runtime::new(kind, &options) else {
             assert_eq!(backend, Backend::Winch, "only Winch is optional");
             continue;
         };

@@ -1,0 +1,156 @@
+//! Reused linear memories start zeroed, keep their bytes when they grow, and have exact bounds.
+
+mod common;
+
+use common::{Step, create_sandbox, format_command};
+use hashfold_model::{Completion, Failure, Outcome, TrapKind};
+use hashfold_sandbox::{Backend, MemoryAllocator, Sandbox, SandboxOptions};
+
+const PAGE_BYTES: u32 = 1 << 16;
+
+fn check_every_configuration(check: impl Fn(&Sandbox)) {
+    for memory_allocator in [MemoryAllocator::Aliased, MemoryAllocator::Pooled] {
+        for backend in [Backend::Cranelift, Backend::Winch] {
+            println!("{memory_allocator:?}, {backend:?}");
+            check(&create_sandbox(SandboxOptions {
+                instance_count: 1,
+                backend,
+                memory_allocator,
+                ..Default::default()
+            }));
+        }
+    }
+}
+
+/// A command that grows its memory page by page to `argc` pages. It traps with `unreachable` unless
+/// each new page is zero, and each page later holds what it wrote at `offset`, then every `stride`
+/// bytes. Finally it runs `ending`.
+fn create_growing_step(memory_limits: &str, offset: u32, stride: u32, ending: &str) -> Step {
+    Step::from_text(&format!(
+        r#"(module
+          (import "wasi_snapshot_preview1" "args_sizes_get" (func $get_sizes (param i32 i32) (result i32)))
+          (memory (export "memory") {memory_limits})
+          (func $get_end (result i32) (i32.mul (memory.size) (i32.const {PAGE_BYTES})))
+          (func (export "_start") (local $page_count i32) (local $address i32)
+            (drop (call $get_sizes (i32.const 0) (i32.const 4)))
+            (local.set $page_count (i32.load (i32.const 0)))
+            (local.set $address (i32.const {offset}))
+            (loop $write
+              (if (i32.ge_u (local.get $address) (call $get_end))
+                (then (drop (memory.grow (i32.const 1)))))
+              (if (i32.load (local.get $address)) (then unreachable))
+              (i32.store (local.get $address) (local.get $address))
+              (local.set $address (i32.add (local.get $address) (i32.const {stride})))
+              (br_if $write (i32.lt_u (local.get $address) (i32.mul (local.get $page_count) (i32.const {PAGE_BYTES})))))
+            (loop $read
+              (local.set $address (i32.sub (local.get $address) (i32.const {stride})))
+              (if (i32.ne (i32.load (local.get $address)) (local.get $address)) (then unreachable))
+              (br_if $read (i32.gt_u (local.get $address) (i32.const {offset}))))
+            (drop (i32.load8_u (i32.sub (call $get_end) (i32.const 1))))
+            {ending}))"#
+    ))
+}
+
+#[track_caller]
+fn execute_with_page_count(
+    step: &mut Step,
+    sandbox: &Sandbox,
+    page_count: usize,
+) -> Option<Failure> {
+    step.application.args = vec![String::new(); page_count - 1];
+    let execution = step.execute_on(sandbox);
+    assert_eq!(execution.usage.memory_bytes, page_count as u64 * u64::from(PAGE_BYTES));
+    match execution.result.unwrap() {
+        Completion::Outcome(Outcome::Failure(failure)) => Some(failure),
+        _ => None,
+    }
+}
+
+#[test]
+fn access_beyond_the_size_traps_after_any_earlier_size() {
+    check_every_configuration(|sandbox| {
+        // A declared maximum below 4 GiB makes compiled code assume a fixed base address.
+        for memory_limits in ["1", "1 300", "1 65535", "1 65536"] {
+            let mut step =
+                create_growing_step(memory_limits, 8, 4096, "(drop (i32.load8_u (call $get_end)))");
+            for page_count in [3, 1, 300, 2, 129, 128, 127, 60, 1, 200, 40] {
+                let failure = execute_with_page_count(&mut step, sandbox, page_count);
+                assert_eq!(
+                    failure,
+                    Some(Failure::Trap(TrapKind::MemoryOutOfBounds)),
+                    "{page_count}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn sparse_writes_are_zeroed_over_many_executions() {
+    check_every_configuration(|sandbox| {
+        // Each module allocates host pages that the earlier ones did not touch.
+        let mut steps: Vec<_> = (0..16)
+            .map(|index| create_growing_step("1", 8 + 4096 * index, PAGE_BYTES, ""))
+            .collect();
+        for index in 0..5000 {
+            let step = &mut steps[index / 100 % 16];
+            assert_eq!(execute_with_page_count(step, sandbox, 1 + index * 7 % 11), None, "{index}");
+        }
+    });
+}
+
+#[test]
+fn data_segments_and_tables_of_another_module_are_not_visible() {
+    // The modules sum 12 MiB, which is more than stays resident, and then write all of it.
+    let body = "(local $address i32) (local $sum i64)
+        (drop (memory.grow (i32.const 191)))
+        (loop $sum_words
+          (local.set $sum (i64.add (local.get $sum) (i64.load (local.get $address))))
+          (local.set $address (i32.add (local.get $address) (i32.const 8)))
+          (br_if $sum_words (i32.lt_u (local.get $address) (i32.const 0xc00000))))
+        (if (i32.eqz (ref.is_null (table.get (i32.const 0)))) (then unreachable))
+        (table.set (i32.const 0) (ref.func $write))
+        (memory.fill (i32.const 0) (i32.const 0xa5) (i32.const 0xc00000))
+        (i64.store (i32.const 16) (local.get $sum))";
+    check_every_configuration(|sandbox| {
+        // There are more modules than pooled slots, so that slots change their module.
+        for value in (1..=16u8).cycle().take(32) {
+            let address = 4096 * u32::from(value - 1);
+            let declarations = format!(
+                r#"(table 1 funcref) (elem declare func $write) (data (i32.const {address}) "\{value:02x}")"#
+            );
+            let mut step = Step::from_text(&format_command(&declarations, body, 8));
+            assert_eq!(step.compute_bytes_on(sandbox), u64::from(value).to_le_bytes());
+        }
+    });
+}
+
+#[test]
+fn whole_address_space_is_usable_and_guarded() {
+    let grow = "(drop (memory.grow (i32.const 65535)))";
+    let create_step = |body: &str| {
+        let mut step = Step::from_text(&format_command("", body, 1));
+        step.limits.memory_bytes = 1 << 32;
+        step
+    };
+    check_every_configuration(|sandbox| {
+        let body = format!(
+            "{grow} (i32.store8 (i32.const -1) (i32.const 7)) (i32.store8 (i32.const 16) (i32.load8_u offset=0xffffffff (i32.const 0)))"
+        );
+        assert_eq!(create_step(&body).compute_bytes_on(sandbox), [7]);
+        for (prefix, offset) in [grow, ""].into_iter().flat_map(|prefix| {
+            [1, 1 << 24, 1 << 25, 1 << 26, u32::MAX].map(|offset| (prefix, offset))
+        }) {
+            let address = "(i32.sub (i32.load (i32.const 0)) (i32.const 1))";
+            let execution =
+                create_step(&format!("{prefix} (drop (i32.load8_u offset={offset} {address}))"))
+                    .execute_on(sandbox);
+            let trap = Failure::Trap(TrapKind::MemoryOutOfBounds);
+            assert_eq!(
+                execution.result,
+                Ok(Completion::Outcome(Outcome::Failure(trap))),
+                "offset {offset}"
+            );
+        }
+    });
+}
