@@ -3,7 +3,7 @@
 use crate::api::{ClusterStatus, Quotas, TenantRecord, TokenRecord, TokenRequest};
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
-use hashfold_model::Hash;
+use hashfold_model::{Hash, NodeIndex};
 use hyper::Method;
 
 /// Checks that `name` is safe in a URL, a terminal and a spreadsheet.
@@ -25,6 +25,18 @@ pub fn validate_tenant_name(name: &str) -> Result<()> {
 impl Client {
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.get_json("/v1/cluster").await
+    }
+
+    /// Starts moving the replicas and steps of `node` to other nodes.
+    pub async fn drain_node(&self, node: NodeIndex) -> Result<()> {
+        let request = Request::new_json(Method::POST, format!("/v1/nodes/{node}/drain"));
+        self.connection.call(&request, &[], |_| Ok(())).await
+    }
+
+    /// Starts draining `node`, which then leaves the cluster.
+    pub async fn remove_node(&self, node: NodeIndex) -> Result<()> {
+        let request = Request::new_json(Method::DELETE, format!("/v1/nodes/{node}"));
+        self.connection.call(&request, &[], |_| Ok(())).await
     }
 
     /// A retry may leave behind a token whose secret nobody knows.
