@@ -21,7 +21,7 @@ pub use background::PauseGuard;
 
 use hashfold_control::Control;
 use hashfold_model::{Coverage, Hash, TenantId};
-use hashfold_replication::{Location, Replication};
+use hashfold_replication::{Location, Missing, Replication};
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,12 @@ impl From<hashfold_store::Error> for ArchiveError {
     fn from(error: hashfold_store::Error) -> Self {
         tracing::warn!(%error, "the archive's local storage failed");
         Self::Unavailable
+    }
+}
+
+impl From<Missing> for ArchiveError {
+    fn from(Missing(hash): Missing) -> Self {
+        Self::Missing(hash)
     }
 }
 
@@ -125,6 +131,17 @@ impl Archive {
         hashes: &[Hash],
     ) -> Result<()> {
         self.state.restore_objects(coverage, tenant, hashes).await
+    }
+
+    /// Restores each of `roots`, and each object that they reach, that has no record or no
+    /// available holder. Restoring them together decodes each pack once.
+    pub async fn restore_lost_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        roots: Vec<Hash>,
+    ) -> Result<()> {
+        self.state.restore_lost_objects(coverage, tenant, roots).await
     }
 
     /// Suspends this node's packing of uploads while the guard lives. Packing that

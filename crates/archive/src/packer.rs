@@ -278,8 +278,7 @@ impl State {
         let inputs = match plan {
             PackPlan::Objects(inputs) => inputs,
             PackPlan::BlobRange { blob, offset, length } => {
-                let bytes = self.replication.read_range(blob, offset, length, &meter).await;
-                let bytes = bytes.map_err(|missing| ArchiveError::Missing(missing.0))?;
+                let bytes = self.replication.read_range(blob, offset, length, &meter).await?;
                 let position = find_position(&blob.handle.hash);
                 return Ok(vec![Piece { handle: blob.handle, position, bytes }]);
             }
@@ -290,9 +289,7 @@ impl State {
         let absent: Vec<Location> = absent.map(|input| input.location.clone()).collect();
         if !absent.is_empty() {
             let results = self.replication.fetch_objects(absent, &meter).await;
-            results
-                .into_iter()
-                .try_for_each(|r| r.map_err(|missing| ArchiveError::Missing(missing.0)))?;
+            results.into_iter().try_for_each(|result| result)?;
         }
         let store = self.store.clone();
         let read_piece = move |hash: &Hash| {

@@ -7,8 +7,8 @@ use crate::requirement::Requirement;
 use crate::{ArchiveError, Result, state::State};
 use futures::{StreamExt, future::join_all, stream};
 use hashfold_model::{
-    Coverage, DiskId, Hash, Kind, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex, NodeList,
-    Object, REPLICA_COUNT, Set, TenantId, Tree,
+    Coverage, DiskId, Handle, Hash, Kind, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex,
+    NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
 };
 use hashfold_replication::{Location, PersistError, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
@@ -22,7 +22,7 @@ const PACKING_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_INLINE_MANIFEST_BYTES: usize = 2048;
 /// Each failed attempt excludes packers. After all holders, this node packs an object itself.
 const ATTEMPT_COUNT: usize = REPLICA_COUNT + 2;
-const TREE_READ_CONCURRENCY: usize = 64;
+pub const TREE_READ_CONCURRENCY: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct PackObjects {
@@ -40,6 +40,12 @@ pub fn register_handlers(state: &Arc<State>) {
     state.register(|state, request: PackObjects| async move {
         state.pack_objects(&request.requirement, request.inputs).await
     });
+}
+
+/// The handles in a tree. Any other object has none.
+pub fn list_entries(object: &Object) -> Vec<Handle> {
+    let tree = (object.handle().kind == Kind::Tree).then(|| Tree::decode(object.bytes()));
+    tree.iter().flatten().flat_map(Tree::entries).map(|entry| entry.handle).collect()
 }
 
 /// Rendezvous hashing, so that every caller picks the same holder whatever their order.
@@ -178,15 +184,10 @@ impl State {
             }
             let mut reads = stream::iter(reads).buffered(TREE_READ_CONCURRENCY);
             while let Some((location, object)) = reads.next().await {
-                let object = object.map_err(|missing| ArchiveError::Missing(missing.0))?;
+                let object = object?;
                 inputs.push(Input { location, length: object.bytes().len() as u64 });
-                if object.handle().kind == Kind::Tree {
-                    let tree = Tree::decode(object.bytes()).expect("an object's encoding is valid");
-                    let handles = tree.entries().iter().map(|entry| entry.handle);
-                    level.extend(
-                        handles.map(|handle| Location { handle, holders: NodeList::new() }),
-                    );
-                }
+                let handles = list_entries(&object).into_iter();
+                level.extend(handles.map(|handle| Location { handle, holders: NodeList::new() }));
             }
         }
         Ok(inputs)

@@ -2,10 +2,12 @@
 
 use crate::coding::Piece;
 use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
+use crate::protect::{TREE_READ_CONCURRENCY, list_entries};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::{Coverage, Hash, Kind, Map, NodeIndex, Object, Set, TenantId};
+use hashfold_replication::{Location, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -92,6 +94,42 @@ impl State {
         }
         let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
+    }
+
+    pub async fn restore_lost_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        mut level: Vec<Hash>,
+    ) -> Result<()> {
+        let (mut seen_hashes, meter) = (Set::default(), TransferMeter::default());
+        while !level.is_empty() {
+            level.retain(|hash| seen_hashes.insert(*hash));
+            let mut locations = self.replication.locate_objects(Some(tenant), &level).await;
+            let view = self.get_view();
+            let is_available = |location: &Location| {
+                location.holders.iter().any(|node| self.is_available(&view, *node))
+            };
+            let lost = level.iter().zip(&locations);
+            let lost = lost.filter(|(_, location)| !location.as_ref().is_ok_and(is_available));
+            let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
+            self.restore_objects(coverage, tenant, &lost_hashes).await?;
+            locations.retain(|location| location.as_ref().is_ok_and(is_available));
+            locations.extend(self.replication.locate_objects(None, &lost_hashes).await);
+
+            let mut reads = Vec::new();
+            for Location { handle, holders } in locations.into_iter().flatten() {
+                if handle.kind == Kind::Tree {
+                    reads.push(self.replication.fetch_by_hash(handle.hash, holders, &meter));
+                }
+            }
+            let mut reads = stream::iter(reads).buffered(TREE_READ_CONCURRENCY);
+            level.clear();
+            while let Some(tree) = reads.next().await {
+                level.extend(list_entries(&tree?).iter().map(|entry| entry.hash));
+            }
+        }
+        Ok(())
     }
 
     /// Asks the reachable `nodes` in turn from `first_index`, and this node last.

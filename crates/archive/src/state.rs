@@ -51,12 +51,21 @@ impl State {
         self.get_clock_ms().max(self.control.get_pack_horizon_ms())
     }
 
+    /// Holds the state weakly, since it owns the transport that owns the handler.
     pub fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
         self: &Arc<Self>,
         handler: fn(Arc<Self>, R) -> F,
     ) {
-        let state = self.clone();
-        self.transport.register(move |_, request| handler(state.clone(), request));
+        let state = Arc::downgrade(self);
+        self.transport.register(move |_, request| {
+            let reply = state.upgrade().map(|state| handler(state, request));
+            async move {
+                match reply {
+                    Some(reply) => reply.await,
+                    None => std::future::pending().await,
+                }
+            }
+        });
     }
 }
 

@@ -17,6 +17,7 @@ pub use jobs::{
 };
 pub use options::NodeOptions;
 
+use hashfold_archive::{Archive, ArchiveOptions};
 use hashfold_control::{Command, Control, ControlError};
 use hashfold_model::{ClusterView, Engine, NodeIndex};
 use hashfold_replication::Replication;
@@ -51,6 +52,7 @@ pub struct Services {
     store: ObjectStore,
     control: Control,
     replication: Replication,
+    archive: Archive,
     engine: Arc<dyn Engine>,
     view: watch::Receiver<Arc<ClusterView>>,
     worker: worker::Worker,
@@ -88,12 +90,21 @@ impl Node {
         let (reporter, conflicts) = faults::create_reporter();
         let replication = Replication::start(
             options.replication.clone(),
-            disk,
+            disk.clone(),
             Arc::new(store.clone()),
             transport.clone(),
             tasks.clone(),
             view.clone(),
             reporter,
+        )?;
+        let archive = Archive::start(
+            ArchiveOptions::new(options.clock_origin_ms),
+            disk,
+            Arc::new(store.clone()),
+            replication.clone(),
+            control.clone(),
+            transport.clone(),
+            tasks.clone(),
         )?;
         let index = transport.get_local_index();
         let node = Self(Arc::new(Services {
@@ -108,6 +119,7 @@ impl Node {
             store,
             control,
             replication,
+            archive,
             engine,
             view,
         }));
@@ -153,6 +165,10 @@ impl Services {
 
     pub fn replication(&self) -> &Replication {
         &self.replication
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
     }
 
     pub fn store(&self) -> &ObjectStore {

@@ -23,7 +23,8 @@ async fn check_loss_of_minority(node_count: u32, seed: u64, large_sizes: &[usize
     cluster.destroy_minority();
     let lost_hashes = cluster.list_lost_hashes(&objects).await;
     assert!(!lost_hashes.is_empty(), "seed {seed}: three replicas alone must not suffice");
-    cluster.get_client().archive.restore_objects(&coverage, TENANT, &lost_hashes).await.unwrap();
+    let roots = vec![objects[0].handle().hash];
+    cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, roots).await.unwrap();
     assert_eq!(cluster.list_lost_hashes(&objects).await, [], "seed {seed}");
     cluster.assert_restorable(&coverage, &objects).await;
 }

@@ -120,7 +120,7 @@ impl RunDriver {
             let mut results = node.replication.locate_objects(None, &keys).await;
             missing
                 .extend(keys.iter().zip(&results).filter(|(_, r)| r.is_err()).map(|(key, _)| key));
-            if node.restore_job_objects(context.job, &missing).await {
+            if node.restore_job_inputs(context.job, &graph, &missing).await {
                 results = node.replication.locate_objects(None, &keys).await;
             }
             let located = (indexes.into_iter().zip(results))

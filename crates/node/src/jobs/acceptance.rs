@@ -4,13 +4,15 @@ use super::JobError;
 use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use crate::Node;
+use hashfold_archive::ArchiveError;
 use hashfold_control::{Attachment, Command, JobEntry};
-use hashfold_model::{Coverage, Graph, Hash, JobId, MAX_VOTERS_WITHOUT_PACKS};
-use std::time::Duration;
+use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
+use std::{fmt::Display, time::Duration};
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
 const ACCEPTANCE_DELAY: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Keeps the job accepted while the voters change. It never returns.
@@ -21,44 +23,78 @@ impl Node {
         live: &LiveJob,
     ) {
         tokio::time::timeout(ACCEPTANCE_DELAY, live.acceptance_requested.notified()).await.ok();
-        let mut views = self.view.clone();
+        let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
         loop {
-            let current = self.control.get_job(entry.id).ok().flatten();
-            let is_accepted = current.is_some_and(|entry| entry.coverage.is_some());
+            let is_accepted = self.find_coverage(entry.id).is_some();
             if is_accepted && !self.control.list_blocking_jobs().contains(&entry.id) {
-                tokio::time::timeout(10 * RETRY_DELAY, views.changed()).await.ok();
+                retry_delay = MIN_RETRY_DELAY;
+                tokio::time::timeout(MAX_RETRY_DELAY, views.changed()).await.ok();
                 continue;
             }
             if let Err(error) = self.accept_job(entry, graph).await {
                 tracing::debug!(job = %entry.id, %error, "cannot accept the job yet");
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
     }
 
+    fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {
+        let entry = self.control.get_job(job).ok()??;
+        Some((entry.spec.tenant, entry.coverage?))
+    }
+
     async fn accept_job(&self, entry: &JobEntry, graph: &Graph) -> Result<(), JobError> {
+        let unavailable = |error: &dyn Display| JobError::Unavailable(error.to_string());
         let mut hashes: Vec<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
         if let Attachment::Stored(handle) = &entry.spec.description {
             hashes.push(handle.hash);
         }
-        let results = self.replication.locate_objects(None, &hashes).await;
-        let unavailable = || JobError::Unavailable("an input is unreachable".into());
-        let locations =
-            results.into_iter().collect::<Result<Vec<_>, _>>().map_err(|_| unavailable())?;
-        let disks = self.control.get_pending_voters();
-        let results = self.replication.persist_objects(entry.spec.tenant, locations).await;
-        results.into_iter().collect::<Result<(), _>>().map_err(|_| unavailable())?;
-        let coverage = if disks.len() <= MAX_VOTERS_WITHOUT_PACKS {
-            Coverage::Replicas { disks }
-        } else {
-            Coverage::Empty
-        };
+        // A new coverage is built from replicas, so the old one first restores any that are lost.
+        if let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(entry.id) {
+            let restoring = self.archive.restore_lost_objects(&coverage, tenant, hashes.clone());
+            restoring.await.map_err(|error| unavailable(&error))?;
+        }
+        let locations = self.replication.locate_objects(None, &hashes).await.into_iter();
+        let locations = locations.collect::<Result<_, _>>().map_err(|error| unavailable(&error))?;
+        let result = self.archive.protect_objects(entry.spec.tenant, locations).await;
+        if let Err(ArchiveError::Missing(hash)) = result {
+            self.restore_job_objects(entry.id, &[hash]).await;
+        }
+        let coverage = result.map_err(|error| unavailable(&error))?;
         self.control.propose(Command::Accept { job: entry.id, coverage }).await?;
         Ok(())
     }
 
-    /// Stores `hashes` again from the packs of an accepted job. Returns whether it did.
-    pub(crate) async fn restore_job_objects(&self, _job: JobId, _hashes: &[Hash]) -> bool {
-        false
+    /// Stores `hashes` again from the packs of an accepted job, ignoring those that are in none.
+    /// Returns whether any may have been restored.
+    pub(super) async fn restore_job_objects(&self, job: JobId, hashes: &[Hash]) -> bool {
+        let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job) else {
+            return false;
+        };
+        if let Err(error) = self.archive.restore_objects(&coverage, tenant, hashes).await {
+            tracing::debug!(%job, %error, "not every object was restored from packs");
+        }
+        !hashes.is_empty()
+    }
+
+    /// Like [`Self::restore_job_objects`], and also restores every other lost input of `graph`.
+    /// Inputs are lost together, and a step reports only one at a time.
+    pub(crate) async fn restore_job_inputs(
+        &self,
+        job: JobId,
+        graph: &Graph,
+        hashes: &[Hash],
+    ) -> bool {
+        let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job) else {
+            return false;
+        };
+        if !hashes.is_empty() {
+            let roots = list_stored_objects(graph).map(|(_, hash)| hash).collect();
+            if let Err(error) = self.archive.restore_lost_objects(&coverage, tenant, roots).await {
+                tracing::debug!(%job, %error, "not every lost input was restored from packs");
+            }
+        }
+        self.restore_job_objects(job, hashes).await
     }
 }

@@ -38,6 +38,7 @@ pub(crate) struct WorkerRun {
     nested_bytes: AtomicU64,
     /// The thunks that this node has evaluated at run time for the job.
     thunk_count: Arc<AtomicU64>,
+    _packing_pause: hashfold_archive::PauseGuard,
 }
 
 struct State {
@@ -194,6 +195,7 @@ impl Node {
                     meter: TransferMeter::default(),
                     nested_bytes: AtomicU64::new(0),
                     thunk_count,
+                    _packing_pause: self.archive.pause_background_packing(),
                 })
             });
             state.get_status(run)
