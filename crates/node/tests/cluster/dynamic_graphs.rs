@@ -1,0 +1,66 @@
+//! Tail calls, collections and awaits. In the simulation no instance is kept, so every await replays.
+
+use crate::harness::{Cluster, create_step, get_error};
+use serde_json::json;
+
+#[tokio::test(start_paused = true)]
+async fn run_time_thunks_give_the_evaluators_answers() {
+    let mut cluster = Cluster::start(5).await;
+    let module = cluster.upload_module("recursion").await;
+    for command in
+        ["countdown 500", "collect 300", "await-all 200", "await-each 20", "await-nested 50"]
+    {
+        let lines = [module.clone(), create_step("step", "recursion", command, &[])];
+        assert!(cluster.run_checked(&lines).await.status.totals.execution_count > 0, "{command}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recursive_map_reduce_spreads_and_is_memoized() {
+    let mut cluster = Cluster::start(5).await;
+    let module = cluster.upload_module("map_reduce").await;
+    let mut lines = [module, create_step("count", "map_reduce", "count 0 100000 100", &[])];
+    assert_eq!(cluster.run_checked(&lines).await.status.totals.execution_count, 1222);
+    lines[1]["salt"] = json!("another root");
+    assert!(cluster.run_checked(&lines).await.status.totals.execution_count <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn untaken_branch_costs_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let lines = [
+        cluster.upload_module("branch").await,
+        cluster.upload_module("toolbox").await,
+        json!({"name": "condition", "text": "true"}),
+        json!({"name": "literal", "text": "41"}),
+        create_step("input", "toolbox", "sum", &["literal"]),
+        create_step("taken", "toolbox", "increment", &["input"]),
+        create_step("untaken", "toolbox", "spin forever", &[]),
+        json!({"name": "choice", "procedure": "branch", "inputs": {"condition": "condition"},
+               "thunks": {"then": "taken", "else": "untaken"}}),
+    ];
+    assert_eq!(cluster.run_checked(&lines).await.status.totals.execution_count, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tree_that_is_spread_over_nodes_is_searched_by_reference() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = vec![
+        cluster.upload_module("btree").await,
+        create_step("tree", "btree", "build 0 4000 16 1000", &[]),
+    ];
+    for (command, key) in [("lookup", 2468), ("lookup", 3), ("await-lookup", 7998)] {
+        lines.push(json!({"name": format!("{command}-{key}"), "procedure": "btree",
+                          "args": [command, key.to_string()], "references": {"node": "tree"}}));
+    }
+    assert!(cluster.run_checked(&lines).await.status.totals.transferred_bytes < 2_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn endless_awaiting_fails_on_a_named_limit() {
+    let mut cluster = Cluster::start(1).await;
+    let module = cluster.upload_module("recursion").await;
+    let report =
+        cluster.run_lines(&[module, create_step("step", "recursion", "await-cycle", &[])]).await;
+    assert!(get_error(&report, 0).contains("await_depth"), "{report:?}");
+}

@@ -1,0 +1,76 @@
+//! Jobs that lose their coordinator, workers and intermediates.
+
+use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
+use hashfold_node::{JobOptions, JobState};
+use std::time::Duration;
+use tokio::time::sleep;
+
+#[tokio::test(start_paused = true)]
+async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
+    let mut prices = Vec::new();
+    for crashed_nodes in [&[][..], &[0, 3]] {
+        let mut cluster = Cluster::start(5).await;
+        let mut lines = create_reduction(256, |index| format!("spin 2000000 sum {index}"));
+        lines.push(cluster.upload_module("toolbox").await);
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        let node = cluster.get_gateway();
+        node.wait_until_accepted(TENANT, job).await.unwrap();
+        while node.get_job_status(TENANT, job).await.unwrap().finished_step_count < 100 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
+        let report = cluster.wait_for_report(job).await;
+        cluster.assert_answers(&lines, &report);
+        assert_eq!(report.status.coordinator == 0, crashed_nodes.is_empty());
+        prices.push(report.status.totals.price);
+    }
+    assert!(prices[1] <= prices[0] && prices[1] > prices[0] * 9 / 10, "{prices:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn intermediates_lost_in_a_power_failure_are_recomputed_free_of_charge() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, create_step("0", "toolbox", "sum 0", &[])];
+    for index in 1..200 {
+        lines.push(create_step(
+            &index.to_string(),
+            "toolbox",
+            "increment",
+            &[&(index - 1).to_string()],
+        ));
+    }
+    cluster.run_checked(&lines).await;
+    (0..5).for_each(|node| cluster.crash_node(node));
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    lines.push(create_step("branch", "toolbox", "sum 1000", &["150"]));
+    assert_eq!(cluster.run_checked(&lines).await.status.totals.execution_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaiting_step_resumes_after_nodes_crash() {
+    for crashed_nodes in [[0, 1], [2, 3], [4, 1]] {
+        let mut cluster = Cluster::start(5).await;
+        let module = cluster.upload_module("recursion").await;
+        let lines = [module, create_step("step", "recursion", "await-each 100", &[])];
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        sleep(Duration::from_millis(100)).await;
+        assert!(cluster.get_gateway().control().get_job(job).unwrap().unwrap().end.is_none());
+        crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
+        cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_job_ends_without_outputs() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = create_reduction(1024, |index| format!("spin 2000000 sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    cluster.nodes[&2].cancel_job(TENANT, job).await.unwrap();
+    let report = cluster.wait_for_report(job).await;
+    assert_eq!((report.status.state, report.outputs.len()), (JobState::Cancelled, 0));
+}

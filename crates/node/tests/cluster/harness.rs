@@ -1,0 +1,209 @@
+//! Starts nodes, runs graph files on them, and compares the answers with the evaluator's.
+
+use hashfold_client::graph_file::{GraphFile, Retention};
+use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
+use hashfold_evaluator::{Evaluator, Objects};
+use hashfold_model::{
+    Abort, ClusterView, Engine, Execution, Graph, Handle, Hash, Host, JobId, NodeIndex, Object,
+    Outcome, Request, TenantId,
+};
+use hashfold_node::{AnswerStatus, JobOptions, JobReport, Node, NodeOptions};
+use hashfold_sandbox::{Sandbox, SandboxOptions};
+use hashfold_store::SimulatedDisk;
+use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+pub const TENANT: TenantId = TenantId(0);
+const JOB_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Shared, so that each module is compiled once for all tests.
+static ENGINE: LazyLock<Arc<SharedEngine>> = LazyLock::new(|| {
+    let options = SandboxOptions { instance_count: 256, ..Default::default() };
+    Arc::new(SharedEngine(Sandbox::new(options).unwrap()))
+});
+
+/// Ignores cancellation, whose groups are numbered by each node and would hit other tests.
+struct SharedEngine(Sandbox);
+
+impl Engine for SharedEngine {
+    fn is_prepared(&self, module: &Hash) -> bool {
+        self.0.is_prepared(module)
+    }
+
+    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
+        self.0.prepare(module, host)
+    }
+
+    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        self.0.execute(request, host)
+    }
+
+    fn cancel(&self, _: u64) {}
+
+    fn get_description(&self) -> String {
+        self.0.get_description()
+    }
+}
+
+pub struct Cluster {
+    pub nodes: BTreeMap<NodeIndex, Node>,
+    network: SimulatedNetwork,
+    disks: Vec<SimulatedDisk>,
+    objects: Vec<Object>,
+    serial: u64,
+}
+
+impl Cluster {
+    pub async fn start(node_count: u32) -> Self {
+        let disks = (0..node_count).map(|node| SimulatedDisk::new(node.into())).collect();
+        let network = SimulatedNetwork::new(1);
+        let mut cluster =
+            Self { nodes: BTreeMap::new(), network, disks, objects: vec![], serial: 0 };
+        for node in 0..node_count {
+            cluster.start_node(node).await;
+        }
+        cluster.wait_until_ready().await;
+        cluster
+    }
+
+    pub async fn wait_until_ready(&self) {
+        for node in self.nodes.values() {
+            node.control().wait_until_ready().await;
+        }
+    }
+
+    pub async fn start_node(&mut self, node: NodeIndex) {
+        self.serial += 1;
+        let descriptor = NodeDescriptor {
+            address: format!("node-{node}:1"),
+            endpoint: String::new(),
+            slot_count: 2,
+            failure_domain: String::new(),
+        };
+        let peers = (0..self.disks.len() as u32).map(|n| (n, format!("node-{n}:1"))).collect();
+        let bootstrap = Bootstrap { tenant_name: "test".into(), admin_token_hash: hash_token("t") };
+        let control = ControlOptions::new(descriptor, peers, Some(bootstrap), self.serial << 32);
+        let tasks = Tasks::simulated();
+        let transport = self.network.attach(node, &tasks);
+        let disk = Arc::new(self.disks[node as usize].clone());
+        let starting =
+            Node::start(NodeOptions::new(control), disk, transport, tasks, ENGINE.clone());
+        self.nodes.insert(node, starting.await.unwrap());
+    }
+
+    pub fn crash_node(&mut self, node: NodeIndex) {
+        self.nodes.remove(&node).unwrap().tasks().shut_down();
+        self.disks[node as usize].crash();
+    }
+
+    pub fn get_gateway(&self) -> &Node {
+        self.nodes.values().next().unwrap()
+    }
+
+    /// Returns the graph line that names the blob, whose first replica is on `holder`.
+    pub async fn upload_blob(&mut self, name: &str, bytes: Vec<u8>, holder: NodeIndex) -> Value {
+        let object = Object::from_blob(bytes);
+        let position = ClusterView::find_owned_position(holder, 0);
+        let replication = self.get_gateway().replication();
+        replication.store_objects(TENANT, position, vec![object.clone()]).await.unwrap();
+        self.objects.push(object.clone());
+        json!({"name": name, "hash": object.handle().hash})
+    }
+
+    pub async fn upload_module(&mut self, name: &str) -> Value {
+        let path = format!("{}/../../procedures/modules/{name}.wasm", env!("CARGO_MANIFEST_DIR"));
+        self.upload_blob(name, std::fs::read(path).unwrap(), 0).await
+    }
+
+    pub async fn submit_graph(&mut self, graph: &Graph, options: JobOptions) -> JobId {
+        self.serial += 1;
+        let job = JobId(u128::from(self.serial).to_le_bytes());
+        self.get_gateway().submit_job(TENANT, job, graph.encode().into(), options).await.unwrap();
+        job
+    }
+
+    pub async fn wait_for_report(&self, job: JobId) -> JobReport {
+        let waiting = self.get_gateway().wait_for_report(TENANT, job);
+        match tokio::time::timeout(JOB_TIMEOUT, waiting).await {
+            Ok(report) => report.unwrap(),
+            Err(_) => panic!("timeout: {:?}", self.get_gateway().get_job_status(TENANT, job).await),
+        }
+    }
+
+    pub async fn run_lines(&mut self, lines: &[Value]) -> JobReport {
+        let job = self.submit_graph(&parse_graph(lines), JobOptions::default()).await;
+        self.wait_for_report(job).await
+    }
+
+    /// Also asserts that the answers are the evaluator's.
+    pub async fn run_checked(&mut self, lines: &[Value]) -> JobReport {
+        let report = self.run_lines(lines).await;
+        self.assert_answers(lines, &report);
+        report
+    }
+
+    pub fn assert_answers(&self, lines: &[Value], report: &JobReport) {
+        let mut objects = Objects::default();
+        for object in &self.objects {
+            objects.insert_object(object.clone());
+        }
+        let mut evaluator = Evaluator::new(ENGINE.clone(), objects, Default::default());
+        let evaluations = evaluator.evaluate_graph(&parse_graph(lines));
+        assert_eq!(report.outputs.len(), evaluations.len());
+        for (answer, (name, evaluation)) in report.outputs.iter().zip(evaluations) {
+            match (evaluation.get_outcome(), &answer.status) {
+                (Some(Outcome::Value(expected)), status) => {
+                    assert_eq!(*status, AnswerStatus::Ok(expected), "{name}");
+                }
+                (_, status) => {
+                    assert!(matches!(status, AnswerStatus::Failed(_)), "{name}: {status:?}")
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.values().for_each(|node| node.tasks().shut_down());
+    }
+}
+
+pub fn parse_graph(lines: &[Value]) -> Graph {
+    let text: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    GraphFile::parse(text.as_bytes()).unwrap().into_graph(Retention::default()).unwrap()
+}
+
+/// A step of `procedure` whose arguments are the words of `command`.
+pub fn create_step(name: &str, procedure: &str, command: &str, inputs: &[&str]) -> Value {
+    let args: Vec<&str> = command.split(' ').collect();
+    json!({"name": name, "procedure": procedure, "args": args, "inputs": inputs})
+}
+
+/// Leaves that run `command(index)`, summed by a tree of fan-in 4.
+pub fn create_reduction(leaf_count: usize, command: impl Fn(usize) -> String) -> Vec<Value> {
+    let mut level: Vec<String> = (0..leaf_count).map(|index| format!("leaf-{index}")).collect();
+    let create_leaf =
+        |(index, name): (usize, &String)| create_step(name, "toolbox", &command(index), &[]);
+    let mut lines: Vec<Value> = level.iter().enumerate().map(create_leaf).collect();
+    while level.len() > 1 {
+        let merge = |group: &[String]| {
+            let name = format!("merge-{}", lines.len());
+            let inputs: Vec<&str> = group.iter().map(String::as_str).collect();
+            lines.push(create_step(&name, "toolbox", "sum", &inputs));
+            name
+        };
+        level = level.chunks(4).map(merge).collect();
+    }
+    lines
+}
+
+pub fn get_error(report: &JobReport, index: usize) -> &str {
+    match &report.outputs[index].status {
+        AnswerStatus::Failed(message) => message,
+        status => panic!("expected a failure, found {status:?}"),
+    }
+}

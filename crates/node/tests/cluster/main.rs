@@ -1,0 +1,6 @@
+//! Whole nodes with the real sandbox, on the simulated network and disk.
+
+mod dynamic_graphs;
+mod failures;
+mod harness;
+mod static_graphs;
