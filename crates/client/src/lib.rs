@@ -3,6 +3,7 @@
 mod administration;
 pub mod api;
 mod client;
+mod cluster_directory;
 mod connection;
 mod download;
 mod error;
@@ -15,6 +16,9 @@ mod upload;
 
 pub use administration::validate_tenant_name;
 pub use client::{Client, ClientOptions, Progress};
+pub use cluster_directory::{
+    ClusterDirectory, CredentialsDirectory, LocalNode, write_private_file,
+};
 pub use error::{ClientError, Result};
 pub use local_object::{HashedPath, LocalObject, Source, hash_paths};
 pub use staging::validate_output_names;

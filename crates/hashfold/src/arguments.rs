@@ -1,6 +1,8 @@
 //! The command line's grammar.
 
 use crate::client_commands::ClientCommand;
+use crate::cluster_command::ClusterCommand;
+use crate::node_command::NodeArguments;
 use crate::{ExitStatus, output::Output};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use std::{io::Write, path::PathBuf};
@@ -61,6 +63,11 @@ impl GlobalOptions {
 pub enum Command {
     /// Run a small climate audit on a temporary local cluster
     Demo,
+    /// Start, stop, list and change a cluster's nodes
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Run one node in the foreground
+    Node(Box<NodeArguments>),
     #[command(flatten)]
     Client(ClientCommand),
     /// Print every step's computation hash, without a cluster

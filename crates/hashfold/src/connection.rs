@@ -2,14 +2,14 @@
 
 use crate::arguments::{GlobalOptions, read_variable};
 use anyhow::{Context, bail};
-use hashfold_client::{Client, ClientOptions};
+use hashfold_client::{Client, ClientOptions, ClusterDirectory};
 use std::time::Duration;
 
 /// Makes no request.
 pub fn connect(global: &GlobalOptions) -> anyhow::Result<Client> {
     let token = read_variable("HASHFOLD_TOKEN");
     let mut options = match &global.cluster {
-        Some(path) => bail!("cannot read the cluster directory {}", path.display()),
+        Some(path) => ClusterDirectory::open(path)?.get_client_options()?,
         None if global.endpoint.is_empty() => {
             bail!("no cluster is given: pass --cluster DIR, or --endpoint URL with HASHFOLD_TOKEN")
         }

@@ -2,10 +2,12 @@
 
 mod arguments;
 mod client_commands;
+mod cluster_command;
 mod connection;
 mod demo;
 mod exit_status;
 mod graph_source;
+mod node_command;
 mod output;
 mod progress;
 
@@ -37,6 +39,8 @@ fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<E
     match command {
         Command::Demo => demo::run_demo(),
         Command::Client(command) => client_commands::run_client_command(&global, command),
+        Command::Cluster(command) => cluster_command::run_cluster_command(&global, command),
+        Command::Node(arguments) => node_command::run_node(*arguments),
         Command::Hash { graph } => graph_source::print_hashes(&graph, global.json),
         Command::Completions { shell } => arguments::print_completions(shell),
     }

@@ -13,6 +13,7 @@ pub mod simulated;
 mod tasks;
 pub mod tls;
 mod transport;
+pub mod watch;
 
 pub use rpc::{CallError, Lane, MAX_MESSAGE_BYTES, Rpc};
 pub use tasks::Tasks;

@@ -1,0 +1,137 @@
+//! The directory of a local cluster, and the credentials directory of any cluster.
+//!
+//! ```text
+//! cluster.json   the nodes and their ports
+//! credentials/   ca.pem, ca-key.pem, admin-token
+//! node-N/        a node's data directory
+//! logs/ run/     each node's log, and its process ID in a file that is locked while it runs
+//! ```
+
+use crate::ClientOptions;
+use hashfold_model::NodeIndex;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+const FORMAT_VERSION: u32 = 1;
+
+fn add_path(path: &Path, error: impl Into<io::Error>) -> io::Error {
+    let error = error.into();
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn read_text(path: &Path) -> io::Result<String> {
+    std::fs::read_to_string(path).map_err(|error| add_path(path, error))
+}
+
+/// Atomically and durably replaces `path` with a file that only its owner can read.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let parent = path.parent().unwrap_or(Path::new("."));
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(parent)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        std::fs::File::open(parent)?.sync_all()
+    };
+    write().map_err(|error| add_path(path, error))
+}
+
+#[derive(Clone, Debug)]
+pub struct CredentialsDirectory(pub PathBuf);
+
+impl CredentialsDirectory {
+    pub const CA_CERTIFICATE: &str = "ca.pem";
+    pub const CA_KEY: &str = "ca-key.pem";
+    pub const ADMIN_TOKEN: &str = "admin-token";
+
+    /// The file's text without surrounding white space.
+    pub fn read_file(&self, name: &str) -> io::Result<String> {
+        Ok(read_text(&self.0.join(name))?.trim().to_owned())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalNode {
+    pub index: NodeIndex,
+    pub peer_port: u16,
+    pub api_port: u16,
+}
+
+impl LocalNode {
+    pub fn get_endpoint(&self) -> String {
+        format!("http://127.0.0.1:{}", self.api_port)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterDirectory {
+    #[serde(skip)]
+    path: PathBuf,
+    version: u32,
+    /// The slots of each node. `None` divides the machine's cores among the nodes.
+    pub slot_count: Option<u32>,
+    /// Sorted by index.
+    pub nodes: Vec<LocalNode>,
+}
+
+impl ClusterDirectory {
+    pub const MANIFEST: &str = "cluster.json";
+
+    /// A cluster without nodes. Nothing is written until `save`.
+    pub fn new(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        Ok(Self { path, version: FORMAT_VERSION, slot_count: None, nodes: Vec::new() })
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let manifest = path.join(Self::MANIFEST);
+        let text = read_text(&manifest).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => {
+                let path = path.display();
+                let message =
+                    format!("{path} holds no cluster: create one with `hashfold cluster up`");
+                io::Error::new(error.kind(), message)
+            }
+            _ => error,
+        })?;
+        let Versioned { version } =
+            serde_json::from_str(&text).map_err(|error| add_path(&manifest, error))?;
+        if version != FORMAT_VERSION {
+            let message = format!("format version is {version}, expected {FORMAT_VERSION}");
+            return Err(add_path(&manifest, io::Error::other(message)));
+        }
+        let directory = serde_json::from_str(&text).map_err(|error| add_path(&manifest, error))?;
+        Ok(Self { path: std::path::absolute(path)?, ..directory })
+    }
+
+    pub fn save(&self) -> io::Result<()> {
+        write_private_file(&self.path.join(Self::MANIFEST), &serde_json::to_vec_pretty(self)?)
+    }
+
+    /// The endpoints of all nodes, and the admin token.
+    pub fn get_client_options(&self) -> io::Result<ClientOptions> {
+        let token = self.get_credentials().read_file(CredentialsDirectory::ADMIN_TOKEN)?;
+        Ok(ClientOptions::new(self.nodes.iter().map(LocalNode::get_endpoint).collect(), token))
+    }
+
+    pub fn get_credentials(&self) -> CredentialsDirectory {
+        CredentialsDirectory(self.path.join("credentials"))
+    }
+
+    pub fn get_data_directory(&self, index: NodeIndex) -> PathBuf {
+        self.path.join(format!("node-{index}"))
+    }
+
+    pub fn get_log_path(&self, index: NodeIndex) -> PathBuf {
+        self.path.join(format!("logs/node-{index}.log"))
+    }
+
+    pub fn get_pid_path(&self, index: NodeIndex) -> PathBuf {
+        self.path.join(format!("run/node-{index}.pid"))
+    }
+}

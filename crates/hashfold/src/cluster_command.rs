@@ -1,0 +1,169 @@
+//! `hashfold cluster`: local clusters, and the membership of any cluster.
+
+mod credentials;
+mod launch;
+mod process;
+mod status;
+
+use crate::ExitStatus;
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::node_command::{
+    DEVELOPMENT_NOTICE, MAX_SLOT_COUNT, MIN_PRODUCTION_NODE_COUNT, create_private_directory,
+    raise_file_limit,
+};
+use anyhow::{Context, Result, ensure};
+use clap::{Subcommand, value_parser};
+use hashfold_client::{ClusterDirectory, CredentialsDirectory};
+use hashfold_model::NodeIndex;
+use launch::{Launch, lock_directory};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const MAX_LOCAL_NODE_COUNT: i64 = 3000;
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Start a local cluster in --cluster DIR, or restart its nodes
+    Up {
+        /// The number of nodes. A larger number than before adds nodes [default: 5]
+        #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_LOCAL_NODE_COUNT))]
+        nodes: Option<u32>,
+        /// Concurrent executions on each node [default: the cores, divided among the nodes]
+        #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_COUNT)))]
+        slots: Option<u32>,
+    },
+    /// List the nodes
+    Status,
+    /// Stop a local cluster's nodes, and keep their data
+    Down,
+    /// Start one local node. The next unused index adds a node
+    StartNode { index: NodeIndex },
+    /// Move a node's replicas and steps to other nodes
+    Drain { index: NodeIndex },
+    /// Drain a node, and wait until it has left the cluster
+    Remove { index: NodeIndex },
+    /// Create the CA and admin token of a cluster of real machines
+    CreateCredentials { directory: PathBuf },
+}
+
+pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> Result<ExitStatus> {
+    raise_file_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let get_path = || global.cluster.as_deref().context("this command needs --cluster DIR");
+    match command {
+        ClusterCommand::Up { nodes, slots } => {
+            runtime.block_on(start_cluster(get_path()?, nodes, slots))?;
+        }
+        ClusterCommand::Status => return runtime.block_on(status::print_status(global)),
+        ClusterCommand::Down => {
+            let directory = ClusterDirectory::open(get_path()?)?;
+            let _lock = lock_directory(get_path()?)?;
+            process::stop_nodes(&directory, &list_indexes(&directory))?;
+            eprintln!("The cluster is down.");
+        }
+        ClusterCommand::StartNode { index } => runtime.block_on(start_node(get_path()?, index))?,
+        ClusterCommand::Drain { index } => {
+            runtime.block_on(async { anyhow::Ok(connect(global)?.drain_node(index).await?) })?;
+            eprintln!("Node {index} is draining.");
+        }
+        ClusterCommand::Remove { index } => runtime.block_on(remove_node(global, index))?,
+        ClusterCommand::CreateCredentials { directory } => {
+            credentials::create_credentials(&CredentialsDirectory(directory.clone()))?;
+            eprintln!("Created the credentials in {}. Keep them secret.", directory.display());
+        }
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn list_indexes(directory: &ClusterDirectory) -> Vec<NodeIndex> {
+    directory.nodes.iter().map(|node| node.index).collect()
+}
+
+fn get_next_index(directory: &ClusterDirectory) -> NodeIndex {
+    directory.nodes.last().map_or(0, |node| node.index + 1)
+}
+
+async fn start_cluster(
+    path: &Path,
+    node_count: Option<u32>,
+    slot_count: Option<u32>,
+) -> Result<()> {
+    create_private_directory(path)?;
+    let lock = lock_directory(path)?;
+    let is_new = !path.join(ClusterDirectory::MANIFEST).exists();
+    let mut directory =
+        if is_new { ClusterDirectory::new(path) } else { ClusterDirectory::open(path) }?;
+    if is_new && !credentials::has_credentials(&directory.get_credentials()) {
+        credentials::create_credentials(&directory.get_credentials())?;
+    }
+    let default_count = if is_new { MIN_PRODUCTION_NODE_COUNT } else { directory.nodes.len() };
+    let requested_count = node_count.map_or(default_count, |count| count as usize);
+    if requested_count < directory.nodes.len() {
+        eprintln!("The cluster keeps all its nodes; `hashfold cluster remove` removes one.");
+    }
+    let added_count = requested_count.saturating_sub(directory.nodes.len());
+    let added: Vec<_> = (get_next_index(&directory)..).take(added_count).collect();
+    process::assign_ports(&mut directory, &added)?;
+    directory.slot_count = slot_count.or(directory.slot_count);
+    directory.save()?;
+    drop(lock);
+
+    let indexes = list_indexes(&directory);
+    let was_stopped = |index: &&NodeIndex| process::find_process(&directory, **index).is_none();
+    let started: Vec<_> = indexes.iter().filter(was_stopped).copied().collect();
+    if let Err(error) = Launch::new(path, &indexes).wait_until_ready().await {
+        process::stop_nodes(&directory, &started)?;
+        return Err(error);
+    }
+    eprintln!("The cluster in {} is up. Nodes: {}.", path.display(), indexes.len());
+    if indexes.len() < MIN_PRODUCTION_NODE_COUNT {
+        eprintln!("note: {DEVELOPMENT_NOTICE}");
+    }
+    Ok(())
+}
+
+async fn start_node(path: &Path, index: NodeIndex) -> Result<()> {
+    let lock = lock_directory(path)?;
+    let mut directory = ClusterDirectory::open(path)?;
+    let next_index = get_next_index(&directory);
+    ensure!(
+        index <= next_index,
+        "node {index} does not exist, and the next unused index is {next_index}"
+    );
+    if !list_indexes(&directory).contains(&index) {
+        process::assign_ports(&mut directory, &[index])?;
+        directory.save()?;
+    }
+    drop(lock);
+    let mut launch = Launch::new(path, &[index]);
+    launch.start_stopped_nodes()?;
+    // Waiting without a majority would block a script that starts the nodes one by one.
+    let is_running = |index: &NodeIndex| process::find_process(&directory, *index).is_some();
+    let running_count = list_indexes(&directory).into_iter().filter(is_running).count();
+    if 2 * running_count <= directory.nodes.len() {
+        eprintln!("Node {index} is running, and serves once a majority of the nodes is up.");
+        return Ok(());
+    }
+    launch.wait_until_ready().await?;
+    eprintln!("Node {index} is up.");
+    Ok(())
+}
+
+async fn remove_node(global: &GlobalOptions, index: NodeIndex) -> Result<()> {
+    let client = connect(global)?;
+    client.remove_node(index).await?;
+    eprintln!("Waiting until node {index} has handed over its data...");
+    while client.get_cluster_status().await?.members.iter().any(|member| member.index == index) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    if let Some(path) = &global.cluster {
+        let _lock = lock_directory(path)?;
+        let mut directory = ClusterDirectory::open(path)?;
+        process::stop_nodes(&directory, &[index])?;
+        directory.nodes.retain(|node| node.index != index);
+        directory.save()?;
+    }
+    eprintln!("Node {index} has left the cluster. Its data directory can be deleted.");
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Starts local nodes and waits until they serve.
+
+use super::process::{POLL_INTERVAL, are_ports_free, assign_ports, find_process, spawn_node};
+use crate::ExitStatus;
+use anyhow::{Context, Result, anyhow};
+use hashfold_client::{Client, ClusterDirectory};
+use hashfold_model::{MemberRole, NodeIndex};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+/// The limit on the time in which no further node becomes ready.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Serializes the commands that change `cluster.json`, until the result is dropped.
+pub fn lock_directory(path: &Path) -> Result<File> {
+    let directory = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    directory.lock()?;
+    Ok(directory)
+}
+
+pub struct Launch<'a> {
+    path: &'a Path,
+    /// The nodes that are not ready yet, each with its process if this command started it.
+    pending: BTreeMap<NodeIndex, Option<Child>>,
+}
+
+impl<'a> Launch<'a> {
+    pub fn new(path: &'a Path, indexes: &[NodeIndex]) -> Self {
+        Self { path, pending: indexes.iter().map(|index| (*index, None)).collect() }
+    }
+
+    pub async fn wait_until_ready(mut self) -> Result<()> {
+        let indexes: Vec<_> = self.pending.keys().copied().collect();
+        let (mut progress_at, mut reported_at) = (Instant::now(), Instant::now());
+        let client = Client::new(ClusterDirectory::open(self.path)?.get_client_options()?)?;
+        while !self.pending.is_empty() {
+            let directory = self.start_stopped_nodes()?;
+            for node in &directory.nodes {
+                if self.pending.contains_key(&node.index) {
+                    if !client.is_ready(&node.get_endpoint()).await {
+                        break;
+                    }
+                    self.pending.remove(&node.index);
+                    progress_at = Instant::now();
+                }
+            }
+            let Some(&waiting) = self.pending.keys().next() else { break };
+            if progress_at.elapsed() > PROGRESS_TIMEOUT {
+                let log = directory.get_log_path(waiting);
+                let error = anyhow!(
+                    "node {waiting} runs but does not serve after {PROGRESS_TIMEOUT:?}; it needs a \
+                     majority of the nodes. Its log is {}",
+                    log.display()
+                );
+                return Err(error.context(ExitStatus::Unavailable));
+            }
+            if reported_at.elapsed() > REPORT_INTERVAL {
+                eprintln!("Waiting for node {waiting} to serve...");
+                reported_at = Instant::now();
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        wait_for_votes(ClusterDirectory::open(self.path)?, &indexes).await
+    }
+
+    /// Also restarts a node that was still dying earlier, or lost its port to another program.
+    pub fn start_stopped_nodes(&mut self) -> Result<ClusterDirectory> {
+        let _lock = lock_directory(self.path)?;
+        let mut directory = ClusterDirectory::open(self.path)?;
+        self.pending.retain(|index, _| directory.nodes.iter().any(|node| node.index == *index));
+        let (mut stopped, mut displaced) = (Vec::new(), Vec::new());
+        for node in &directory.nodes {
+            let Some(child) = self.pending.get_mut(&node.index) else { continue };
+            let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
+            if find_process(&directory, node.index).is_some() {
+                continue;
+            }
+            stopped.push(node.index);
+            // A dying process releases its lock slightly before its sockets.
+            let is_port_taken = (0..10).all(|_| {
+                let is_taken = !are_ports_free(node);
+                std::thread::sleep(POLL_INTERVAL * u32::from(is_taken));
+                is_taken
+            });
+            if is_port_taken {
+                displaced.push(node.index);
+            } else if let Some(status) = exit_status {
+                let log = std::fs::read(directory.get_log_path(node.index))?;
+                let log = String::from_utf8_lossy(&log);
+                let lines: Vec<_> = log.lines().collect();
+                let tail = lines[lines.len().saturating_sub(5)..].join("\n");
+                anyhow::bail!("node {} ended with {status}. Its log ends:\n{tail}", node.index);
+            } else if child.is_some() {
+                // Its exit status arrives in the next round.
+                stopped.pop();
+            }
+        }
+        if !displaced.is_empty() {
+            eprintln!("Nodes {displaced:?} get new ports, because theirs are in use.");
+            assign_ports(&mut directory, &displaced)?;
+            directory.save()?;
+        }
+        for node in directory.nodes.iter().filter(|node| stopped.contains(&node.index)) {
+            self.pending.insert(node.index, spawn_node(&directory, node)?);
+        }
+        Ok(directory)
+    }
+}
+
+/// Waits briefly until the cluster gives the nodes `indexes` replicas and steps. A new node may
+/// stay a learner for longer, while unfinished jobs are re-encoded.
+async fn wait_for_votes(directory: ClusterDirectory, indexes: &[NodeIndex]) -> Result<()> {
+    let client = Client::new(directory.get_client_options()?)?;
+    let polling = async {
+        // The admin token may have been revoked, which does not fail the start.
+        while let Ok(status) = client.get_cluster_status().await {
+            let members = status.members.iter().filter(|member| indexes.contains(&member.index));
+            let active =
+                members.filter(|member| member.is_up && member.role != MemberRole::Learner);
+            if active.count() == indexes.len() {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    if tokio::time::timeout(REPORT_INTERVAL, polling).await.is_err() {
+        eprintln!("Some nodes serve but do not vote yet; see `hashfold cluster status`.");
+    }
+    Ok(())
+}

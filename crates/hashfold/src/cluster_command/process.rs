@@ -1,0 +1,116 @@
+//! The node processes of a local cluster.
+//!
+//! A node inherits its locked process ID file as standard input, so the lock is held exactly while
+//! that process exists. A stale file therefore never directs a signal at an unrelated process.
+
+use crate::arguments::read_variable;
+use crate::node_command::{
+    bind_listener, create_private_directory, get_core_count, get_memory_bytes,
+};
+use anyhow::{Context, Result, bail};
+use hashfold_client::{ClusterDirectory, LocalNode};
+use hashfold_model::NodeIndex;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs::{File, TryLockError};
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+/// Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes a node's port.
+const PORT_RANGE: Range<u16> = 10_000..32_768;
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+fn is_port_free(port: u16) -> bool {
+    bind_listener((Ipv4Addr::LOCALHOST, port).into()).is_ok()
+}
+
+pub fn are_ports_free(node: &LocalNode) -> bool {
+    is_port_free(node.peer_port) && is_port_free(node.api_port)
+}
+
+/// Adds or replaces the nodes `indexes`, with consecutive free ports from a random start.
+pub fn assign_ports(directory: &mut ClusterDirectory, indexes: &[NodeIndex]) -> Result<()> {
+    let assigned: Vec<u16> =
+        directory.nodes.iter().flat_map(|node| [node.peer_port, node.api_port]).collect();
+    let start = rand::random_range(PORT_RANGE);
+    let ports = (start..PORT_RANGE.end).chain(PORT_RANGE.start..start);
+    let mut ports = ports.filter(|port| !assigned.contains(port) && is_port_free(*port));
+    let mut take_port =
+        || ports.next().with_context(|| format!("no port in {PORT_RANGE:?} is free"));
+    directory.nodes.retain(|node| !indexes.contains(&node.index));
+    for &index in indexes {
+        directory.nodes.push(LocalNode { index, peer_port: take_port()?, api_port: take_port()? });
+    }
+    directory.nodes.sort_by_key(|node| node.index);
+    Ok(())
+}
+
+/// The node's process ID, if it is running.
+pub fn find_process(directory: &ClusterDirectory, index: NodeIndex) -> Option<u32> {
+    let file = File::open(directory.get_pid_path(index)).ok()?;
+    let is_locked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    is_locked.then(|| std::io::read_to_string(file).ok()?.trim().parse().ok())?
+}
+
+fn open_for_append(path: &Path) -> Result<File> {
+    create_private_directory(path.parent().expect("the path is inside the cluster directory"))?;
+    let file = File::options().create(true).read(true).append(true).open(path);
+    file.with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Starts `node` in its own session, with this process's environment. `None` if it is running.
+pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Option<Child>> {
+    let mut pid_file = open_for_append(&directory.get_pid_path(node.index))?;
+    match pid_file.try_lock() {
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        result => result?,
+    }
+    pid_file.set_len(0)?;
+    let log = open_for_append(&directory.get_log_path(node.index))?;
+    let node_count = directory.nodes.len() as u32;
+    let slot_count = directory.slot_count.unwrap_or((get_core_count() / node_count).max(1));
+    let format_seed = |seed: &LocalNode| format!("{}=127.0.0.1:{}", seed.index, seed.peer_port);
+    let seeds: Vec<String> = directory.nodes.iter().map(format_seed).collect();
+
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", "--index", &node.index.to_string()]);
+    command.arg("--data-directory").arg(directory.get_data_directory(node.index));
+    command.arg("--credentials").arg(directory.get_credentials().0);
+    command.args(["--api-port", &node.api_port.to_string(), "--slots", &slot_count.to_string()]);
+    if read_variable("HASHFOLD_MEMORY_CACHE").is_none() {
+        let share_bytes = (get_memory_bytes() / 8 / u64::from(node_count)).min(1 << 30);
+        command.args(["--memory-cache", &share_bytes.to_string()]);
+    }
+    command.args(["--seeds", &seeds.join(",")]);
+    command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
+    // SAFETY: setsid is async-signal-safe, and the closure allocates nothing.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+    let child = command.spawn().with_context(|| format!("cannot start node {}", node.index))?;
+    writeln!(pid_file, "{}", child.id())?;
+    Ok(Some(child))
+}
+
+/// Returns once the nodes `indexes` have exited. Kills those that ignore SIGTERM.
+pub fn stop_nodes(directory: &ClusterDirectory, indexes: &[NodeIndex]) -> Result<()> {
+    let list_processes = || indexes.iter().filter_map(|index| find_process(directory, *index));
+    // SIGCONT lets a paused node handle SIGTERM.
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in list_processes().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {
+            // The process may have just exited. The wait below reports any other failure.
+            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while Instant::now() < deadline {
+            if list_processes().next().is_none() {
+                return Ok(());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    bail!("cannot stop the processes {:?}", list_processes().collect::<Vec<_>>())
+}

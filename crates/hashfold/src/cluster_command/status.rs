@@ -1,0 +1,135 @@
+//! `hashfold cluster status`.
+
+use super::process::find_process;
+use crate::ExitStatus;
+use crate::arguments::GlobalOptions;
+use crate::connection::connect;
+use crate::node_command::{DEVELOPMENT_NOTICE, MIN_PRODUCTION_NODE_COUNT};
+use crate::output::Output;
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use hashfold_client::api::ClusterStatus;
+use hashfold_client::{Client, ClientOptions, ClusterDirectory};
+use hashfold_model::{MemberRole, NodeIndex};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default, Serialize)]
+struct NodeRecord {
+    index: NodeIndex,
+    /// Known only for a running node of a local cluster.
+    pid: Option<u32>,
+    endpoint: String,
+    data_directory: Option<PathBuf>,
+    /// `up`, `down`, or `unavailable` for a local process that does not serve.
+    state: &'static str,
+    role: Option<MemberRole>,
+    is_leader: bool,
+    is_suspect: bool,
+    /// The node's own replication counters.
+    health: BTreeMap<String, u64>,
+}
+
+impl NodeRecord {
+    fn apply_membership(&mut self, status: &ClusterStatus) {
+        let member = status.members.iter().find(|member| member.index == self.index);
+        self.role = member.map(|member| member.role);
+        self.is_suspect = member.is_some_and(|member| member.is_suspect);
+        self.is_leader = status.leader == Some(self.index);
+    }
+
+    fn format_text(&self) -> String {
+        let Self { index, state, endpoint, .. } = self;
+        let notes = [
+            self.pid.map(|pid| format!("pid {pid}")),
+            self.role
+                .filter(|role| *role != MemberRole::Voter)
+                .map(|role| format!("{role:?}").to_lowercase()),
+            self.is_leader.then(|| "leader".into()),
+            self.is_suspect.then(|| "suspect".into()),
+        ];
+        let counters = self.health.iter().filter(|(_, count)| **count > 0);
+        let counters = counters.map(|(name, count)| format!("{name} {count}"));
+        let notes: Vec<_> = notes.into_iter().flatten().chain(counters).collect();
+        format!("node {index:<4} {state:<11} {endpoint}  {}", notes.join(", ")).trim_end().into()
+    }
+}
+
+/// Asks one node, without retries. `None` if it does not serve.
+async fn query_node(options: &ClientOptions, endpoint: &str) -> Option<ClusterStatus> {
+    let options = ClientOptions {
+        endpoints: vec![endpoint.into()],
+        retry_timeout: Duration::ZERO,
+        ..options.clone()
+    };
+    let client = Client::new(options).ok()?;
+    tokio::time::timeout(NODE_TIMEOUT, client.get_cluster_status()).await.ok()?.ok()
+}
+
+async fn list_local_nodes(directory: &ClusterDirectory) -> Result<Vec<NodeRecord>> {
+    let options = directory.get_client_options()?;
+    let client = Client::new(options.clone())?;
+    let queries = stream::iter(&directory.nodes).map(async |node| {
+        let mut record = NodeRecord {
+            index: node.index,
+            pid: find_process(directory, node.index),
+            endpoint: node.get_endpoint(),
+            data_directory: Some(directory.get_data_directory(node.index)),
+            ..NodeRecord::default()
+        };
+        record.state = match record.pid {
+            None => "down",
+            Some(_) if client.is_ready(&record.endpoint).await => "up",
+            Some(_) => "unavailable",
+        };
+        if record.state == "up"
+            && let Some(status) = query_node(&options, &record.endpoint).await
+        {
+            record.apply_membership(&status);
+            record.health = status.health;
+        }
+        record
+    });
+    Ok(queries.buffered(MAX_CONCURRENT_REQUESTS).collect().await)
+}
+
+/// Makes one request, so only the answering node has counters.
+async fn list_members(global: &GlobalOptions) -> Result<Vec<NodeRecord>> {
+    let status = connect(global)?.get_cluster_status().await?;
+    let records = status.members.iter().map(|member| {
+        let mut record = NodeRecord {
+            index: member.index,
+            endpoint: member.endpoint.clone(),
+            state: if member.is_up { "up" } else { "down" },
+            ..NodeRecord::default()
+        };
+        record.apply_membership(&status);
+        if member.index == status.node {
+            record.health.clone_from(&status.health);
+        }
+        record
+    });
+    Ok(records.collect())
+}
+
+pub async fn print_status(global: &GlobalOptions) -> Result<ExitStatus> {
+    let records = match &global.cluster {
+        Some(path) => list_local_nodes(&ClusterDirectory::open(path)?).await?,
+        None => list_members(global).await?,
+    };
+    let mut output = Output::new(global.json);
+    for record in &records {
+        output.write_record(record, || record.format_text())?;
+    }
+    output.flush()?;
+    if records.len() < MIN_PRODUCTION_NODE_COUNT {
+        eprintln!("note: {DEVELOPMENT_NOTICE}");
+    }
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,215 @@
+//! `hashfold node`: runs one node in the foreground until SIGTERM or SIGINT.
+
+mod configuration;
+#[cfg(feature = "fault-injection")]
+mod fault_injection;
+mod identity;
+mod listener;
+
+pub use configuration::{MAX_SLOT_COUNT, NodeArguments, get_core_count, get_memory_bytes};
+pub use listener::bind_listener;
+
+use crate::ExitStatus;
+use crate::arguments::read_variable;
+use anyhow::{Context, Result};
+use configuration::{Compiler, Configuration, LogFormat, format_address};
+use hashfold_client::CredentialsDirectory;
+use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
+use hashfold_model::Engine;
+use hashfold_node::{Node, NodeOptions, PlacementPolicy};
+use hashfold_sandbox::{Backend, NanCanonicalization, Sandbox, SandboxOptions};
+use hashfold_store::RealDisk;
+use hashfold_transport::Tasks;
+use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use std::io::IsTerminal;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
+
+/// P1 and P4 together need five nodes.
+pub const MIN_PRODUCTION_NODE_COUNT: usize = 5;
+pub const DEVELOPMENT_NOTICE: &str = "a cluster of fewer than 5 nodes is for development: \
+    it does not stay available and durable through two failures";
+const FIRST_TENANT_NAME: &str = "default";
+/// How long requests in progress may continue after a signal. Clients retry the rest elsewhere.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
+    let configuration = arguments.resolve()?;
+    start_logging(configuration.log_format)?;
+    raise_file_limit();
+    // Executions have their own threads. These move, hash and encrypt their data.
+    let worker_count = configuration.slot_count.max(2).min(get_core_count());
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count as usize)
+        .thread_name("runtime")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve(&configuration));
+    runtime.shutdown_background();
+    result.map(|()| ExitStatus::Success)
+}
+
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let result = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.with_context(|| format!("cannot create the directory {}", path.display()))
+}
+
+fn start_logging(format: LogFormat) -> Result<()> {
+    let directives = read_variable("HASHFOLD_LOG").unwrap_or_else(|| "warn,hashfold=info".into());
+    let filter: Targets = (directives.parse()).with_context(|| {
+        format!("HASHFOLD_LOG is {directives:?}, expected LEVEL[,TARGET=LEVEL...]")
+    })?;
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // Reporting a failed write to standard error would panic when the log's disk is full.
+        .log_internal_errors(false);
+    let registry = tracing_subscriber::registry().with(filter);
+    match format {
+        LogFormat::Text => registry.with(layer).try_init()?,
+        LogFormat::Json => registry.with(layer.json().flatten_event(true)).try_init()?,
+    }
+    Ok(())
+}
+
+/// A node holds up to six sockets for each peer.
+pub fn raise_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, but refuses more than OPEN_MAX.
+    limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<Arc<dyn Engine>> {
+    let (backend, nan_canonicalization) = match configuration.compiler {
+        Compiler::Cranelift => (Backend::Cranelift, NanCanonicalization::Deferred),
+        Compiler::CraneliftBaseline => (Backend::CraneliftBaseline, NanCanonicalization::Deferred),
+        Compiler::Winch => (Backend::Winch, NanCanonicalization::Deferred),
+        Compiler::Reference => (Backend::Cranelift, NanCanonicalization::BuiltIn),
+    };
+    let sandbox = Sandbox::new(SandboxOptions {
+        instance_count,
+        backend,
+        nan_canonicalization,
+        cache_directory: Some(configuration.data_directory.join("compiled")),
+        compiler_thread_count: configuration.slot_count.max(4).min(get_core_count()) as usize,
+        ..SandboxOptions::default()
+    })?;
+    hashfold_sandbox::run_self_test(&sandbox)
+        .context("this machine computes wrong results in the sandbox's self-test")?;
+    let engine: Arc<dyn Engine> = Arc::new(sandbox);
+    #[cfg(feature = "fault-injection")]
+    let engine = fault_injection::wrap_engine(engine)?;
+    Ok(engine)
+}
+
+fn create_node_options(
+    configuration: &Configuration,
+    descriptor: NodeDescriptor,
+    credentials: &CredentialsDirectory,
+) -> Result<NodeOptions> {
+    // Only the seed with the lowest index can found the cluster, so only it needs the token.
+    let lowest_seed = configuration.seeds.iter().map(|(index, _)| *index).min();
+    let mut bootstrap = None;
+    if lowest_seed == Some(configuration.index) {
+        let admin_token_hash =
+            hash_token(&credentials.read_file(CredentialsDirectory::ADMIN_TOKEN)?);
+        bootstrap = Some(Bootstrap { tenant_name: FIRST_TENANT_NAME.into(), admin_token_hash });
+    }
+    let control =
+        ControlOptions::new(descriptor, configuration.seeds.clone(), bootstrap, rand::random());
+    let defaults = NodeOptions::new(control);
+    let mut options = NodeOptions {
+        memory_cache_bytes: configuration.memory_cache_bytes,
+        disk_cache_bytes: configuration.disk_cache_bytes.unwrap_or(defaults.disk_cache_bytes),
+        prefetch_budget_bytes: (configuration.prefetch_budget_bytes)
+            .unwrap_or(defaults.prefetch_budget_bytes),
+        check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
+        clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        execution_stack_bytes: hashfold_sandbox::EXECUTION_STACK_BYTES,
+        ..defaults
+    };
+    if configuration.places_randomly {
+        options.placement = PlacementPolicy::Random;
+    }
+    options.replication.pulls_from_holders = configuration.pulls_from_holders;
+    Ok(options)
+}
+
+async fn serve(configuration: &Configuration) -> Result<()> {
+    let Configuration { index, host, listen_address, data_directory, .. } = configuration;
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let directory = CredentialsDirectory(configuration.credentials.clone());
+    let credentials = Credentials {
+        ca_certificate_pem: directory.read_file(CredentialsDirectory::CA_CERTIFICATE)?,
+        ca_key_pem: directory.read_file(CredentialsDirectory::CA_KEY)?,
+    };
+    create_private_directory(data_directory)?;
+    let disk = RealDisk::open(data_directory.join("store"))?;
+    identity::claim_data_directory(data_directory, *index, &credentials.ca_certificate_pem)?;
+    let peer_listener = bind_listener((*listen_address, configuration.peer_port).into())?;
+    let api_listener = bind_listener((*listen_address, configuration.api_port).into())?;
+
+    let mut api_hosts = vec![host.clone(), "localhost".into(), "127.0.0.1".into()];
+    api_hosts.extend_from_slice(&configuration.api_hosts);
+    let uses_tls = !listen_address.is_loopback();
+    let api_tls = uses_tls.then(|| credentials.create_api_config(api_hosts)).transpose()?;
+    let scheme = if uses_tls { "https" } else { "http" };
+    let address = format_address(host, configuration.peer_port);
+    let endpoint = format!("{scheme}://{}", format_address(host, configuration.api_port));
+    tracing::info!(index, address, endpoint, version = env!("CARGO_PKG_VERSION"), "starting");
+
+    let descriptor = NodeDescriptor {
+        address: address.clone(),
+        endpoint,
+        slot_count: configuration.slot_count,
+        failure_domain: configuration.failure_domain.clone(),
+    };
+    let options = create_node_options(configuration, descriptor, &directory)?;
+    let engine = create_engine(configuration, options.count_execution_threads())?;
+    let tasks = Tasks::new();
+    let tls =
+        TlsOptions { index: *index, address, credentials, protocol_version: PROTOCOL_VERSION };
+    let transport = start_transport(tls, peer_listener, &tasks)?;
+    let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
+    tasks.spawn(log_readiness(node.clone()));
+
+    let router = axum::Router::new().route(
+        "/v1/ready",
+        axum::routing::get(async move || match node.control().is_ready() {
+            true => axum::http::StatusCode::OK,
+            false => axum::http::StatusCode::SERVICE_UNAVAILABLE,
+        }),
+    );
+    let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    let shutdown = async move { drop(stop_receiver.await) };
+    let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));
+    tokio::select! {
+        result = &mut server => return result?.context("the HTTP server failed"),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    drop(stop_sender);
+    // Everything that was acknowledged is already synced.
+    let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await;
+    tasks.shut_down();
+    Ok(())
+}
+
+async fn log_readiness(node: Node) {
+    node.control().wait_until_ready().await;
+    let node_count = node.control().subscribe_view().borrow().members().len();
+    tracing::info!(node_count, "serving");
+    if node_count < MIN_PRODUCTION_NODE_COUNT {
+        tracing::warn!(node_count, "{DEVELOPMENT_NOTICE}");
+    }
+}
