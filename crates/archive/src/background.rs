@@ -7,12 +7,12 @@ use crate::packer::{BATCH_BYTES, Input};
 use crate::requirement::Requirement;
 use crate::state::State;
 use hashfold_model::{Kind, MAX_VOTERS_WITHOUT_PACKS, Set};
-use hashfold_transport::{Lane, Rpc};
+use hashfold_transport::{Lane, Rpc, watch};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{broadcast::error::RecvError, watch};
+use tokio::sync::broadcast::error::RecvError;
 
 const MAX_QUEUED_COUNT: usize = 1 << 17;
 /// How long a partial batch waits for more uploads. Few large packs are much cheaper than many.

@@ -9,10 +9,9 @@ use hashfold_control::Control;
 use hashfold_model::{ClusterView, Hash, NodeIndex, wire};
 use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
-use hashfold_transport::{Rpc, Tasks, Transport};
+use hashfold_transport::{Rpc, Tasks, Transport, watch};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 const RECORD_VERSION: u8 = 1;

@@ -15,10 +15,10 @@ use crate::{
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{ClusterView, DiskId, JobId, TenantId, wire};
 use hashfold_store::Disk;
-use hashfold_transport::{Tasks, Transport};
+use hashfold_transport::{Tasks, Transport, watch};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 
 /// When it is full, proposers wait and packets are dropped.

@@ -11,14 +11,14 @@ use crate::shared::Shared;
 use crate::state::State;
 use crate::{Bootstrap, ControlOptions};
 use hashfold_model::NodeIndex;
-use hashfold_transport::{Lane, Rpc};
+use hashfold_transport::{Lane, Rpc, watch};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long the founder holds an application while others are missing.

@@ -4,12 +4,12 @@ use crate::consensus::BarrierProgress;
 use crate::state::{Faults, State};
 use crate::table::LocalTable;
 use hashfold_model::{ClusterView, NodeIndex};
-use hashfold_transport::{Tasks, Transport};
+use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

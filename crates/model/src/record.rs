@@ -34,7 +34,7 @@ pub struct StepRecord {
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,
     /// Keys that are faulted with this one: computation hashes that resolved to it, and the
-/// resolved keys of steps that awaited or tail-called it.
+    /// resolved keys of steps that awaited or tail-called it.
     pub parents: Vec<Hash>,
     /// The end of standard error after a failure. It is never compared.
     pub diagnostic: String,

@@ -22,9 +22,9 @@ use hashfold_control::{Command, Control, ControlError};
 use hashfold_model::{ClusterView, Engine, NodeIndex};
 use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
-use hashfold_transport::{Rpc, Tasks, Transport};
+use hashfold_transport::{Rpc, Tasks, Transport, watch};
 use std::{ops::Deref, sync::Arc, time::Duration};
-use tokio::{runtime, sync::watch, time::Instant};
+use tokio::{runtime, time::Instant};
 
 const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 

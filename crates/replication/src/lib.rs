@@ -27,14 +27,14 @@ use hashfold_model::{
     ClusterView, Handle, Hash, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
 };
 use hashfold_store::{Disk, ObjectStore};
-use hashfold_transport::{Tasks, Transport};
+use hashfold_transport::{Tasks, Transport, watch};
 use objects::Offer;
 use parking_lot::Mutex;
 use placement::PlacementHistory;
 use records::RecordTable;
 use state::State;
 use std::sync::Arc;
-use tokio::sync::{broadcast, watch};
+use tokio::sync::broadcast;
 
 const UPLOAD_EVENT_CAPACITY: usize = 1024;
 

@@ -9,11 +9,11 @@ use crate::transfer::TransferState;
 use crate::{FaultReporter, Location, ReplicationOptions};
 use hashfold_model::{ClusterView, Hash, MemberRole, NodeIndex, Set};
 use hashfold_store::ObjectStore;
-use hashfold_transport::{Lane, Rpc, Tasks, Transport};
+use hashfold_transport::{Lane, Rpc, Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{future::Future, sync::Arc, time::Duration};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::broadcast;
 
 /// A larger request or reply takes the bulk lane.
 const MAX_SMALL_MESSAGE_BYTES: u64 = 192 << 10;

@@ -39,7 +39,12 @@ pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
 impl<T> Sender<T> {
     pub fn new(value: T) -> Self {
         let (version, sender_count) = (AtomicU64::new(0), AtomicUsize::new(1));
-        Self(Arc::new(Shared { value: RwLock::new(value), version, sender_count, change: Notify::new() }))
+        Self(Arc::new(Shared {
+            value: RwLock::new(value),
+            version,
+            sender_count,
+            change: Notify::new(),
+        }))
     }
 
     pub fn subscribe(&self) -> Receiver<T> {
@@ -47,7 +52,7 @@ impl<T> Sender<T> {
     }
 
     pub fn borrow(&self) -> Ref<'_, T> {
-        self.0.value.read_recursive()
+        self.0.value.read()
     }
 
     /// Notifies the receivers if `modify` returns true.
@@ -115,11 +120,11 @@ impl<T> Shared<T> {
 
 impl<T> Receiver<T> {
     pub fn borrow(&self) -> Ref<'_, T> {
-        self.shared.value.read_recursive()
+        self.shared.value.read()
     }
 
     pub fn borrow_and_update(&mut self) -> Ref<'_, T> {
-        let value = self.shared.value.read_recursive();
+        let value = self.shared.value.read();
         self.seen_version = self.shared.version.load(SeqCst);
         value
     }
@@ -151,7 +156,7 @@ impl<T> Receiver<T> {
         tokio::task::consume_budget().await;
         loop {
             {
-                let value = self.shared.value.read_recursive();
+                let value = self.shared.value.read();
                 self.seen_version = self.shared.version.load(SeqCst);
                 if predicate(&value) {
                     return Ok(value);
@@ -198,6 +203,9 @@ mod tests {
         tokio::task::yield_now().await;
         sender.send_replace(true);
         let mut order = order.subscribe();
-        assert_eq!(*order.wait_for(|order| order.len() == 20).await.unwrap(), Vec::from_iter(0..20));
+        assert_eq!(
+            *order.wait_for(|order| order.len() == 20).await.unwrap(),
+            Vec::from_iter(0..20)
+        );
     }
 }

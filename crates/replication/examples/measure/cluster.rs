@@ -5,10 +5,10 @@ use futures::future::BoxFuture;
 use hashfold_model::{ClusterView, Hash, Member, MemberRole, NodeIndex, StepRecord};
 use hashfold_replication::{FaultReporter, Replication, ReplicationOptions};
 use hashfold_store::{ObjectStore, ObjectStoreOptions, RealDisk};
-use hashfold_transport::Tasks;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
+use hashfold_transport::{Tasks, watch};
 use std::{fs::File, net::TcpListener, os::fd::AsRawFd, path::Path, sync::Arc};
-use tokio::{runtime::Runtime, sync::watch};
+use tokio::runtime::Runtime;
 
 struct UnexpectedConflict;
 

@@ -9,10 +9,9 @@ use hashfold_model::{
     StepRecord, TenantId, Tree, TreeEntry,
 };
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
-use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
+use hashfold_transport::{Tasks, simulated::SimulatedNetwork, watch};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 pub const TENANT: TenantId = TenantId(1);

@@ -11,9 +11,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use hashfold_model::{Handle, Hash, NodeIndex};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes, Error, Retention};
+use hashfold_transport::watch;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::watch, time::sleep};
+use tokio::time::sleep;
 
 const CHUNKS_IN_FLIGHT: usize = 6;
 /// The next source wins a race by delivering this many chunks before the current one delivers half.

@@ -8,8 +8,8 @@ use crate::state::{State, log_storage_error};
 use crate::{Location, Missing};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, REPLICA_COUNT};
+use hashfold_transport::watch;
 use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
-use tokio::sync::watch;
 
 /// The caller recomputes after a miss, which costs less than waiting for a busy node.
 const BROADCAST_QUERY_TIMEOUT: Duration = Duration::from_secs(3);

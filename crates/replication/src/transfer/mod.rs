@@ -16,11 +16,12 @@ pub use server::register_handlers;
 use crate::messages::ReadMode;
 use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes};
+use hashfold_transport::watch;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 /// The bytes of small objects that a node has requested and not yet received.
 const SMALL_OBJECT_WINDOW_BYTES: usize = 32 << 20;

@@ -6,8 +6,9 @@ use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::select_all;
 use hashfold_model::{Hash, Kind, NodeIndex};
+use hashfold_transport::watch;
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 
 /// A redirect costs about as much as sending a shorter object.
 const MIN_BROADCAST_BYTES: u64 = 32 << 10;

@@ -6,10 +6,10 @@ use crate::disk::{TemporaryFile, run_commit};
 use crate::{Error, Result};
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Object};
+use hashfold_transport::watch;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::watch;
 
 /// Keeps offsets far from overflow: 1 PiB.
 const MAX_CHUNK_COUNT: u64 = 1 << 30;

@@ -21,14 +21,14 @@ use bytes::Bytes;
 use cursor::{Cursor, visit_merged};
 use entry::{Entry, compute_digest};
 use hashfold_model::Hash;
-use hashfold_transport::Tasks;
+use hashfold_transport::{Tasks, watch};
 use memory::MemoryTable;
 use parking_lot::{Mutex, RwLock};
 use run::Run;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 /// Bounds the time for which one batch of reads delays a writer, and the readers behind it.
 const KEYS_PER_LOCK: usize = 32;

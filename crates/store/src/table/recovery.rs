@@ -11,11 +11,10 @@ use crate::disk::{Disk, TemporaryFile};
 use crate::error::ignore_corruption;
 use crate::{Error, Log, Result};
 use bytes::Bytes;
-use hashfold_transport::Tasks;
+use hashfold_transport::{Tasks, watch};
 use parking_lot::{Mutex, RwLock};
 use std::cmp::Reverse;
 use std::sync::{Arc, atomic::Ordering};
-use tokio::sync::watch;
 
 const LOSS_MARKER_SUFFIX: &str = "lost";
 
