@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod attachments;
+mod deletion;
 mod estimate;
 mod lifecycle;
 mod queries;

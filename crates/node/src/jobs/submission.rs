@@ -99,9 +99,10 @@ impl Node {
         let is_self_contained = matches!(spec.description, Attachment::Inline(_))
             && list_stored_objects(&graph).next().is_none();
         let coverage = is_self_contained.then_some(Coverage::Empty);
+        let precondition = self.check_deletions(tenant, &graph, &spec.description).await?;
         self.jobs.prepared.lock().insert(job, PreparedJob { driver, start_time });
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
-        let result = self.control.propose(command).await;
+        let result = self.control.propose(Command::Batch(vec![precondition, command])).await;
         let entry = self.control.get_job(job).ok().flatten();
         if entry.is_none_or(|entry| entry.coordinator != self.index || entry.end.is_some()) {
             self.jobs.prepared.lock().remove(&job);
@@ -207,7 +208,7 @@ impl Node {
     }
 }
 
-fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
+pub(super) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
     let mut is_object_needed = vec![false; graph.objects().len()];
     for step in (0..).zip(is_needed).filter(|(_, is_needed)| **is_needed).map(|(step, _)| step) {
         for edge in graph.get_edges(step) {
