@@ -4,6 +4,7 @@ mod driver;
 mod inputs;
 mod nested;
 mod persistence;
+mod selections;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};

@@ -202,6 +202,7 @@ impl Node {
         if authorizes {
             result?;
         }
+        self.resolve_stored_selections(&mut progress).await;
         let mut driver = RunDriver::new(self, progress, RunGoal::Return);
         driver.update_plan();
         Ok(driver)

@@ -103,9 +103,12 @@ impl Cluster {
         self.nodes.values().next().unwrap()
     }
 
-    /// Returns the graph line that names the blob, whose first replica is on `holder`.
     pub async fn upload_blob(&mut self, name: &str, bytes: Vec<u8>, holder: NodeIndex) -> Value {
-        let object = Object::from_blob(bytes);
+        self.upload_object(name, Object::from_blob(bytes), holder).await
+    }
+
+    /// Returns the graph line that names the object, whose first replica is on `holder`.
+    pub async fn upload_object(&mut self, name: &str, object: Object, holder: NodeIndex) -> Value {
         let position = ClusterView::find_owned_position(holder, 0);
         let replication = self.get_gateway().replication();
         replication.store_objects(TENANT, position, vec![object.clone()]).await.unwrap();

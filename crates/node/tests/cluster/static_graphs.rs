@@ -1,6 +1,7 @@
 //! Memoization, early cutoff, placement, errors and prices of graphs that are known in advance.
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
+use hashfold_model::{Object, Tree, TreeEntry};
 use hashfold_node::{AnswerStatus, JobOptions, JobState};
 use serde_json::json;
 
@@ -40,6 +41,28 @@ async fn steps_run_where_their_inputs_are() {
             .push(cluster.upload_blob(&name, vec![index; INPUT_BYTES], u32::from(index % 8)).await);
         lines.push(create_step(&format!("length-{index}"), "toolbox", "length", &[&name]));
     }
+    let report = cluster.run_checked(&lines).await;
+    assert!(report.status.totals.transferred_bytes < INPUT_BYTES as u64, "{:?}", report.status);
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumers_of_a_stored_directory_run_where_its_files_are() {
+    const INPUT_BYTES: usize = 2 << 20;
+    let mut cluster = Cluster::start(8).await;
+    let (mut lines, mut entries) = (vec![cluster.upload_module("toolbox").await], Vec::new());
+    for index in 0..16u8 {
+        let file = Object::from_blob(vec![index; INPUT_BYTES]);
+        entries.push(TreeEntry { name: index.to_string(), handle: file.handle() });
+        cluster.upload_object("file", file, u32::from(index % 8)).await;
+        let name = format!("file-{index}");
+        lines.push(json!({"name": name, "select": "root", "path": format!("files/{index}")}));
+        lines.push(create_step(&format!("length-{index}"), "toolbox", "length", &[&name]));
+    }
+    let files = Object::from_tree(&Tree::new(entries).unwrap());
+    let root = Tree::new(vec![TreeEntry { name: "files".into(), handle: files.handle() }]).unwrap();
+    cluster.upload_object("files", files, 0).await;
+    lines.push(cluster.upload_object("root", Object::from_tree(&root), 0).await);
+    lines.push(json!({"name": "absent", "select": "root", "path": "files/16"}));
     let report = cluster.run_checked(&lines).await;
     assert!(report.status.totals.transferred_bytes < INPUT_BYTES as u64, "{:?}", report.status);
 }

@@ -3,8 +3,8 @@
 use super::{CheckPurpose, Progress, StepError};
 use crate::{Charge, FinishedStep, Placement, StepReport, StepResult, ValueId};
 use hashfold_model::{
-    Argument, Edge, Evidence, Hash, NodeIndex, NodeList, Operation, Origin, Outcome, StepIndex,
-    StepRecord, rules,
+    Argument, Edge, Evidence, Graph, Hash, NodeIndex, NodeList, Operation, Origin, Outcome,
+    StepIndex, StepRecord, rules,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -40,6 +40,32 @@ impl Progress {
         self.steps[step as usize].is_published = true;
         self.set_outcome(step, outcome, NodeList::new());
         self.settle_step(step, false);
+    }
+
+    /// The demanded selections of a path from a located object. `graph` is the run's graph.
+    pub fn list_stored_selections<'a>(
+        &self,
+        graph: &'a Graph,
+    ) -> Vec<(StepIndex, &'a str, &Placement)> {
+        let describe = |step: &StepIndex| match (graph.get_operation(*step), graph.get_edges(*step))
+        {
+            (Operation::SelectPath(path), [Edge::Reference(index)]) => {
+                Some((*step, &path[..], self.objects[*index as usize].as_ref()?))
+            }
+            _ => None,
+        };
+        self.topology.order().iter().filter_map(describe).collect()
+    }
+
+    /// Uses the value of a selection that the coordinator resolved itself, with its true holders.
+    pub fn apply_selection(&mut self, step: StepIndex, placement: Placement) {
+        let (outcome, state) = (Outcome::Value(placement.handle), &mut self.steps[step as usize]);
+        if state.get_outcome().is_none_or(|known| known == outcome) {
+            state.is_unconfirmed |= !state.is_settled;
+            state.executor.get_or_insert(self.local_node);
+            self.set_outcome(step, outcome, placement.holders);
+            self.settle_step(step, false);
+        }
     }
 
     /// Notes that the tenant can already find the step by its hash.

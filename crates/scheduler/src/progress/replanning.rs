@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::planner::Planner;
 use crate::{MissingInput, ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, StepIndex};
+use hashfold_model::{NodeIndex, Operation, StepIndex};
 use std::time::Duration;
 
 /// How long a worker that failed a call receives no steps, if there are others.
@@ -100,8 +100,12 @@ impl Progress {
                 ValueId::Step(input) => {
                     let state = self.steps.get(input as usize);
                     let value = state.and_then(|state| state.find_available_value());
-                    is_intermediate |=
-                        value.is_none_or(|value| value.handle.hash == missing.object);
+                    let is_value = value.is_none_or(|value| value.handle.hash == missing.object);
+                    is_explained |= is_value;
+                    // A selection, or a step that is lost repeatedly, may pass a stored object on.
+                    is_intermediate |= is_value
+                        && state.is_some_and(|state| state.loss_count == 0)
+                        && !matches!(self.graph.get_operation(input), Operation::SelectPath(_));
                     // Different holders mean that the value was recomputed in the meantime.
                     if value.is_some_and(|value| value.holders == tried_holders) {
                         self.mark_value_lost(input, is_recomputation);
@@ -109,10 +113,9 @@ impl Progress {
                 }
             }
         }
-        if is_intermediate {
-            return;
+        if !is_intermediate {
+            self.missing_objects.insert(missing.object);
         }
-        self.missing_objects.insert(missing.object);
         if !is_explained {
             let state = &mut self.steps[step as usize];
             state.loss_count = state.loss_count.saturating_add(1);
