@@ -188,3 +188,30 @@ fn concurrent_executions_compile_a_module_once() {
     });
     assert_eq!(read_count, 1);
 }
+
+#[test]
+fn module_over_100_megabytes_runs() {
+    const DATA_BYTES: u32 = 100 << 20;
+    // LEB128 in its longest form.
+    let encode_length = |value: u32| {
+        [0, 7, 14, 21, 28].map(|shift| (value >> shift) as u8 & 0x7f | u8::from(shift < 28) << 7)
+    };
+    let body = format!("(i32.store8 (i32.const 16) (i32.load8_u (i32.const {})))", DATA_BYTES - 1);
+    let text = format_command("", &body, 1).replace(r#""memory") 1"#, r#""memory") 1600"#);
+    let mut wasm = wat::parse_str(text).unwrap();
+    // A data section with one segment at address 0.
+    wasm.extend(
+        [
+            &[11][..],
+            &encode_length(DATA_BYTES + 10),
+            &[1, 0, 0x41, 0, 0x0b],
+            &encode_length(DATA_BYTES),
+        ]
+        .concat(),
+    );
+    wasm.resize(wasm.len() + DATA_BYTES as usize, 7);
+    assert_eq!(
+        Step::from_module(wasm).compute_bytes_on(&create_sandbox(SandboxOptions::default())),
+        [7]
+    );
+}
