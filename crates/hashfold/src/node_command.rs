@@ -182,13 +182,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
     tasks.spawn(log_readiness(node.clone()));
 
-    let router = axum::Router::new().route(
-        "/v1/ready",
-        axum::routing::get(async move || match node.control().is_ready() {
-            true => axum::http::StatusCode::OK,
-            false => axum::http::StatusCode::SERVICE_UNAVAILABLE,
-        }),
-    );
+    let router = hashfold_gateway::create_router(node, Default::default());
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let shutdown = async move { drop(stop_receiver.await) };
     let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));

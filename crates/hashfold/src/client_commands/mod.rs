@@ -90,7 +90,7 @@ pub enum ClientCommand {
     /// Print the tenant's bill, by job and procedure
     Usage {
         /// Write CSV with one row for each job and procedure
-        #[arg(long, conflicts_with = "json")]
+        #[arg(long)]
         csv: bool,
     },
     /// Create, list and revoke tokens

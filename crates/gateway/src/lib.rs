@@ -1,0 +1,52 @@
+//! A node's HTTP API. `docs/http-api.md` describes it, and `/v1/openapi.json` lists its routes.
+//!
+//! The gateway keeps no durable state, so any node answers any request. Every route that is not
+//! explicitly public passes through [`authentication::authenticate_request`], and every call into
+//! the node names the caller's tenant.
+
+mod authentication;
+mod body;
+mod error;
+mod extract;
+mod limits;
+mod routes;
+mod synchronization;
+
+pub use limits::GatewayOptions;
+pub use routes::describe_api;
+
+use hashfold_node::Node;
+use limits::{BufferBudget, RateLimiter};
+use std::sync::Arc;
+
+struct GatewayState {
+    node: Node,
+    options: GatewayOptions,
+    buffer_budget: BufferBudget,
+    /// Limits the requests that append to the control log, which every node stores.
+    write_limiter: RateLimiter,
+    /// Parsing a large graph file uses every core, and a multiple of its size in memory.
+    parser_permits: Arc<tokio::sync::Semaphore>,
+}
+
+type Gateway = Arc<GatewayState>;
+
+pub fn create_router(node: Node, options: GatewayOptions) -> axum::Router {
+    synchronization::register_handler(&node);
+    routes::create_router(Arc::new(GatewayState {
+        node,
+        buffer_budget: BufferBudget::new(options.buffer_budget_bytes),
+        write_limiter: RateLimiter::new(options.max_submissions_per_second),
+        parser_permits: Arc::new(tokio::sync::Semaphore::new(1)),
+        options,
+    }))
+}
+
+impl GatewayState {
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.node.tasks().run_blocking(work).await
+    }
+}

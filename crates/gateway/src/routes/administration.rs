@@ -1,0 +1,239 @@
+//! Routes for the cluster's status, tenants and tokens.
+
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::Path;
+use crate::synchronization::synchronize_nodes;
+use crate::{Gateway, GatewayState};
+use axum::{Json, body::Body, extract::State, http::StatusCode};
+use hashfold_client::api::{
+    ClusterStatus, ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest,
+};
+use hashfold_client::validate_tenant_name;
+use hashfold_control::{self as control, Command, Principal, Tenant, Token, hash_token};
+use hashfold_model::{Hash, TenantId};
+use std::time::SystemTime;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// Every node stores every token, revoked ones included.
+const MAX_TOKENS_PER_TENANT: usize = 10_000;
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(get_cluster_status))
+        .routes(routes!(drain_node))
+        .routes(routes!(remove_node))
+        .routes(routes!(create_token, list_tokens))
+        .routes(routes!(revoke_token))
+        .routes(routes!(list_tenants))
+        .routes(routes!(set_quotas))
+}
+
+/// List the cluster's members
+#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterStatus)))]
+async fn get_cluster_status(State(gateway): State<Gateway>, caller: Caller) -> Json<ClusterStatus> {
+    let node = &gateway.node;
+    let mut status = ClusterStatus {
+        node: node.transport().get_local_index(),
+        leader: node.control().get_status().leader,
+        members: node.control().subscribe_view().borrow().members().to_vec(),
+        health: Default::default(),
+    };
+    if caller.is_operator() {
+        let health = serde_json::to_value(node.replication().get_health());
+        status.health = health.and_then(serde_json::from_value).expect("every field is a count");
+    } else {
+        status.members.iter_mut().for_each(|member| member.address.clear());
+    }
+    Json(status)
+}
+
+/// Move a node's replicas and steps to other nodes
+#[utoipa::path(
+    post, path = "/v1/nodes/{index}/drain", params(("index" = u32, Path)),
+    responses((status = 202, description = "The node is draining"))
+)]
+async fn drain_node(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(node): Path<u32>,
+) -> Result<StatusCode> {
+    caller.require_operator()?;
+    gateway.node.control().propose(Command::Drain { node }).await?;
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// Drain a node, and then remove it from the cluster
+#[utoipa::path(
+    delete, path = "/v1/nodes/{index}", params(("index" = u32, Path)),
+    responses((status = 202, description = "The node leaves once no accepted job depends on it"))
+)]
+async fn remove_node(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(node): Path<u32>,
+) -> Result<StatusCode> {
+    caller.require_operator()?;
+    gateway.node.control().propose(Command::Remove { node }).await?;
+    Ok(StatusCode::ACCEPTED)
+}
+
+impl GatewayState {
+    fn convert_token(&self, token: &Token) -> TokenRecord {
+        let tenant = self.node.control().get_tenant(token.principal.tenant);
+        TokenRecord {
+            token: None,
+            id: token.hash,
+            tenant: tenant.map(|tenant| tenant.name).unwrap_or_default(),
+            role: match token.principal.role {
+                control::Role::Admin => Role::Admin,
+                control::Role::Submitter => Role::Submitter,
+                control::Role::Auditor => Role::Auditor,
+            },
+            created_at_ms: token.created_at_ms,
+            is_revoked: token.is_revoked,
+        }
+    }
+
+    async fn list_visible_tokens(&self, caller: Caller) -> Result<Vec<Token>> {
+        caller.require_admin()?;
+        self.node.control().wait_for_read_barrier().await?;
+        let mut tokens = self.node.control().list_tokens();
+        tokens.retain(|token| caller.can_see_tenant(token.principal.tenant));
+        tokens.sort_by_key(|token| token.created_at_ms);
+        Ok(tokens)
+    }
+
+    /// Only the operator may name another tenant, so nobody else learns which names exist.
+    async fn find_or_create_tenant(&self, caller: Caller, name: String) -> Result<TenantId> {
+        let control = self.node.control();
+        if control.find_tenant(&name).is_none_or(|tenant| tenant.id != caller.tenant) {
+            caller.require_operator()?;
+        }
+        if control.find_tenant(&name).is_none() {
+            validate_tenant_name(&name).map_err(ApiError::from_invalid_input)?;
+            control.propose(Command::CreateTenant { name: name.clone() }).await?;
+        }
+        Ok(self.find_tenant(&name)?.id)
+    }
+
+    fn find_tenant(&self, name: &str) -> Result<Tenant> {
+        let tenant = self.node.control().find_tenant(name);
+        tenant.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("tenant {name:?} was not found"))
+        })
+    }
+}
+
+/// Create a token
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest, responses((status = 200, body = TokenRecord)))]
+async fn create_token(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<TokenRecord>> {
+    caller.require_admin()?;
+    gateway.write_limiter.admit_request(caller.tenant)?;
+    let request: TokenRequest = gateway.read_json(body).await?;
+    let tenant = match request.tenant {
+        Some(name) => gateway.find_or_create_tenant(caller, name).await?,
+        None => caller.tenant,
+    };
+    let control = gateway.node.control();
+    let token_count =
+        control.list_tokens().iter().filter(|token| token.principal.tenant == tenant).count();
+    if token_count >= MAX_TOKENS_PER_TENANT && !caller.is_operator() {
+        let message = format!("the tenant has reached the limit of {MAX_TOKENS_PER_TENANT} tokens");
+        return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
+    }
+    let role = match request.role {
+        Role::Admin => control::Role::Admin,
+        Role::Submitter => control::Role::Submitter,
+        Role::Auditor => control::Role::Auditor,
+    };
+    // The prefix distinguishes a token from its ID, and lets secret scanners find it.
+    let secret = format!("hashfold_{}", hex::encode(rand::random::<[u8; 32]>()));
+    let (hash, principal) = (hash_token(&secret), Principal { tenant, role });
+    let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    control.propose(Command::CreateToken { hash, principal, created_at_ms }).await?;
+    let record =
+        gateway.convert_token(&Token { hash, principal, created_at_ms, is_revoked: false });
+    Ok(Json(TokenRecord { token: Some(secret), ..record }))
+}
+
+/// List the tenant's tokens, or all tokens for the operator
+#[utoipa::path(get, path = "/v1/tokens", responses((status = 200, body = Vec<TokenRecord>)))]
+async fn list_tokens(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+) -> Result<Json<Vec<TokenRecord>>> {
+    let tokens = gateway.list_visible_tokens(caller).await?;
+    Ok(Json(tokens.iter().map(|token| gateway.convert_token(token)).collect()))
+}
+
+/// Revoke a token
+#[utoipa::path(
+    delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
+    responses((status = 200, body = TokenRecord))
+)]
+async fn revoke_token(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(id): Path<Hash>,
+) -> Result<Json<TokenRecord>> {
+    let tokens = gateway.list_visible_tokens(caller).await?;
+    let token = tokens.iter().find(|token| token.hash == id);
+    let token =
+        token.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "the token was not found"))?;
+    let is_active_operator =
+        |token: &&Token| !token.is_revoked && Caller::from(token.principal).is_operator();
+    if tokens.iter().filter(is_active_operator).map(|token| token.hash).eq([id]) {
+        return Err(ApiError::from_invalid_input(
+            "this is the last operator token; create another first",
+        ));
+    }
+    gateway.node.control().propose(Command::RevokeToken { hash: id }).await?;
+    synchronize_nodes(&gateway.node).await;
+    Ok(Json(TokenRecord { is_revoked: true, ..gateway.convert_token(token) }))
+}
+
+fn convert_tenant(Tenant { name, quotas, job_count, totals, .. }: Tenant) -> TenantRecord {
+    let control::Quotas { storage_bytes, unfinished_job_count, queued_step_count } = quotas;
+    let quotas = Quotas { storage_bytes, unfinished_job_count, queued_step_count };
+    TenantRecord { name, quotas, job_count, price: totals.price }
+}
+
+/// Get the caller's tenant, or all tenants for the operator
+#[utoipa::path(get, path = "/v1/tenants", responses((status = 200, body = Vec<TenantRecord>)))]
+async fn list_tenants(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+) -> Result<Json<Vec<TenantRecord>>> {
+    gateway.node.control().wait_for_read_barrier().await?;
+    let tenants = gateway.node.control().list_tenants().into_iter();
+    Ok(Json(
+        tenants.filter(|tenant| caller.can_see_tenant(tenant.id)).map(convert_tenant).collect(),
+    ))
+}
+
+/// Replace a tenant's quotas
+#[utoipa::path(
+    put, path = "/v1/tenants/{name}/quotas", params(("name" = String, Path)), request_body = Quotas,
+    responses((status = 200, body = TenantRecord))
+)]
+async fn set_quotas(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(name): Path<String>,
+    body: Body,
+) -> Result<Json<TenantRecord>> {
+    caller.require_operator()?;
+    let Quotas { storage_bytes, unfinished_job_count, queued_step_count } =
+        gateway.read_json(body).await?;
+    let quotas = control::Quotas { storage_bytes, unfinished_job_count, queued_step_count };
+    gateway.node.control().wait_for_read_barrier().await?;
+    let tenant = gateway.find_tenant(&name)?;
+    gateway.node.control().propose(Command::SetQuotas { tenant: tenant.id, quotas }).await?;
+    synchronize_nodes(&gateway.node).await;
+    Ok(Json(convert_tenant(Tenant { quotas, ..tenant })))
+}

@@ -1,0 +1,90 @@
+//! Estimates before a job, and the bill after it.
+
+use super::jobs::{PageParameters, RetainedSteps, convert_error, convert_status};
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::{Formats, Query};
+use crate::{Gateway, GatewayState};
+use axum::{Json, body::Body, extract::State, response::Response};
+use futures::{StreamExt, TryStreamExt};
+use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage, StepEstimate};
+use hashfold_control::JobEntry;
+use hashfold_model::{Graph, GraphError};
+use hashfold_node as node;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const CONCURRENT_REPORT_COUNT: usize = 8;
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new().routes(routes!(estimate_job)).routes(routes!(get_usage))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct EstimateParameters {
+    #[param(inline)]
+    retain: Option<RetainedSteps>,
+}
+
+/// Find which steps of a graph are answered, and estimate the price of the rest
+#[utoipa::path(
+    post, path = "/v1/estimates", params(EstimateParameters),
+    request_body(content((String = "application/jsonl"), (String = "application/vnd.hashfold.binary"))),
+    responses((status = 200, body = Estimate))
+)]
+async fn estimate_job(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    formats: Formats,
+    Query(EstimateParameters { retain }): Query<EstimateParameters>,
+    body: Body,
+) -> Result<Response> {
+    caller.require_submitter()?;
+    let submission = gateway.read_submission(body, formats, retain).await?;
+    let description = submission.description.clone();
+    let node::Estimate { answered, estimated_price, unpriced_step_count } =
+        match gateway.node.estimate_job(caller.tenant, description.clone()).await {
+            Ok(estimate) => estimate,
+            Err(error) => return Err(submission.explain_error(&gateway, error, "the graph").await),
+        };
+    let label_steps = move || {
+        let graph = Graph::decode(&description)?;
+        let steps = graph.labels().iter().map(|label| StepEstimate {
+            name: label.name.clone(),
+            is_answered: answered[label.step as usize],
+        });
+        Ok::<_, GraphError>(steps.collect())
+    };
+    let steps = gateway.run_blocking(label_steps).await.map_err(ApiError::from_invalid_input)?;
+    let estimate = Estimate { steps, estimated_price, unpriced_step_count };
+    Ok(formats.create_response(&estimate, |estimate| estimate))
+}
+
+async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> Result<JobUsage> {
+    let items = gateway.node.load_job_usage(&entry).await.map_err(convert_error(entry.id))?;
+    let procedures = items.into_iter().map(|item| ProcedureUsage {
+        procedure: item.procedure,
+        execution_count: item.execution_count,
+        fuel: item.fuel,
+        input_bytes: item.input_bytes,
+        output_bytes: item.output_bytes,
+        price: item.price,
+    });
+    let status = convert_status(node::JobStatus::from_entry(&entry));
+    Ok(JobUsage { status, procedures: procedures.collect() })
+}
+
+/// Get one page of the tenant's bill, newest job first
+#[utoipa::path(get, path = "/v1/usage", params(PageParameters), responses((status = 200, body = Vec<JobUsage>)))]
+async fn get_usage(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(page): Query<PageParameters>,
+) -> Result<Json<Vec<JobUsage>>> {
+    let entries = gateway.list_entries(caller.tenant, page).await?;
+    let loads = futures::stream::iter(entries).map(|entry| load_usage(&gateway, entry));
+    Ok(Json(loads.buffered(CONCURRENT_REPORT_COUNT).try_collect().await?))
+}

@@ -1,0 +1,130 @@
+//! Routes that take computation hashes. Auditors may use all of them.
+
+use super::jobs::convert_answer;
+use crate::Gateway;
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::{Formats, Path, Query, create_binary_response};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, body::Body, extract::State};
+use hashfold_client::api::binary::{MAX_HASH_COUNT, encode_value};
+use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, ErrorCode};
+use hashfold_model::Hash;
+use hashfold_node::{self as node, JobError};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(lookup_results))
+        .routes(routes!(lookup_result))
+        .routes(routes!(evaluate_step))
+        .routes(routes!(verify_step))
+}
+
+/// Find results that were returned before, in the order of the request
+#[utoipa::path(
+    post, path = "/v1/lookups",
+    request_body(content((Vec<String> = "application/json"), (String = "application/vnd.hashfold.binary"))),
+    responses((status = 200, body = Vec<AnswerRecord>))
+)]
+async fn lookup_results(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    formats: Formats,
+    body: Body,
+) -> Result<Response> {
+    let hashes = match formats.is_request_binary {
+        true => gateway.read_hashes(body, MAX_HASH_COUNT).await?,
+        false => gateway.read_json(body).await?,
+    };
+    if hashes.len() > MAX_HASH_COUNT {
+        let message = format!("{} hashes exceed the limit {MAX_HASH_COUNT}", hashes.len());
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    let answers = gateway.node.lookup_results(caller.tenant, &hashes).await;
+    let answers = answers.map_err(|error| ApiError::from_job_error(error, "the lookup"))?;
+    let answers = answers.into_iter().map(convert_answer);
+    if formats.is_response_binary {
+        let statuses: Vec<_> = answers.map(|answer| answer.status).collect();
+        return Ok(create_binary_response(encode_value(&statuses)));
+    }
+    let answers: Vec<_> = answers.collect();
+    Ok(Json(answers.iter().map(Answer::to_record).collect::<Vec<_>>()).into_response())
+}
+
+/// An unknown computation is an error, whichever way the node reports it.
+fn create_answer_response(
+    formats: Formats,
+    computation: Hash,
+    result: Result<node::Answer, JobError>,
+) -> Result<Response> {
+    let answer = result.map(convert_answer).and_then(|answer| match answer.status {
+        AnswerStatus::NotFound => Err(JobError::NotFound),
+        _ => Ok(answer),
+    });
+    let answer = answer.map_err(|error| {
+        ApiError::from_job_error(error, format_args!("computation {computation}"))
+    })?;
+    Ok(formats.create_response(&answer, Answer::to_record))
+}
+
+/// Find one result that was returned before
+#[utoipa::path(
+    get, path = "/v1/computations/{computation}", params(("computation" = String, Path)),
+    responses((status = 200, body = AnswerRecord))
+)]
+async fn lookup_result(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    formats: Formats,
+    Path(computation): Path<Hash>,
+) -> Result<Response> {
+    let answers = gateway.node.lookup_results(caller.tenant, &[computation]).await;
+    let answer = answers.and_then(|mut answers| answers.pop().ok_or(JobError::NotFound));
+    create_answer_response(formats, computation, answer)
+}
+
+/// Get the result of any step of an earlier graph
+#[utoipa::path(
+    post, path = "/v1/computations/{computation}/evaluate", params(("computation" = String, Path)),
+    responses((status = 200, body = AnswerRecord))
+)]
+async fn evaluate_step(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    formats: Formats,
+    Path(computation): Path<Hash>,
+) -> Result<Response> {
+    gateway.write_limiter.admit_request(caller.tenant)?;
+    let answer = gateway.node.evaluate_step(caller.tenant, computation).await;
+    create_answer_response(formats, computation, answer)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct VerificationParameters {
+    /// Also executes every step that this one depends on.
+    ancestry: Option<bool>,
+}
+
+/// Execute a step again on another node, and compare the outcomes
+#[utoipa::path(
+    post, path = "/v1/computations/{computation}/verify",
+    params(("computation" = String, Path), VerificationParameters),
+    responses((status = 200, body = AnswerRecord))
+)]
+async fn verify_step(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    formats: Formats,
+    Path(computation): Path<Hash>,
+    Query(VerificationParameters { ancestry }): Query<VerificationParameters>,
+) -> Result<Response> {
+    gateway.write_limiter.admit_request(caller.tenant)?;
+    let answer =
+        gateway.node.verify_step(caller.tenant, computation, ancestry.unwrap_or(false)).await;
+    create_answer_response(formats, computation, answer)
+}

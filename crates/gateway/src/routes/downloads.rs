@@ -1,0 +1,183 @@
+//! Routes that return objects. Every byte is verified before it is sent (I9).
+
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::{Path, Query, create_binary_response};
+use crate::{Gateway, GatewayState};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, body::Body, extract::State};
+use futures::StreamExt;
+use hashfold_client::api::{
+    DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
+};
+use hashfold_model::{Handle, Hash, Kind, Object, TenantId, Tree};
+use hashfold_replication::{LocateError, Location, Missing, TransferMeter};
+use hashfold_store::CHUNK_BYTES;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const MAX_BATCH_LENGTH: usize = 4096;
+/// A response ends with the object that reaches this size.
+const RESPONSE_BYTES: u64 = 8 << 20;
+/// Verifying a chunk takes longer than sending it.
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new().routes(routes!(get_object)).routes(routes!(download_objects))
+}
+
+fn is_large(handle: Handle) -> bool {
+    handle.kind == Kind::Blob && handle.size > MAX_BATCHED_BLOB_BYTES
+}
+
+impl GatewayState {
+    /// `None` is an object that does not exist or is not granted to `tenant`.
+    async fn locate_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Vec<Option<Location>>> {
+        let results = self.node.replication().locate_objects(Some(tenant), hashes).await;
+        let convert_result = |(result, hash)| match result {
+            Ok(location) => Ok(Some(location)),
+            Err(LocateError::NotFound) => Ok(None),
+            Err(error) => Err(ApiError::from_unavailability(format!("object {hash}: {error}"))),
+        };
+        results.into_iter().zip(hashes).map(convert_result).collect()
+    }
+
+    /// Returns a prefix of `locations`, which is empty only if they are.
+    async fn load_objects(&self, locations: Vec<Location>) -> Result<Vec<Object>> {
+        let store = self.node.store().clone();
+        let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
+        let _pins: Vec<_> = hashes.iter().map(|hash| store.pin(*hash)).collect();
+        let replication = self.node.replication();
+        let fetches = replication.fetch_objects(locations, &TransferMeter::default()).await;
+        fetches.into_iter().collect::<Result<(), Missing>>()?;
+        self.run_blocking(move || {
+            let (mut objects, mut byte_count) = (Vec::new(), 0);
+            for hash in hashes {
+                // A corrupt copy is dropped by the read, so that the retry fetches another.
+                let object = store.read_object(&hash).map_err(ApiError::from_unavailability)?;
+                let object = object.ok_or(Missing(hash))?;
+                byte_count += object.bytes().len() as u64;
+                objects.push(object);
+                if byte_count >= RESPONSE_BYTES {
+                    break;
+                }
+            }
+            Ok(objects)
+        })
+        .await
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RangeParameters {
+    /// The first byte of a blob to return.
+    offset: Option<u64>,
+    /// The most bytes to return.
+    length: Option<u64>,
+}
+
+/// Get a blob's bytes, or a tree's entries as JSON
+#[utoipa::path(
+    get, path = "/v1/objects/{hash}", params(("hash" = String, Path), RangeParameters),
+    responses((status = 200, content(
+        (String = "application/octet-stream"), (Vec<ObjectRecord> = "application/json")
+    )))
+)]
+async fn get_object(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(hash): Path<Hash>,
+    Query(range): Query<RangeParameters>,
+) -> Result<Response> {
+    let location = gateway.locate_objects(caller.tenant, &[hash]).await?.pop().flatten();
+    let location = location.ok_or_else(|| {
+        ApiError::new(ErrorCode::NotFound, format!("object {hash} was not found"))
+    })?;
+    if location.handle.kind == Kind::Blob {
+        return stream_blob(gateway, location, range).await;
+    }
+    let object = gateway.load_objects(vec![location]).await?.remove(0);
+    let tree = Tree::decode(object.bytes()).map_err(ApiError::from_invalid_input)?;
+    let entries = tree.entries().iter();
+    let records =
+        entries.map(|entry| ObjectRecord { name: Some(entry.name.clone()), ..entry.handle.into() });
+    Ok(Json(records.collect::<Vec<_>>()).into_response())
+}
+
+async fn stream_blob(gateway: Gateway, blob: Location, range: RangeParameters) -> Result<Response> {
+    let (start, size) = (range.offset.unwrap_or(0), blob.handle.size);
+    if start > size {
+        return Err(ApiError::from_invalid_input(format!(
+            "offset {start} exceeds the size {size}"
+        )));
+    }
+    let end = size.min(start.saturating_add(range.length.unwrap_or(size)));
+    let indexes = if start < end { start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) } else { 0..0 };
+    let reads = futures::stream::iter(indexes).map(move |index| {
+        let (replication, blob) = (gateway.node.replication().clone(), blob.clone());
+        let offset = start.max(index * CHUNK_BYTES);
+        let length = end.min((index + 1) * CHUNK_BYTES) - offset;
+        async move { replication.read_range(&blob, offset, length, &TransferMeter::default()).await }
+    });
+    let mut chunks = Box::pin(reads.buffered(CONCURRENT_CHUNK_COUNT).fuse());
+    // A failure after the first chunk can only close the connection.
+    let first_chunk = chunks.next().await.transpose()?;
+    let headers = [
+        (CONTENT_TYPE, "application/octet-stream".into()),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
+        (CONTENT_LENGTH, (end - start).to_string()),
+    ];
+    let body = Body::from_stream(futures::stream::iter(first_chunk.map(Ok)).chain(chunks));
+    Ok((headers, body).into_response())
+}
+
+/// Get a prefix of a list of objects, with holders in place of large blobs
+#[utoipa::path(
+    post, path = "/v1/objects/download",
+    request_body(content = String, content_type = "application/vnd.hashfold.binary"),
+    responses((status = 200, body = String, content_type = "application/vnd.hashfold.binary"))
+)]
+async fn download_objects(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Response> {
+    let hashes = gateway.read_hashes(body, MAX_BATCH_LENGTH).await?;
+    let locations = gateway.locate_objects(caller.tenant, &hashes).await?;
+    let mut blob_bytes = 0;
+    let small_objects = locations.iter().flatten().filter(|location| !is_large(location.handle));
+    let small_objects = small_objects.take_while(|Location { handle, .. }| {
+        let has_room = blob_bytes < RESPONSE_BYTES;
+        blob_bytes += if handle.kind == Kind::Blob { handle.size } else { 0 };
+        has_room
+    });
+    let small_objects = small_objects.cloned().collect();
+    let objects = gateway.load_objects(small_objects).await?;
+    let view = gateway.node.control().subscribe_view().borrow().clone();
+    let mut remaining_objects = objects.iter();
+    let entries = locations.iter().map_while(|location| match location {
+        None => Some(DownloadEntry::NotFound),
+        Some(Location { handle, holders }) if is_large(*handle) => {
+            let members = holders.iter().filter_map(|holder| view.find_member(*holder));
+            let endpoints =
+                members.filter(|member| member.is_up).map(|member| member.endpoint.clone());
+            Some(DownloadEntry::Large { size: handle.size, endpoints: endpoints.collect() })
+        }
+        Some(Location { handle, .. }) => {
+            let length = remaining_objects.next()?.bytes().len() as u64;
+            Some(DownloadEntry::Inline { kind: handle.kind, length })
+        }
+    });
+    let payload_bytes = objects.iter().map(|object| object.bytes().len()).sum();
+    let mut frame = binary::start_frame(&entries.collect::<Vec<_>>(), payload_bytes);
+    objects.iter().for_each(|object| frame.extend_from_slice(object.bytes()));
+    Ok(create_binary_response(frame.into()))
+}

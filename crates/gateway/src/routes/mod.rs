@@ -1,0 +1,97 @@
+//! The routes, and the OpenAPI description that is derived from them.
+
+mod administration;
+mod billing;
+mod computations;
+mod downloads;
+mod faults;
+mod jobs;
+mod uploads;
+
+use crate::Gateway;
+use crate::authentication::{authenticate_request, require_readiness};
+use crate::error::{ApiError, Result};
+use axum::http::{Method, Uri};
+use axum::{Json, Router, extract::State, middleware};
+use hashfold_client::api::{ErrorBody, ErrorCode};
+use std::sync::LazyLock;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Hashfold", description = "Deterministic, memoized serverless compute."),
+    components(schemas(ErrorBody)),
+    security(("token" = []))
+)]
+struct ApiHeader;
+
+fn create_public_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::with_openapi(ApiHeader::openapi())
+        .routes(routes!(get_health))
+        .routes(routes!(get_readiness))
+        .routes(routes!(get_description))
+}
+
+fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .merge(uploads::create_routes())
+        .merge(downloads::create_routes())
+        .merge(jobs::create_routes())
+        .merge(computations::create_routes())
+        .merge(faults::create_routes())
+        .merge(billing::create_routes())
+        .merge(administration::create_routes())
+}
+
+pub(crate) fn create_router(gateway: Gateway) -> Router {
+    let authentication = middleware::from_fn_with_state(gateway.clone(), authenticate_request);
+    let authenticated_routes =
+        Router::from(create_authenticated_routes()).route_layer(authentication);
+    Router::from(create_public_routes())
+        .merge(authenticated_routes)
+        .fallback(async |method: Method, uri: Uri| {
+            let message = format!("no route {method} {:.200}; see /v1/openapi.json", uri.path());
+            ApiError::new(ErrorCode::NotFound, message)
+        })
+        .with_state(gateway)
+}
+
+/// The OpenAPI description of every route.
+pub fn describe_api() -> openapi::OpenApi {
+    let mut api = create_public_routes().merge(create_authenticated_routes()).into_openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    api.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let error = ResponseBuilder::new()
+        .description("An error. Statuses 429 and 503 have a Retry-After header.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
+        .build();
+    for item in api.paths.paths.values_mut() {
+        let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), error.clone().into());
+        }
+    }
+    api
+}
+
+/// Check that the process runs
+#[utoipa::path(get, path = "/v1/health", security(()), responses((status = 200, body = String)))]
+async fn get_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the node serves clients
+#[utoipa::path(get, path = "/v1/ready", security(()), responses((status = 200, body = String)))]
+async fn get_readiness(State(gateway): State<Gateway>) -> Result<&'static str> {
+    require_readiness(&gateway).map(|()| "ready\n")
+}
+
+/// Get this description
+#[utoipa::path(get, path = "/v1/openapi.json", security(()), responses((status = 200, body = Object)))]
+async fn get_description() -> Json<&'static openapi::OpenApi> {
+    static DESCRIPTION: LazyLock<openapi::OpenApi> = LazyLock::new(describe_api);
+    Json(&DESCRIPTION)
+}

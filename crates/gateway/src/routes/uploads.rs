@@ -1,0 +1,174 @@
+//! Routes that store objects.
+
+use crate::authentication::Caller;
+use crate::body::{check_size, stream_body};
+use crate::error::{ApiError, Result};
+use crate::extract::{Query, create_binary_response};
+use crate::{Gateway, GatewayState};
+use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
+use bytes::Bytes;
+use hashfold_client::api::{ErrorCode, ObjectRecord, UploadEntry, binary};
+use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
+use hashfold_replication::{LocateError, StoreError};
+use http_body::Body as _;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(put_blob))
+        .routes(routes!(upload_objects))
+        .routes(routes!(find_missing_objects))
+        .routes(routes!(protect_objects))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct BlobParameters {
+    /// If given, a body with another hash is refused.
+    #[param(value_type = Option<String>)]
+    hash: Option<Hash>,
+    /// The size of a chunked body, so that limits and quotas are checked at once.
+    size: Option<u64>,
+    /// The placement key. Blobs with the same key share holders. By default this node is one.
+    #[param(value_type = Option<u64>)]
+    position: Option<Position>,
+}
+
+/// Store the request body durably as a blob
+#[utoipa::path(
+    put, path = "/v1/objects", params(BlobParameters),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = ObjectRecord))
+)]
+async fn put_blob(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(BlobParameters { hash, size, position }): Query<BlobParameters>,
+    body: Body,
+) -> Result<Json<ObjectRecord>> {
+    caller.require_submitter()?;
+    let size = size.or(body.size_hint().exact());
+    check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
+    gateway.reserve_storage(caller.tenant, size).await?;
+    let position = position.unwrap_or_else(|| {
+        ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
+    });
+    let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
+    let handle =
+        gateway.node.replication().store_stream(caller.tenant, position, hash, chunks).await?;
+    Ok(Json(handle.into()))
+}
+
+fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
+    let (entries, mut payload) =
+        binary::decode_frame::<Vec<UploadEntry>>(frame).map_err(ApiError::from_invalid_input)?;
+    let decode_entry = |UploadEntry { kind, hash, length, position }| {
+        if kind == Kind::Thunk {
+            return Err(ApiError::from_invalid_input(format!("object {hash} is a thunk")));
+        }
+        let bytes =
+            binary::take_bytes(&mut payload, length).map_err(ApiError::from_invalid_input)?;
+        let object = Object::new(kind, bytes)
+            .map_err(|error| ApiError::from_invalid_input(format!("object {hash}: {error}")))?;
+        match object.handle().hash {
+            actual if actual == hash => Ok((object, position)),
+            actual => Err(StoreError::HashMismatch { expected: hash, actual }.into()),
+        }
+    };
+    entries.into_iter().map(decode_entry).collect()
+}
+
+/// Store a batch of blobs and trees durably
+#[utoipa::path(
+    post, path = "/v1/objects/upload",
+    request_body(content = String, content_type = "application/vnd.hashfold.binary"),
+    responses((status = 204, description = "Every object is stored"))
+)]
+async fn upload_objects(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<StatusCode> {
+    caller.require_submitter()?;
+    let (frame, _reservation) = gateway.read_body(body, gateway.options.max_batch_bytes).await?;
+    let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
+    let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
+    gateway.reserve_storage(caller.tenant, Some(size)).await?;
+    gateway.node.replication().store_placed_objects(caller.tenant, objects).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+impl GatewayState {
+    /// Checks an upload of `size` bytes against the tenant's storage quota, if it has one.
+    async fn reserve_storage(&self, tenant: TenantId, size: Option<u64>) -> Result<()> {
+        let quota =
+            self.node.control().get_tenant(tenant).and_then(|tenant| tenant.quotas.storage_bytes);
+        let Some(limit_bytes) = quota else { return Ok(()) };
+        let size = size.ok_or_else(|| {
+            ApiError::from_invalid_input("under a storage quota, a chunked body needs ?size=BYTES")
+        })?;
+        let reservation = self.node.replication().reserve_storage(tenant, limit_bytes, size).await;
+        reservation.map_err(|error| ApiError::new(ErrorCode::QuotaExceeded, error))
+    }
+
+    pub(super) async fn read_hashes(&self, body: Body, max_count: usize) -> Result<Vec<Hash>> {
+        let (bytes, _reservation) = self.read_body(body, max_count * size_of::<Hash>()).await?;
+        binary::decode_hashes(&bytes).map_err(ApiError::from_invalid_input)
+    }
+}
+
+/// Find which of a list of objects the tenant should upload
+#[utoipa::path(
+    post, path = "/v1/objects/missing",
+    request_body(content = String, content_type = "application/vnd.hashfold.binary"),
+    responses((status = 200, body = String, content_type = "application/vnd.hashfold.binary"))
+)]
+async fn find_missing_objects(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Response> {
+    caller.require_submitter()?;
+    let mut hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
+    let locations = gateway.node.replication().locate_objects(Some(caller.tenant), &hashes).await;
+    let view = gateway.node.control().subscribe_view().borrow().clone();
+    // Uploading again also restores an object whose holders are all down.
+    let mut is_stored = locations.into_iter().map(|location| {
+        location.is_ok_and(|location| location.holders.iter().any(|holder| view.is_up(*holder)))
+    });
+    hashes.retain(|_| is_stored.next() != Some(true));
+    Ok(create_binary_response(binary::encode_hashes(&hashes)))
+}
+
+/// Wait until a list of stored objects would survive the loss of any minority of nodes
+#[utoipa::path(
+    post, path = "/v1/objects/protect",
+    request_body(content = String, content_type = "application/vnd.hashfold.binary"),
+    responses((status = 204, description = "A job on these objects is accepted without delay"))
+)]
+async fn protect_objects(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<StatusCode> {
+    caller.require_submitter()?;
+    let hashes =
+        gateway.read_hashes(body, gateway.options.max_batch_bytes / size_of::<Hash>()).await?;
+    let results = gateway.node.replication().locate_objects(Some(caller.tenant), &hashes).await;
+    let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
+    for (hash, result) in hashes.into_iter().zip(results) {
+        match result {
+            Ok(location) => locations.push(location),
+            Err(LocateError::NotFound) => unknown_hashes.push(hash),
+            Err(error) => return Err(ApiError::from_unavailability(format!("{hash}: {error}"))),
+        }
+    }
+    if !unknown_hashes.is_empty() {
+        return Err(ApiError::from_unknown_objects(&unknown_hashes));
+    }
+    let coverage = gateway.node.archive().protect_objects(caller.tenant, locations).await;
+    coverage.map(|_| StatusCode::NO_CONTENT).map_err(ApiError::from_unavailability)
+}
