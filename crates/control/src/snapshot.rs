@@ -128,7 +128,9 @@ impl Sources {
         // The stored members may all have been replaced, but the leader is a member.
         let mut nodes: Vec<_> = members.chain(shared.status.lock().leader).collect();
         nodes.retain(|node| *node != local_index);
-        nodes.sort_by_key(|node| node.wrapping_sub(local_index));
+        let is_down =
+            |node| state.membership.members.get(&node).is_some_and(|member| !member.is_up);
+        nodes.sort_by_key(|node| (is_down(*node), node.wrapping_sub(local_index)));
         nodes.dedup();
         Self { nodes, offset }
     }

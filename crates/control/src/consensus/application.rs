@@ -10,6 +10,11 @@ use std::sync::Arc;
 /// Bounds the delay between a commit and the replies to its proposers.
 const MAX_APPLY_BYTES: u64 = 1 << 20;
 
+/// With more committed entries than this waiting to be applied, a follower ignores large appends.
+/// That bounds its memory, and slows the proposers if a majority is behind.
+const MAX_BACKLOG_BYTES: u64 = 64 << 20;
+const LARGE_APPEND_BYTES: u64 = 16 << 10;
+
 /// Work on the table. Each starts from [`Consensus::get_state`].
 pub enum StateTask {
     /// Completed by `handle_applied`.
@@ -56,6 +61,14 @@ impl Consensus {
         }
         let compacted = std::mem::take(&mut application.leader_compacted);
         (!self.has_entry(compacted)).then_some(StateTask::FetchSnapshot(compacted.index))
+    }
+
+    pub(super) fn has_room_for(&self, entries: &[Entry]) -> bool {
+        let (log, applied_index) = (&self.raft.raft_log, self.state.position.index);
+        let backlog = log.store.list_entries_after(applied_index);
+        let backlog = backlog.take((log.committed - applied_index) as usize);
+        entries.iter().map(Entry::get_size_bytes).sum::<u64>() < LARGE_APPEND_BYTES
+            || backlog.map(Entry::get_size_bytes).sum::<u64>() < MAX_BACKLOG_BYTES
     }
 
     /// Whether the committed entry at `position` is in the log or was compacted.

@@ -414,6 +414,9 @@ impl Consensus {
         if term == 0 || is_past_log || is_vote_request && !self.permits_vote(&message) {
             return;
         }
+        if !self.has_room_for(&message.entries) {
+            return;
+        }
         let (message_count, previous_role) = (self.raft.msgs.len(), self.raft.state);
         self.step_raft(export_message(from, message));
         if kind == RaftKind::Append && term == self.raft.term {
