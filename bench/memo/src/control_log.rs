@@ -44,8 +44,10 @@ async fn start_nodes(directories: &[PathBuf], tasks: &Tasks) -> Result<Vec<Contr
         // A node of the real cluster commits its own descriptor again when it starts.
         let (endpoint, failure_domain) = Default::default();
         let descriptor = NodeDescriptor { address, endpoint, slot_count: 0, failure_domain };
-        let bootstrap = Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
-        let options = ControlOptions::new(descriptor, peers.clone(), Some(bootstrap), rand::random());
+        let bootstrap =
+            Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
+        let options =
+            ControlOptions::new(descriptor, peers.clone(), Some(bootstrap), rand::random());
         let disk = Arc::new(RealDisk::open(&directories[index as usize])?);
         nodes.push(Control::start(options, disk, transport, tasks.clone()).await?);
     }
@@ -75,8 +77,14 @@ async fn propose_with_retries(node: &Control, command: Command) -> Result<()> {
 /// Returns publications a second, until every node has applied all of them.
 async fn publish_keys(nodes: &[Control], key_count: u64) -> Result<f64> {
     let started_at = Instant::now();
-    for (start, node) in (0..key_count).step_by(PUBLISH_ENTRY_COUNT as usize).zip(nodes.iter().cycle()) {
-        propose_with_retries(node, create_publish(start..key_count.min(start + PUBLISH_ENTRY_COUNT))).await?;
+    for (start, node) in
+        (0..key_count).step_by(PUBLISH_ENTRY_COUNT as usize).zip(nodes.iter().cycle())
+    {
+        propose_with_retries(
+            node,
+            create_publish(start..key_count.min(start + PUBLISH_ENTRY_COUNT)),
+        )
+        .await?;
     }
     for node in nodes {
         while node.wait_for_read_barrier().await.is_err() {}
@@ -135,7 +143,8 @@ pub fn load_cluster(cluster: &LocalCluster, key_count: u64) -> Result<Value> {
 pub fn measure_commits(node_count: u32, key_count: u64, work_directory: &Path) -> Result<Value> {
     ensure!(node_count > 0, "node_count is 0, expected at least 1");
     let parent = tempfile::tempdir_in(work_directory)?;
-    let directories: Vec<_> = (0..node_count).map(|node| parent.path().join(node.to_string())).collect();
+    let directories: Vec<_> =
+        (0..node_count).map(|node| parent.path().join(node.to_string())).collect();
     run_with_nodes(&directories, async |nodes| {
         let select_node = |number: u64| &nodes[number as usize % nodes.len()];
         let mut latencies_us = Vec::new();

@@ -30,7 +30,12 @@ pub fn inject_faults(
         let node = nodes.choose(&mut rand::rng()).context("the cluster has no leader")?;
         let pid = Pid::from_raw(node.pid.filter(|pid| *pid > 0).context("a node is not running")?);
         let signal = if fault_count % 2 == 0 { Signal::SIGKILL } else { Signal::SIGSTOP };
-        eprintln!("{:.0?}: {signal} to node {}, is_leader {}", starts_at.elapsed(), node.index, node.is_leader);
+        eprintln!(
+            "{:.0?}: {signal} to node {}, is_leader {}",
+            starts_at.elapsed(),
+            node.index,
+            node.is_leader
+        );
         kill(pid, signal)?;
         sleep(interval / 2);
         if signal == Signal::SIGSTOP {

@@ -6,7 +6,8 @@
 use crate::http::Connection;
 use crate::keys::{KeyDistribution, derive_key, derive_result};
 use anyhow::Result;
-use hashfold_client::api::{AnswerStatus, decode_value};
+use hashfold_client::api::AnswerStatus;
+use hashfold_client::api::binary::decode_value;
 use hdrhistogram::Histogram;
 use rand::rngs::Xoshiro256PlusPlus;
 use std::cell::{Cell, RefCell};
@@ -85,11 +86,18 @@ type SharedGenerator = Rc<RefCell<Generator>>;
 impl Generator {
     fn create_request(&mut self, scheduled_at: Instant) {
         let plan = &self.plan;
-        let numbers: Vec<_> = (0..plan.batch_size).map(|_| plan.keys.draw_number(&mut self.random)).collect();
+        let numbers: Vec<_> =
+            (0..plan.batch_size).map(|_| plan.keys.draw_number(&mut self.random)).collect();
         let mut bytes = plan.request_head.as_bytes().to_vec();
         numbers.iter().for_each(|number| bytes.extend(derive_key(*number).0));
         let (last_node, is_answered) = Default::default();
-        self.backlog.push_back(Rc::new(Request { scheduled_at, numbers, bytes, last_node, is_answered }));
+        self.backlog.push_back(Rc::new(Request {
+            scheduled_at,
+            numbers,
+            bytes,
+            last_node,
+            is_answered,
+        }));
         self.measurements.request_count += 1;
     }
 
@@ -99,8 +107,14 @@ impl Generator {
         loop {
             let Measurements { request_count, answered_count, .. } = self.measurements;
             let scheduled_at = match pacing {
-                Pacing::FixedRate { interval, .. } => starts_at + interval.mul_f64(request_count as f64),
-                Pacing::ClosedLoop { request_count: limit } if request_count - answered_count >= limit as u64 => break,
+                Pacing::FixedRate { interval, .. } => {
+                    starts_at + interval.mul_f64(request_count as f64)
+                }
+                Pacing::ClosedLoop { request_count: limit }
+                    if request_count - answered_count >= limit as u64 =>
+                {
+                    break;
+                }
                 Pacing::ClosedLoop { .. } => now.max(starts_at),
             };
             if scheduled_at > now || scheduled_at >= starts_at + duration {
@@ -129,10 +143,11 @@ impl Generator {
     }
 
     fn record_reply(&mut self, request: &Request, body: &[u8]) {
-        let expected = request.numbers.iter().map(|number| match *number < self.plan.keys.key_count {
-            true => AnswerStatus::Ok(derive_result(*number)),
-            false => AnswerStatus::NotFound,
-        });
+        let expected =
+            request.numbers.iter().map(|number| match *number < self.plan.keys.key_count {
+                true => AnswerStatus::Ok(derive_result(*number)),
+                false => AnswerStatus::NotFound,
+            });
         let answers = decode_value::<Vec<AnswerStatus>>(body);
         let measurements = &mut self.measurements;
         measurements.wrong_count += u64::from(!answers.is_ok_and(|answers| expected.eq(answers)));

@@ -1,7 +1,7 @@
 //! A minimal HTTP/1.1 connection, so that the generator takes little of the machine that it measures.
 
 use anyhow::{Context, Result, ensure};
-use hashfold_client::api::MEDIA_TYPE;
+use hashfold_client::api::binary::MEDIA_TYPE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

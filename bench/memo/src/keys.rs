@@ -16,7 +16,8 @@ fn mix_bits(mut value: u64) -> u64 {
 }
 
 fn derive_hash(number: u64, salt: u64) -> Hash {
-    let words = [0, 1, 2, 3].map(|word| mix_bits(mix_bits(number) ^ (salt * 4 + word)).to_le_bytes());
+    let words =
+        [0, 1, 2, 3].map(|word| mix_bits(mix_bits(number) ^ (salt * 4 + word)).to_le_bytes());
     Hash(words.as_flattened().try_into().expect("four words have 32 bytes"))
 }
 

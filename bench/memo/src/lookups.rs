@@ -19,9 +19,12 @@ fn create_plan(options: &LookupOptions) -> Result<Plan> {
     });
     let keys_per_round = f64::from(options.batch_size) * f64::from(options.thread_count);
     let pacing = match options.in_flight {
-        Some(count) => Pacing::ClosedLoop { request_count: count.div_ceil(options.thread_count as usize) },
+        Some(count) => {
+            Pacing::ClosedLoop { request_count: count.div_ceil(options.thread_count as usize) }
+        }
         None => Pacing::FixedRate {
-            interval: Duration::try_from_secs_f64(keys_per_round / options.rate).context("invalid rate")?,
+            interval: Duration::try_from_secs_f64(keys_per_round / options.rate)
+                .context("invalid rate")?,
             hedge_delay: Duration::from_millis(options.hedge_ms),
         },
     };
@@ -46,9 +49,12 @@ pub fn measure_lookups(options: &LookupOptions) -> Result<Value> {
     let (threads, fault_count, job_count) = std::thread::scope(|scope| {
         let start_generator = |_| scope.spawn(|| run_generator(plan.clone()));
         let generators: Vec<_> = (0..options.thread_count).map(start_generator).collect();
-        let jobs = options.job_step_count.map(|count| scope.spawn(move || run_jobs(cluster, count, ends_at)));
+        let jobs = options
+            .job_step_count
+            .map(|count| scope.spawn(move || run_jobs(cluster, count, ends_at)));
         let interval = options.fault_interval_seconds.map(Duration::from_secs);
-        let fault_count = interval.map(|interval| inject_faults(cluster, interval, starts_at, ends_at));
+        let fault_count =
+            interval.map(|interval| inject_faults(cluster, interval, starts_at, ends_at));
         let threads: Result<Vec<_>> = generators.into_iter().map(join_thread).collect();
         anyhow::Ok((threads?, fault_count.transpose()?, jobs.map(join_thread).transpose()?))
     })?;
@@ -77,6 +83,9 @@ pub fn measure_lookups(options: &LookupOptions) -> Result<Value> {
         "fault_count": fault_count,
         "job_count": job_count,
     });
-    ensure!(wrong_count + lost_count == 0, "{wrong_count} wrong and {lost_count} lost replies: {report}");
+    ensure!(
+        wrong_count + lost_count == 0,
+        "{wrong_count} wrong and {lost_count} lost replies: {report}"
+    );
     Ok(report)
 }

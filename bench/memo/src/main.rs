@@ -11,9 +11,6 @@ mod lookups;
 use clap::{Args, Parser};
 use std::path::PathBuf;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Parser)]
 enum Command {
     /// Stops a local cluster, and commits publications through its nodes' control logs.
