@@ -91,7 +91,13 @@ impl Cluster {
         self.is_temporary
     }
 
-    fn create_command(&self) -> Command {
+    pub fn read_node_log(&self, index: usize) -> Result<String> {
+        let directory = self.directory.as_ref().context("the cluster is not local")?;
+        let path = directory.join(format!("logs/node-{index}.log"));
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn create_command(&self) -> Command {
         let mut command = Command::new(&self.binary);
         command.stdin(Stdio::null()).env_remove("HASHFOLD_CLUSTER").env_remove("HASHFOLD_ENDPOINT");
         command.envs(self.directory.iter().map(|directory| ("HASHFOLD_CLUSTER", directory)));

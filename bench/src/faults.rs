@@ -28,7 +28,7 @@ pub struct FaultedRun {
 }
 
 /// Resumes the processes when dropped, so that they can be stopped normally.
-struct PausedProcesses(Vec<Pid>);
+pub struct PausedProcesses(pub Vec<Pid>);
 
 impl Drop for PausedProcesses {
     fn drop(&mut self) {

@@ -11,6 +11,7 @@ mod manifest;
 mod options;
 mod report;
 mod roofline;
+mod soak;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,10 @@ fn main() -> Result<()> {
         Command::Workload(workload) => {
             register_signal_handlers()?;
             driver::run_workload(&options, workload)
+        }
+        Command::Soak(soak) => {
+            register_signal_handlers()?;
+            soak::run_soak(&options.cluster, soak, options.seed)
         }
         Command::Collect { listen, shard_count } => {
             let directory =

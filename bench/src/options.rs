@@ -1,6 +1,7 @@
 //! Command-line options.
 
 use crate::manifest::Shard;
+use crate::soak::SoakOptions;
 use crate::workloads::Workload;
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand};
@@ -29,6 +30,8 @@ pub struct Options {
 pub enum Command {
     #[command(flatten)]
     Workload(Workload),
+    /// Executes steps twice on four differently configured nodes, which it pauses in turn.
+    Soak(SoakOptions),
     /// Receives the manifests that shards send to --collector, and writes them to --manifests.
     Collect {
         /// HOST:PORT to listen on. Senders are not authenticated, so use a private network.
@@ -39,7 +42,7 @@ pub enum Command {
     },
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct ClusterOptions {
     /// The binary to measure [default: `hashfold` beside this program].

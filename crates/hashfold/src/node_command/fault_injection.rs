@@ -90,6 +90,8 @@ impl RecordingHost<'_> {
         };
         let handle = corrupted.handle();
         self.host.store_object(corrupted)?;
+        // The soak test checks that every such hash becomes the evidence of a fault.
+        tracing::warn!(hash = %handle.hash, "corrupted an output");
         Ok(handle)
     }
 }
