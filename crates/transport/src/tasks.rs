@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tracing::Span;
 
 /// Spawns the tasks of one node. Clones share the group.
 #[derive(Clone)]
@@ -20,6 +21,7 @@ pub struct Tasks {
 #[derive(Default)]
 struct Group {
     is_simulated: bool,
+    span: Option<Span>,
     is_paused: AtomicBool,
     is_shut_down: AtomicBool,
     next_task_id: AtomicU64,
@@ -37,6 +39,7 @@ impl Group {
         let mut future = pin!(future);
         let mut registration = None;
         poll_fn(|context| {
+            let _entered = self.span.as_ref().map(Span::enter);
             if self.is_shut_down.load(Ordering::SeqCst) {
                 return Poll::Ready(());
             }
@@ -79,7 +82,12 @@ impl Tasks {
 
     /// Creates a group that runs blocking work inline, for a single-threaded runtime.
     pub fn simulated() -> Self {
-        let group = Arc::new(Group { is_simulated: true, ..Group::default() });
+        Self::simulated_with_span(Span::none())
+    }
+
+    /// Like `simulated`. Every task logs inside `span`, which tells the nodes of a process apart.
+    pub fn simulated_with_span(span: Span) -> Self {
+        let group = Arc::new(Group { is_simulated: true, span: Some(span), ..Group::default() });
         Self { group, runtime: Handle::current() }
     }
 

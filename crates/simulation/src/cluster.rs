@@ -1,0 +1,237 @@
+//! The simulated machines: their disks, and the node processes that run on them.
+
+use crate::Options;
+use crate::checker::Checker;
+use crate::engine::FakeEngine;
+use crate::random::Random;
+use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, Tuning, hash_token};
+use hashfold_model::NodeIndex;
+use hashfold_node::{Node, NodeOptions};
+use hashfold_store::SimulatedDisk;
+use hashfold_transport::Tasks;
+use hashfold_transport::simulated::SimulatedNetwork;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CLOCK_ORIGIN_MS: u64 = 500_000 * CLOCK_SKEW_UNIT_MS;
+/// Wall clocks differ by multiples of this, which exceeds the length of a run.
+const CLOCK_SKEW_UNIT_MS: u64 = 3_600_000;
+
+/// Settings that all nodes of a run share. Small limits make rare paths common.
+#[derive(Debug)]
+pub struct Settings {
+    pub founder_count: u32,
+    /// One node that corrupts outputs, and the probability.
+    pub corruption: Option<(NodeIndex, f64)>,
+    memory_cache_bytes: u64,
+    disk_cache_bytes: u64,
+    checkpoint_interval_bytes: u64,
+    max_direct_member_count: usize,
+    check_rate: f64,
+    repair_grace_period: Duration,
+    ignores_syncs: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopKind {
+    /// Peers see resets, and the disk keeps unsynced writes.
+    Kill,
+    /// Peers see silence, and the disk may drop unsynced writes.
+    PowerLoss,
+}
+
+pub struct Cluster {
+    pub network: SimulatedNetwork,
+    pub checker: Checker,
+    pub settings: Settings,
+    started_at: Instant,
+    machines: Mutex<BTreeMap<NodeIndex, Machine>>,
+    random: Mutex<Random>,
+}
+
+struct Machine {
+    disk: SimulatedDisk,
+    process: Option<Node>,
+}
+
+impl Settings {
+    fn draw(options: &Options, random: &mut Random) -> Self {
+        let founder_count = random.choose_value([5, 5, 5, 6, 7, 7, 7, 9]);
+        let founder_count = options.node_count.unwrap_or(founder_count);
+        let corruption =
+            (random.draw_count(0..founder_count as usize) as u32, random.choose_value([0.1, 1.0]));
+        let tuning = Tuning::default();
+        Self {
+            founder_count,
+            corruption: random.draw_bool(0.25).then_some(corruption),
+            memory_cache_bytes: random.choose_value([16 << 10, 64 << 20]),
+            disk_cache_bytes: random.choose_value([4 << 20, 1 << 30]),
+            checkpoint_interval_bytes: random.choose_value([
+                2 << 10,
+                32 << 10,
+                tuning.checkpoint_interval_bytes,
+            ]),
+            max_direct_member_count: random.choose_value([3, 24, tuning.max_direct_member_count]),
+            check_rate: random.choose_value([0.0, 0.01, 0.5]),
+            repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
+            ignores_syncs: options.ignores_syncs,
+        }
+    }
+}
+
+impl Cluster {
+    pub fn new(options: &Options, checker: Checker, mut random: Random) -> Self {
+        Self {
+            network: SimulatedNetwork::new(random.draw_seed()),
+            checker,
+            settings: Settings::draw(options, &mut random),
+            started_at: Instant::now(),
+            machines: Mutex::default(),
+            random: Mutex::new(random),
+        }
+    }
+
+    /// The true time of a timestamp from any node's wall clock.
+    pub fn convert_timestamp(&self, timestamp_ms: u64) -> Instant {
+        self.started_at + Duration::from_millis(timestamp_ms % CLOCK_SKEW_UNIT_MS)
+    }
+
+    pub fn list_machines(&self) -> Vec<NodeIndex> {
+        self.machines.lock().keys().copied().collect()
+    }
+
+    pub fn list_running_nodes(&self) -> Vec<Node> {
+        self.machines.lock().values().filter_map(|machine| machine.process.clone()).collect()
+    }
+
+    pub fn find_node(&self, index: NodeIndex) -> Option<Node> {
+        self.machines.lock().get(&index)?.process.clone()
+    }
+
+    /// The running node that has applied the most of the control log.
+    pub fn find_most_current_node(&self) -> Option<Node> {
+        let nodes = self.list_running_nodes().into_iter();
+        nodes.max_by_key(|node| node.control().get_status().applied_index)
+    }
+
+    pub fn get_disk(&self, index: NodeIndex) -> SimulatedDisk {
+        self.machines.lock()[&index].disk.clone()
+    }
+
+    pub fn add_machine(&self, index: NodeIndex) {
+        let disk = SimulatedDisk::new(self.random.lock().draw_seed());
+        disk.set_ignores_syncs(self.settings.ignores_syncs);
+        disk.set_sync_latency(self.random.lock().draw_duration(4));
+        self.machines.lock().insert(index, Machine { disk, process: None });
+    }
+
+    fn create_options(&self, index: NodeIndex) -> NodeOptions {
+        let (settings, mut random) = (&self.settings, self.random.lock());
+        let descriptor = NodeDescriptor {
+            address: format!("node{index}:1"),
+            endpoint: format!("http://node{index}:2"),
+            slot_count: 1 + index % 3,
+            failure_domain: String::new(),
+        };
+        let peers = (0..settings.founder_count).map(|peer| (peer, format!("node{peer}:1")));
+        let bootstrap = Bootstrap { tenant_name: "first".into(), admin_token_hash: hash_token("") };
+        let mut control =
+            ControlOptions::new(descriptor, peers.collect(), Some(bootstrap), random.draw_seed());
+        control.tuning.checkpoint_interval_bytes = settings.checkpoint_interval_bytes;
+        control.tuning.max_direct_member_count = settings.max_direct_member_count;
+        let elapsed_ms = self.started_at.elapsed().as_millis() as u64;
+        let mut options = NodeOptions {
+            memory_cache_bytes: settings.memory_cache_bytes,
+            disk_cache_bytes: settings.disk_cache_bytes,
+            check_rate: settings.check_rate,
+            clock_origin_ms: CLOCK_ORIGIN_MS
+                + elapsed_ms
+                + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,
+            ..NodeOptions::new(control)
+        };
+        options.replication.repair_grace_period = settings.repair_grace_period;
+        options
+    }
+
+    /// Does nothing if the node runs. A node may fail to start while its disk is faulty.
+    pub async fn start_node(&self, index: NodeIndex) {
+        if self.find_node(index).is_some() {
+            return;
+        }
+        tracing::info!(index, "starting a node");
+        let corruption = self.settings.corruption.filter(|(node, _)| *node == index);
+        let probability = corruption.map_or(0.0, |(_, probability)| probability);
+        let engine =
+            FakeEngine::new(self.checker.clone(), probability, self.random.lock().draw_seed());
+        let tasks = Tasks::simulated_with_span(tracing::error_span!(parent: None, "node", index));
+        self.network.reconnect_node(index);
+        let transport = self.network.attach(index, &tasks);
+        let (options, disk) = (self.create_options(index), self.get_disk(index));
+        match Node::start(
+            options,
+            Arc::new(disk.clone()),
+            transport,
+            tasks.clone(),
+            Arc::new(engine),
+        )
+        .await
+        {
+            Ok(node) => self.machines.lock().entry(index).and_modify(|m| m.process = Some(node)),
+            Err(error) => {
+                tracing::warn!(index, %error, "the node cannot start");
+                stop_processes(&[(tasks, disk)], StopKind::Kill).await;
+                return;
+            }
+        };
+    }
+
+    /// Stops the nodes at one instant.
+    pub async fn stop_nodes(&self, indexes: &[NodeIndex], kind: StopKind) {
+        tracing::info!(?indexes, ?kind, "stopping nodes");
+        let mut processes = Vec::new();
+        for index in indexes {
+            let mut machines = self.machines.lock();
+            let machine = machines.get_mut(index).expect("the machine exists");
+            let tasks =
+                machine.process.take().map_or_else(Tasks::simulated, |node| node.tasks().clone());
+            processes.push((tasks, machine.disk.clone()));
+            if kind == StopKind::PowerLoss {
+                self.network.isolate_node(*index);
+            }
+        }
+        stop_processes(&processes, kind).await;
+    }
+
+    pub async fn destroy_machines(&self, indexes: &[NodeIndex], kind: StopKind) {
+        self.stop_nodes(indexes, kind).await;
+        self.machines.lock().retain(|index, _| !indexes.contains(index));
+    }
+}
+
+async fn stop_processes(processes: &[(Tasks, SimulatedDisk)], kind: StopKind) {
+    for (tasks, disk) in processes {
+        // A real crash runs no destructor, so the ones that run here must not reach the disk.
+        disk.halt_after_operations(0);
+        tasks.shut_down();
+    }
+    sleep(Duration::from_millis(1)).await;
+    for (_, disk) in processes {
+        if kind == StopKind::Kill { disk.kill() } else { disk.crash() }
+    }
+}
+
+/// Returns whether `condition` came to hold within `timeout`.
+pub async fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    true
+}

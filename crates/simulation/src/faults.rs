@@ -1,0 +1,398 @@
+//! Injects faults, and keeps them within the fault model of the promises.
+//!
+//! Transient faults are unlimited: any number of nodes may be down, paused or cut off at once.
+//! Faults that destroy data are limited to two nodes until the cluster has repaired them. A disk
+//! is rolled back only while all other nodes are reachable, since no protocol survives otherwise.
+
+use crate::checker::Promise;
+use crate::client::Client;
+use crate::cluster::{Cluster, StopKind, wait_until};
+use crate::random::Random;
+use hashfold_control::Command;
+use hashfold_model::{MemberRole, NodeIndex};
+use hashfold_node::Node;
+use hashfold_store::DiskSnapshot;
+use hashfold_transport::simulated::Conditions;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const MAX_DAMAGED_NODE_COUNT: usize = 2;
+const MIN_VOTER_COUNT: usize = 5;
+/// In virtual time, and far above what a healthy cluster needs.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    StopNodes,
+    StopAllNodes,
+    StartNode,
+    PauseNode,
+    Partition,
+    BlockLinks,
+    DegradeNetwork,
+    SlowDisk,
+    FillDisk,
+    FailSyncs,
+    CrashDuringWrite,
+    WipeDisk,
+    RollBackDisk,
+    DamageFiles,
+    AddNode,
+    RemoveNode,
+    Heal,
+    WaitForRepair,
+}
+
+const FAULTS: [Fault; 18] = {
+    use Fault::*;
+    [
+        StopNodes,
+        StopAllNodes,
+        StartNode,
+        PauseNode,
+        Partition,
+        BlockLinks,
+        DegradeNetwork,
+        SlowDisk,
+        FillDisk,
+        FailSyncs,
+        CrashDuringWrite,
+        WipeDisk,
+        RollBackDisk,
+        DamageFiles,
+        AddNode,
+        RemoveNode,
+        Heal,
+        WaitForRepair,
+    ]
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Damage {
+    /// The node counts as down until it votes with a later incarnation.
+    Wiped {
+        incarnation: u32,
+    },
+    RolledBack,
+    /// The damage may be found at any later time, so it never counts as repaired.
+    Latent,
+}
+
+pub struct FaultInjector {
+    cluster: Arc<Cluster>,
+    operator: Client,
+    random: Random,
+    /// Each run enables a random subset, so that no kind of fault always hides another's effects.
+    enabled_faults: Vec<Fault>,
+    damaged_nodes: BTreeMap<NodeIndex, Damage>,
+    snapshots: BTreeMap<NodeIndex, DiskSnapshot>,
+    leaving_nodes: BTreeSet<NodeIndex>,
+    /// Nodes that were added, and may not vote yet.
+    joining_nodes: BTreeSet<NodeIndex>,
+    next_index: NodeIndex,
+}
+
+impl FaultInjector {
+    pub fn new(cluster: Arc<Cluster>, mut random: Random) -> Self {
+        let share = random.choose_value([0.2, 0.5, 1.0]);
+        let mut enabled_faults =
+            Vec::from_iter(FAULTS.into_iter().filter(|_| random.draw_bool(share)));
+        enabled_faults.extend([Fault::Heal, Fault::StartNode]);
+        Self {
+            operator: Client::new(cluster.clone(), random.draw_seed(), Duration::ZERO),
+            next_index: cluster.settings.founder_count,
+            cluster,
+            random,
+            enabled_faults,
+            damaged_nodes: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
+            leaving_nodes: BTreeSet::new(),
+            joining_nodes: BTreeSet::new(),
+        }
+    }
+
+    /// The machines in random order, often with the leader or a coordinator first.
+    fn draw_targets(&mut self) -> Vec<NodeIndex> {
+        let mut targets = self.random.shuffle_items(self.cluster.list_machines());
+        let preferred = self.cluster.find_most_current_node().and_then(|node| {
+            let jobs = node.control().list_unfinished_jobs();
+            let coordinator = self.random.choose_item(&jobs).map(|job| job.coordinator);
+            self.random.choose_value([None, node.control().get_status().leader, coordinator])
+        });
+        targets.sort_by_key(|index| Some(*index) != preferred);
+        targets
+    }
+
+    fn draw_stop_kind(&mut self) -> StopKind {
+        self.random.choose_value([StopKind::Kill, StopKind::PowerLoss, StopKind::PowerLoss])
+    }
+
+    /// The nodes that vote in every configuration that may be in force.
+    fn count_certain_voters(&self) -> usize {
+        let is_certain = |index: &NodeIndex| {
+            !self.joining_nodes.contains(index) && !self.leaving_nodes.contains(index)
+        };
+        self.cluster.list_machines().into_iter().filter(is_certain).count()
+    }
+
+    pub async fn inject_random_fault(&mut self) {
+        let fault = self.random.choose_item(&self.enabled_faults).expect("some are always enabled");
+        let targets = self.draw_targets();
+        let (cluster, target, kind) = (self.cluster.clone(), targets[0], self.draw_stop_kind());
+        let (group, others) =
+            targets.split_at(self.random.draw_magnitude(targets.len() as u64 - 1) as usize);
+        let disk = cluster.get_disk(target);
+        let can_damage = self.damaged_nodes.contains_key(&target)
+            || self.damaged_nodes.len() < MAX_DAMAGED_NODE_COUNT;
+        tracing::info!(?fault, target, ?group, "injecting");
+        match fault {
+            Fault::StopNodes => cluster.stop_nodes(group, kind).await,
+            Fault::StopAllNodes => {
+                cluster.stop_nodes(&targets, kind).await;
+                self.start_nodes(&targets).await;
+            }
+            Fault::StartNode => self.start_nodes(others).await,
+            Fault::PauseNode => self.pause_node(target),
+            Fault::Partition => cluster.network.partition(group, others),
+            Fault::BlockLinks => self.block_links(&targets),
+            Fault::DegradeNetwork => cluster.network.set_conditions(Conditions {
+                min_delay: Duration::ZERO,
+                max_delay: self.random.draw_duration(400),
+                loss_probability: self.random.choose_value([0.0, 0.01, 0.2]),
+                duplication_probability: self.random.choose_value([0.0, 0.1]),
+            }),
+            Fault::SlowDisk => disk.set_sync_latency(self.random.draw_duration(3000)),
+            Fault::FillDisk => {
+                disk.set_capacity(Some(disk.get_used_bytes() + self.random.draw_magnitude(10_000)));
+            }
+            Fault::FailSyncs => disk.fail_next_syncs(self.random.draw_magnitude(8) as u32),
+            Fault::CrashDuringWrite => {
+                disk.halt_after_operations(self.random.draw_magnitude(32));
+                sleep(self.random.draw_duration(500)).await;
+                cluster.stop_nodes(&[target], kind).await;
+                cluster.start_node(target).await;
+            }
+            Fault::WipeDisk if can_damage => self.wipe_disk(target, kind).await,
+            Fault::RollBackDisk if can_damage => self.roll_back_disk(target, kind).await,
+            Fault::DamageFiles if can_damage => self.damage_files(target, kind).await,
+            Fault::WipeDisk | Fault::RollBackDisk | Fault::DamageFiles => {}
+            Fault::AddNode => {
+                cluster.add_machine(self.next_index);
+                cluster.start_node(self.next_index).await;
+                self.joining_nodes.insert(self.next_index);
+                self.next_index += 1;
+            }
+            Fault::RemoveNode => self.remove_node(target).await,
+            Fault::Heal => self.heal().await,
+            Fault::WaitForRepair => self.wait_for_repair().await,
+        }
+    }
+
+    async fn start_nodes(&self, indexes: &[NodeIndex]) {
+        for index in indexes {
+            self.cluster.start_node(*index).await;
+        }
+    }
+
+    fn pause_node(&mut self, index: NodeIndex) {
+        let Some(tasks) = self.cluster.find_node(index).map(|node| node.tasks().clone()) else {
+            return;
+        };
+        // The longer pauses outlast a lease.
+        let duration = 100 * self.random.draw_duration(200);
+        tasks.pause();
+        tokio::spawn(async move {
+            sleep(duration).await;
+            tasks.resume();
+        });
+    }
+
+    /// Makes the first target deaf or mute, or blocks random single directions.
+    fn block_links(&mut self, targets: &[NodeIndex]) {
+        let pattern = self.random.draw_count(0..3);
+        for (offset, &other) in targets.iter().enumerate().skip(1) {
+            let (from, to) = match pattern {
+                0 => (targets[0], other),
+                1 => (other, targets[0]),
+                _ => (other, targets[self.random.draw_count(0..offset)]),
+            };
+            self.cluster.network.block_link(from, to);
+        }
+    }
+
+    async fn wipe_disk(&mut self, index: NodeIndex, kind: StopKind) {
+        // A stopped node's incarnation is unknown here, so it counts as down until a repair.
+        let node = self.cluster.find_node(index).filter(|node| node.control().is_ready());
+        let incarnation = node.map_or(u32::MAX, |node| node.control().get_status().incarnation);
+        self.cluster.stop_nodes(&[index], kind).await;
+        self.cluster.get_disk(index).wipe();
+        self.damaged_nodes.insert(index, Damage::Wiped { incarnation });
+        self.cluster.start_node(index).await;
+    }
+
+    /// Takes a backup the first time, and restores one the next time.
+    async fn roll_back_disk(&mut self, target: NodeIndex, kind: StopKind) {
+        let is_allowed = |index: &NodeIndex| {
+            *index == target || self.damaged_nodes.len() < MAX_DAMAGED_NODE_COUNT
+        };
+        let Some(index) = self.snapshots.keys().copied().find(is_allowed) else {
+            // A backup of damaged files would bring the damage back unaccounted.
+            if self.damaged_nodes.get(&target) != Some(&Damage::Latent) {
+                self.snapshots.insert(target, self.cluster.get_disk(target).take_snapshot());
+            }
+            return;
+        };
+        let snapshot = self.snapshots.remove(&index).expect("the key was just found");
+        self.wait_for_members().await;
+        if !self.cluster.list_machines().contains(&index) {
+            return;
+        }
+        self.cluster.stop_nodes(&[index], kind).await;
+        tracing::info!(index, "rolling back a disk");
+        self.cluster.get_disk(index).roll_back(&snapshot);
+        self.damaged_nodes.insert(index, Damage::RolledBack);
+        self.wait_for_members().await;
+    }
+
+    async fn damage_files(&mut self, index: NodeIndex, kind: StopKind) {
+        let (disk, prefix) =
+            (self.cluster.get_disk(index), self.random.choose_value(["", "objects"]));
+        // A restart drops the verified copies in memory.
+        let restarts = self.random.draw_bool(0.7);
+        if restarts {
+            self.cluster.stop_nodes(&[index], kind).await;
+        }
+        for _ in 0..self.random.draw_magnitude(32) {
+            let file = match self.random.draw_bool(0.05) {
+                true => disk.truncate_random_file(prefix),
+                false => disk.flip_random_bit(prefix),
+            };
+            tracing::debug!(index, file, "damaged a file");
+        }
+        self.damaged_nodes.insert(index, Damage::Latent);
+        self.cluster.start_node(index).await;
+    }
+
+    async fn remove_node(&mut self, node: NodeIndex) {
+        if self.count_certain_voters() > MIN_VOTER_COUNT && !self.joining_nodes.contains(&node) {
+            // The command may take effect even if it reports an error.
+            self.leaving_nodes.insert(node);
+            self.operator.propose(Command::Remove { node }).await.ok();
+        }
+    }
+
+    /// Ends the transient faults of the network and of the machines, and starts every node.
+    pub async fn heal(&mut self) {
+        self.cluster.network.heal();
+        self.cluster.network.set_conditions(Conditions::default());
+        self.heal_machines().await;
+    }
+
+    async fn heal_machines(&mut self) {
+        for index in self.cluster.list_machines() {
+            let disk = self.cluster.get_disk(index);
+            disk.set_capacity(None);
+            disk.fail_next_syncs(0);
+            disk.set_sync_latency(self.random.draw_duration(4));
+            self.cluster.find_node(index).inspect(|node| node.tasks().resume());
+            self.cluster.start_node(index).await;
+        }
+    }
+
+    /// Heals, and requires every node that is not leaving to become a ready voter.
+    async fn wait_for_members(&mut self) {
+        self.heal().await;
+        let is_voter = |index: &NodeIndex| {
+            self.cluster.find_node(*index).is_some_and(|node| is_ready_voter(&node))
+        };
+        let mut expected = self.cluster.list_machines();
+        expected.retain(|index| !self.leaving_nodes.contains(index));
+        if wait_until(RECOVERY_TIMEOUT, || expected.iter().all(is_voter)).await {
+            self.joining_nodes.clear();
+        } else {
+            expected.retain(|index| !is_voter(index));
+            let description =
+                format!("in a healed cluster, nodes {expected:?} are no ready voters");
+            self.cluster.checker.report_violation(Promise::Completion, description);
+        }
+    }
+
+    /// Heals, and renews the budget for damage once the nodes report full replication.
+    async fn wait_for_repair(&mut self) {
+        self.wait_for_members().await;
+        let is_repaired = |node: &Node| {
+            let health = node.replication().get_health();
+            health.under_replicated_object_count + health.under_replicated_record_segment_count == 0
+                && health.pending_repair_count == 0
+        };
+        // Every node must have seen the last change of the members first.
+        sleep(Duration::from_secs(1)).await;
+        let cluster = &self.cluster;
+        if wait_until(Duration::from_secs(20), || {
+            cluster.list_running_nodes().iter().all(is_repaired)
+        })
+        .await
+        {
+            self.damaged_nodes.retain(|index, damage| {
+                *damage == Damage::Latent || self.leaving_nodes.contains(index)
+            });
+            tracing::info!(?self.damaged_nodes, "repaired");
+        }
+        let Some(node) = cluster.find_most_current_node() else { return };
+        let view = node.control().subscribe_view().borrow().clone();
+        let has_left = |index: &NodeIndex| view.find_member(*index).is_none();
+        let removed = Vec::from_iter(self.leaving_nodes.extract_if(.., has_left));
+        cluster.destroy_machines(&removed, StopKind::Kill).await;
+        self.damaged_nodes.retain(|index, _| !removed.contains(index));
+    }
+
+    /// Destroys a minority at one instant, and heals the rest. Returns the number of nodes whose
+    /// data is lost and not yet replaced.
+    pub async fn lose_minority(&mut self) -> usize {
+        let voters = self.cluster.find_most_current_node().map(|node| node.control().get_voters());
+        let is_restored = |index: NodeIndex, damage: Damage| {
+            let Damage::Wiped { incarnation } = damage else { return false };
+            voters.iter().flatten().any(|voter| voter.0 == index && voter.1 > incarnation)
+                && self.cluster.find_node(index).is_some_and(|node| is_ready_voter(&node))
+        };
+        let damaged =
+            self.damaged_nodes.iter().filter(|(index, damage)| !is_restored(**index, **damage));
+        let mut failed: BTreeSet<_> = damaged.map(|(index, _)| *index).collect();
+        let minority_size = (self.count_certain_voters() - 1) / 2;
+        let failure_count = self.random.choose_value([minority_size, minority_size, 2]);
+        let mut lost = Vec::new();
+        for index in self.draw_targets() {
+            if failed.len() < failure_count || failed.contains(&index) {
+                failed.insert(index);
+                lost.push(index);
+            }
+        }
+        tracing::info!(?lost, ?self.damaged_nodes, "losing a minority");
+        // A damaged node that stays is one more source of wrong bytes.
+        lost.retain(|index| !self.damaged_nodes.contains_key(index) || self.random.draw_bool(0.5));
+        failed.extend(self.damaged_nodes.keys());
+
+        let kind = self.draw_stop_kind();
+        self.cluster.network.heal();
+        self.cluster.network.set_conditions(Conditions::default());
+        if self.random.draw_bool(0.3) {
+            self.cluster.stop_nodes(&self.cluster.list_machines(), StopKind::PowerLoss).await;
+        }
+        self.cluster.destroy_machines(&lost, kind).await;
+        self.heal_machines().await;
+        failed.len()
+    }
+}
+
+/// By the node's own account.
+fn is_ready_voter(node: &Node) -> bool {
+    let (index, status) = (node.transport().get_local_index(), node.control().get_status());
+    let view = node.control().subscribe_view().borrow().clone();
+    status.is_ready
+        && node.control().get_voters().contains(&(index, status.incarnation))
+        && view
+            .find_member(index)
+            .is_some_and(|member| member.is_up && member.role == MemberRole::Voter)
+}

@@ -1,0 +1,26 @@
+//! Runs whole production nodes on a simulated network, disk and clock, under seeded faults.
+//!
+//! A run has three phases. Clients submit jobs while faults are injected. Then a minority of the
+//! nodes is lost for good, at one instant. Then the survivors must finish every accepted job, and
+//! serve what was returned before. Equal options give an equal run. See `docs/simulation.md`.
+
+mod checker;
+mod client;
+mod cluster;
+mod engine;
+mod faults;
+mod random;
+mod runner;
+mod scenario;
+mod workload;
+
+pub use checker::{Promise, Violation};
+pub use runner::{Report, run_seed, run_seeds};
+
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// `None` lets the seed choose 5 to 9.
+    pub node_count: Option<u32>,
+    /// Breaks every disk's sync on purpose, to show that the checkers notice.
+    pub ignores_syncs: bool,
+}

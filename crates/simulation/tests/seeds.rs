@@ -1,0 +1,44 @@
+//! The seeds that CI runs. `docs/simulation.md` shows how to run more, and how to debug one.
+
+use hashfold_simulation::{Options, Promise, Report, run_seed, run_seeds};
+use std::ops::Range;
+use std::time::Duration;
+
+fn collect_reports(seeds: Range<u64>, options: &Options) -> Vec<Report> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let mut reports = Vec::new();
+    run_seeds(seeds, options, thread_count, Duration::from_secs(600), |report| {
+        reports.push(report)
+    });
+    reports
+}
+
+fn assert_no_violation(reports: &[Report]) {
+    let failures: Vec<_> = reports.iter().filter(|report| !report.violations.is_empty()).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    let reports = collect_reports(0..300, &Options::default());
+    assert_no_violation(&reports);
+    let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>();
+    assert!(sum(|report| report.reported_job_count) > 1000);
+    assert!(sum(|report| report.returned_result_count) > 5000);
+    assert!(sum(|report| report.reported_fault_count) > 0);
+}
+
+#[test]
+fn equal_seeds_give_equal_runs() {
+    let options = Options::default();
+    for report in collect_reports(1000..1012, &options) {
+        assert_eq!(run_seed(report.seed, &options), report);
+    }
+}
+
+#[test]
+fn checkers_notice_disks_that_ignore_syncs() {
+    let reports = collect_reports(0..24, &Options { ignores_syncs: true, ..Options::default() });
+    let mut violations = reports.iter().flat_map(|report| &report.violations);
+    assert!(violations.any(|violation| violation.promise != Promise::Invariant));
+}
