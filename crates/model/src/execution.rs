@@ -156,4 +156,25 @@ pub trait Engine: Send + Sync {
 
     /// The engine's name, version and CPU class, for the evidence of a determinism fault.
     fn get_description(&self) -> String;
+
+    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
+        None
+    }
+}
+
+/// The compiled code that [`Engine::prepare`] stores and loads, so that nodes can exchange it.
+///
+/// Methods block.
+pub trait CodeCache {
+    /// Covers the module, and everything about the engine and the CPU that affects its code.
+    /// `None` if this engine's code for `module` is not exchanged.
+    fn compute_code_key(&self, module: &Handle) -> Option<Hash>;
+
+    fn contains_code(&self, key: &Hash) -> bool;
+
+    fn load_code(&self, key: &Hash) -> Option<Bytes>;
+
+    /// # Safety
+    /// `code` runs as native code. It must be the result of `load_code(key)` on a trusted engine.
+    unsafe fn store_code(&self, key: &Hash, code: &[u8]);
 }

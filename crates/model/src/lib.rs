@@ -20,7 +20,9 @@ pub mod wire;
 
 pub use canonical::EncodingError;
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
-pub use execution::{Abort, Completion, Engine, Execution, Host, Limit, Limits, Request, Value};
+pub use execution::{
+    Abort, CodeCache, Completion, Engine, Execution, Host, Limit, Limits, Request, Value,
+};
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
 pub use hash::{Hash, ParseHashError};

@@ -1,7 +1,7 @@
 //! The calls between coordinators and workers.
 
 use crate::jobs::LiveStatus;
-use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_model::{Handle, Hash, JobId, TenantId};
 use hashfold_scheduler::{
     Assignment, KnownValue, Placement, Report, RunContext, RunId, WorkerStatus,
 };
@@ -73,3 +73,11 @@ pub struct GetLiveStatus {
     pub expedites_acceptance: bool,
 }
 define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
+
+/// The reply is the cached blob of the module's code, or `None` if the peer's code has another key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Compile {
+    pub module: Placement,
+    pub code_key: Hash,
+}
+define_rpc!(Compile, 420, Option<Handle>);

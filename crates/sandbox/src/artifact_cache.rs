@@ -4,14 +4,12 @@
 //! trusts an artifact, so only verified bytes leave this module. Files are renamed into place and
 //! never synced: a torn or corrupt file is a miss. Disk errors cost a compilation and nothing else.
 
+use hashfold_model::Hash;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
-
-/// Covers the file format's version, the module's hash and everything that affects its code.
-pub type ArtifactKey = blake3::Hash;
 
 const FILE_PREFIX: &str = "artifact-";
 
@@ -26,11 +24,15 @@ impl ArtifactCache {
         Ok(Self { directory, capacity_bytes })
     }
 
-    fn get_path(&self, key: &ArtifactKey) -> PathBuf {
+    fn get_path(&self, key: &Hash) -> PathBuf {
         self.directory.join(format!("{FILE_PREFIX}{key}"))
     }
 
-    pub fn load_artifact(&self, key: &ArtifactKey) -> Option<Vec<u8>> {
+    pub fn contains_artifact(&self, key: &Hash) -> bool {
+        self.get_path(key).exists()
+    }
+
+    pub fn load_artifact(&self, key: &Hash) -> Option<Vec<u8>> {
         self.read_file(key)
             .inspect_err(|error| {
                 if error.kind() != io::ErrorKind::NotFound {
@@ -40,12 +42,12 @@ impl ArtifactCache {
             .ok()
     }
 
-    fn read_file(&self, key: &ArtifactKey) -> io::Result<Vec<u8>> {
+    fn read_file(&self, key: &Hash) -> io::Result<Vec<u8>> {
         let mut file = File::open(self.get_path(key))?;
         let (mut checksum, mut artifact) = ([0; blake3::OUT_LEN], Vec::new());
         file.read_exact(&mut checksum)?;
         file.read_to_end(&mut artifact)?;
-        if blake3::keyed_hash(key.as_bytes(), &artifact) != checksum {
+        if blake3::keyed_hash(&key.0, &artifact) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the checksum does not match"));
         }
         // The time only orders evictions.
@@ -53,13 +55,13 @@ impl ArtifactCache {
         Ok(artifact)
     }
 
-    pub fn store_artifact(&self, key: &ArtifactKey, artifact: &[u8]) {
+    pub fn store_artifact(&self, key: &Hash, artifact: &[u8]) {
         if let Err(error) = self.write_file(key, artifact) {
             tracing::warn!(path = ?self.get_path(key), %error, "cannot store compiled code");
         }
     }
 
-    fn write_file(&self, key: &ArtifactKey, artifact: &[u8]) -> io::Result<()> {
+    fn write_file(&self, key: &Hash, artifact: &[u8]) -> io::Result<()> {
         let file_bytes = (blake3::OUT_LEN + artifact.len()) as u64;
         let Some(remaining_bytes) = self.capacity_bytes.checked_sub(file_bytes) else {
             return Ok(());
@@ -67,7 +69,7 @@ impl ArtifactCache {
         self.evict_files(remaining_bytes)?;
         // With this prefix, a temporary file that a crash left is evicted like an artifact.
         let mut file = tempfile::NamedTempFile::with_prefix_in(FILE_PREFIX, &self.directory)?;
-        file.write_all(blake3::keyed_hash(key.as_bytes(), artifact).as_bytes())?;
+        file.write_all(blake3::keyed_hash(&key.0, artifact).as_bytes())?;
         file.write_all(artifact)?;
         file.persist(self.get_path(key))?;
         Ok(())

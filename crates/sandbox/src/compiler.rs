@@ -3,7 +3,6 @@
 //! A module is invalid only by rules of the semantics version, because that outcome is memoized.
 //! Any other error of the compiler is transient.
 
-use crate::artifact_cache::ArtifactKey;
 use crate::float_mode::reset_float_mode;
 use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
 use crate::runtime::{MAX_TABLE_COUNT, Runtime};
@@ -17,11 +16,8 @@ pub const ENTRY_POINT: &str = "_start";
 pub const MAX_MODULE_BYTES: u64 = 1 << 30;
 const COMPILER_STACK_BYTES: usize = 16 << 20;
 
-pub fn compute_artifact_key(
-    module: &Hash,
-    runtime: &Runtime,
-    options: &SandboxOptions,
-) -> ArtifactKey {
+/// Covers the cache's file format, the module's hash and everything that affects its code.
+pub fn compute_artifact_key(module: &Hash, runtime: &Runtime, options: &SandboxOptions) -> Hash {
     blake3::Hasher::new_derive_key("hashfold/artifact/1")
         .update(&module.0)
         .update(&runtime.fingerprint.to_le_bytes())
@@ -32,6 +28,7 @@ pub fn compute_artifact_key(
             options.nan_canonicalization as u8,
         ])
         .finalize()
+        .into()
 }
 
 /// Returns the instrumented module, or the reason why `wasm` is invalid.

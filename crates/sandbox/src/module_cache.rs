@@ -5,7 +5,7 @@ use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The module's hash, and whether it is for the alternate back end.
+/// The module's hash, and whether it is for Winch.
 pub type ModuleKey = (Hash, bool);
 
 /// Each module holds memory mappings and a file descriptor, which are limited too.
@@ -50,7 +50,7 @@ impl<T> ModuleCache<T> {
     pub fn get_or_load(
         &self,
         key: ModuleKey,
-        load: impl FnOnce() -> Result<(T, u64), Abort>,
+        load: impl FnOnce() -> Result<(Arc<T>, u64), Abort>,
     ) -> Result<Arc<T>, Abort> {
         if let Some(module) = self.get(&key) {
             return Ok(module);
@@ -65,8 +65,7 @@ impl<T> ModuleCache<T> {
         result
     }
 
-    fn insert(&self, key: ModuleKey, module: T, size_bytes: u64) -> Arc<T> {
-        let module = Arc::new(module);
+    fn insert(&self, key: ModuleKey, module: Arc<T>, size_bytes: u64) -> Arc<T> {
         // Unmapping code is slow, so evicted modules are dropped after the lock.
         let mut evicted_entries = Vec::new();
         let mut entries = self.entries.write();

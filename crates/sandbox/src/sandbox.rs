@@ -13,9 +13,10 @@ use crate::{
     Backend, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES, MemoryAllocator,
     SandboxOptions,
 };
+use bytes::Bytes;
 use hashfold_model::{
-    Abort, Engine, Execution, Failure, Handle, Hash, Host, Kind, Request, SEMANTICS_VERSION, Usage,
-    rules,
+    Abort, CodeCache, Engine, Execution, Failure, Handle, Hash, Host, Kind, Request,
+    SEMANTICS_VERSION, Usage, rules,
 };
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -78,24 +79,32 @@ impl Sandbox {
         runtime.as_ref().map_err(|message| Abort::Transient(message.clone()))
     }
 
+    fn select_runtime(&self, module: &Handle, uses_winch: bool) -> RuntimeKind {
+        let uses_pool = match self.options.memory_allocator {
+            MemoryAllocator::ByModuleSize => module.size >= LARGE_MODULE_BYTES,
+            allocator => allocator == MemoryAllocator::Pooled,
+        };
+        RuntimeKind { uses_winch, uses_pool }
+    }
+
+    fn uses_winch(&self, use_alternate_backend: bool) -> bool {
+        use_alternate_backend != (self.options.backend == Backend::Winch)
+    }
+
     fn prepare_module(
         &self,
         module: &Handle,
-        use_alternate_backend: bool,
+        uses_winch: bool,
         host: &mut dyn Host,
     ) -> Result<Arc<PreparedModule>, Abort> {
-        self.modules.get_or_load((module.hash, use_alternate_backend), || {
-            let uses_pool = match self.options.memory_allocator {
-                MemoryAllocator::ByModuleSize => module.size >= LARGE_MODULE_BYTES,
-                allocator => allocator == MemoryAllocator::Pooled,
-            };
-            if use_alternate_backend != (self.options.backend == Backend::Winch) {
-                match self.load_module(module, RuntimeKind { uses_winch: true, uses_pool }, host) {
-                    Err(Abort::Transient(error)) => tracing::debug!(error, "Winch is not used"),
-                    result => return result,
+        self.modules.get_or_load((module.hash, uses_winch), || {
+            match self.load_module(module, self.select_runtime(module, uses_winch), host) {
+                Err(Abort::Transient(error)) if uses_winch => {
+                    tracing::debug!(error, "using Cranelift instead of Winch");
+                    Ok((self.prepare_module(module, false, host)?, module.size))
                 }
+                result => result.map(|(prepared, size_bytes)| (Arc::new(prepared), size_bytes)),
             }
-            self.load_module(module, RuntimeKind { uses_winch: false, uses_pool }, host)
         })
     }
 
@@ -153,7 +162,11 @@ impl Sandbox {
     ) -> Result<Execution, Termination> {
         let slot = self.slots.acquire_slot(request.cancellation_group)?;
         let module = request.arguments[0].get_handle().expect("a validated procedure is an object");
-        match &*self.prepare_module(&module, request.use_alternate_backend, host)? {
+        match &*self.prepare_module(
+            &module,
+            self.uses_winch(request.use_alternate_backend),
+            host,
+        )? {
             Ok(command) => {
                 Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
@@ -164,11 +177,11 @@ impl Sandbox {
 
 impl Engine for Sandbox {
     fn is_prepared(&self, module: &Hash) -> bool {
-        self.modules.get(&(*module, false)).is_some()
+        self.modules.get(&(*module, self.uses_winch(false))).is_some()
     }
 
     fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
-        self.prepare_module(module, false, host).map(drop)
+        self.prepare_module(module, self.uses_winch(false), host).map(drop)
     }
 
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
@@ -193,5 +206,34 @@ impl Engine for Sandbox {
             self.options.backend,
             target_lexicon::HOST,
         )
+    }
+
+    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
+        Some(self)
+    }
+}
+
+impl CodeCache for Sandbox {
+    /// Winch's code is not exchanged, since a node that uses it checks the others.
+    fn compute_code_key(&self, module: &Handle) -> Option<Hash> {
+        if self.artifacts.is_none() || self.uses_winch(false) {
+            return None;
+        }
+        let runtime = self.get_runtime(self.select_runtime(module, false)).ok()?;
+        Some(compute_artifact_key(&module.hash, runtime, &self.options))
+    }
+
+    fn contains_code(&self, key: &Hash) -> bool {
+        self.artifacts.as_ref().is_some_and(|cache| cache.contains_artifact(key))
+    }
+
+    fn load_code(&self, key: &Hash) -> Option<Bytes> {
+        self.artifacts.as_ref()?.load_artifact(key).map(Bytes::from)
+    }
+
+    unsafe fn store_code(&self, key: &Hash, code: &[u8]) {
+        if let Some(cache) = &self.artifacts {
+            cache.store_artifact(key, code);
+        }
     }
 }

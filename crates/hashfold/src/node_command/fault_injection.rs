@@ -4,8 +4,8 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hashfold_model::{
-    Abort, Completion, Engine, Execution, Handle, Hash, Host, Kind, Map, Object, Outcome, Request,
-    Tree,
+    Abort, CodeCache, Completion, Engine, Execution, Handle, Hash, Host, Kind, Map, Object,
+    Outcome, Request, Tree,
 };
 use std::sync::Arc;
 
@@ -29,6 +29,10 @@ struct CorruptingEngine {
 impl Engine for CorruptingEngine {
     fn is_prepared(&self, module: &Hash) -> bool {
         self.engine.is_prepared(module)
+    }
+
+    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
+        self.engine.get_code_cache()
     }
 
     fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {

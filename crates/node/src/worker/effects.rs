@@ -1,7 +1,6 @@
 //! Performs the queue's lookups, fetches, deliveries and reports, each as one batch.
 
 use super::execution::Continuation;
-use super::host::LocalHost;
 use super::recording::CompletedStep;
 use super::{Task, WorkerRun};
 use crate::Node;
@@ -92,10 +91,9 @@ impl Node {
         let results = self.replication.fetch_closures(locations, &run.meter).await;
         let mut missing: Vec<_> = results.iter().map(|r| r.as_ref().err().map(|m| m.0)).collect();
         if *is_module && missing[0].is_none() {
-            let (node, module) = (self.clone(), placement.handle);
-            let prepare = move || node.engine.prepare(&module, &mut LocalHost(&node));
+            self.fetch_code(placement).await;
             // After any other error, the execution prepares the module again and reports it.
-            if let Err(Abort::MissingObject(handle)) = self.tasks.run_blocking(prepare).await {
+            if let Err(Abort::MissingObject(handle)) = self.prepare_module(placement.handle).await {
                 missing[0] = Some(handle.hash);
             }
         }

@@ -50,9 +50,10 @@ impl Host for LocalHost<'_> {
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
-        let object = self.0.store.read_object(&tree.hash).ok().flatten();
-        let decoded = object.and_then(|object| Tree::decode(object.bytes()).ok());
-        decoded.map(Arc::new).ok_or(Abort::MissingObject(*tree))
+        let decoded = self.0.worker.trees.get_or_load(tree.hash, || {
+            Tree::decode(self.0.store.read_object(&tree.hash).ok()??.bytes()).ok()
+        });
+        decoded.ok_or(Abort::MissingObject(*tree))
     }
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {

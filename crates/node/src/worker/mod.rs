@@ -1,13 +1,15 @@
 //! Drives the node's [`Queue`]: takes assignments, and performs the queue's effects in batches.
 
+mod compilation;
 mod continuation;
 mod effects;
 mod execution;
 mod host;
 mod recording;
 mod slots;
+mod tree_cache;
 
-use crate::rpc::{Assign, Deliver, EndRun};
+use crate::rpc::{Assign, Compile, Deliver, EndRun};
 use crate::{Node, NodeOptions};
 use execution::Continuation;
 pub(crate) use execution::Stop;
@@ -64,6 +66,8 @@ pub(crate) struct Worker {
     effects_available: Notify,
     completed_available: Notify,
     slot_became_idle: Notify,
+    served_code: compilation::ServedCode,
+    trees: tree_cache::TreeCache,
 }
 
 impl Worker {
@@ -91,6 +95,8 @@ impl Worker {
             effects_available: Notify::new(),
             completed_available: Notify::new(),
             slot_became_idle: Notify::new(),
+            served_code: Default::default(),
+            trees: Default::default(),
         }
     }
 }
@@ -112,6 +118,7 @@ impl Node {
             node.update_worker(|state| state.queue.handle_deliveries(run, values));
         });
         self.register(|node, _, EndRun(run)| async move { node.end_run(run) });
+        self.register(|node, _, request: Compile| node.serve_code(request));
         self.tasks.spawn(self.clone().perform_effects());
         self.tasks.spawn(self.clone().record_completed_steps());
         self.tasks.spawn(self.clone().remove_abandoned_runs());

@@ -52,16 +52,22 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeIndex, Node>,
     network: SimulatedNetwork,
     disks: Vec<SimulatedDisk>,
+    engines: Vec<Arc<dyn Engine>>,
     objects: Vec<Object>,
     serial: u64,
 }
 
 impl Cluster {
     pub async fn start(node_count: u32) -> Self {
+        Self::start_with_engines(vec![ENGINE.clone(); node_count as usize]).await
+    }
+
+    pub async fn start_with_engines(engines: Vec<Arc<dyn Engine>>) -> Self {
+        let node_count = engines.len() as u32;
         let disks = (0..node_count).map(|node| SimulatedDisk::new(node.into())).collect();
         let network = SimulatedNetwork::new(1);
         let mut cluster =
-            Self { nodes: BTreeMap::new(), network, disks, objects: vec![], serial: 0 };
+            Self { nodes: BTreeMap::new(), network, disks, engines, objects: vec![], serial: 0 };
         for node in 0..node_count {
             cluster.start_node(node).await;
         }
@@ -89,8 +95,13 @@ impl Cluster {
         let tasks = Tasks::simulated();
         let transport = self.network.attach(node, &tasks);
         let disk = Arc::new(self.disks[node as usize].clone());
-        let starting =
-            Node::start(NodeOptions::new(control), disk, transport, tasks, ENGINE.clone());
+        let starting = Node::start(
+            NodeOptions::new(control),
+            disk,
+            transport,
+            tasks,
+            self.engines[node as usize].clone(),
+        );
         self.nodes.insert(node, starting.await.unwrap());
     }
 

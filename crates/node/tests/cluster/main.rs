@@ -1,5 +1,6 @@
 //! Whole nodes with the real sandbox, on the simulated network and disk.
 
+mod compilation;
 mod dynamic_graphs;
 mod failures;
 mod harness;

@@ -1,0 +1,105 @@
+//! Compiles a large module on one node, from which the others fetch its code.
+//!
+//! The compiling node is the first reachable one in the module's preference order whose engine and
+//! CPU match. Its code spreads like any object that many nodes need. After any failure a node
+//! compiles the module itself, so this only saves work.
+
+use super::host::LocalHost;
+use crate::Node;
+use crate::coordinator::to_location;
+use crate::rpc::Compile;
+use hashfold_model::{Abort, Handle, Hash, Map, NodeIndex, Object};
+use hashfold_replication::{Location, TransferMeter};
+use hashfold_scheduler::Placement;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// A smaller module compiles in under a second.
+const MIN_MODULE_BYTES: u64 = 512 << 10;
+const CANDIDATE_COUNT: usize = 4;
+/// The transport fails a call to a dead or paused peer much sooner.
+const COMPILE_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_SERVED_COUNT: usize = 256;
+
+/// The cached blob for each code key that a peer requested. Its lock is held while it is compiled.
+#[derive(Default)]
+pub(super) struct ServedCode(Mutex<Map<Hash, Arc<tokio::sync::Mutex<Option<Handle>>>>>);
+
+impl Node {
+    /// `module` must be in the local store.
+    pub(super) async fn prepare_module(&self, module: Handle) -> Result<(), Abort> {
+        let node = self.clone();
+        self.tasks.run_blocking(move || node.engine.prepare(&module, &mut LocalHost(&node))).await
+    }
+
+    /// Adds the code of `module` to the engine's cache, unless this node should compile it.
+    pub(super) async fn fetch_code(&self, module: &Placement) {
+        let handle = module.handle;
+        if handle.size < MIN_MODULE_BYTES || self.engine.is_prepared(&handle.hash) {
+            return;
+        }
+        let node = self.clone();
+        let find_missing_key = move || {
+            let cache = node.engine.get_code_cache()?;
+            cache.compute_code_key(&handle).filter(|key| !cache.contains_code(key))
+        };
+        let Some(code_key) = self.tasks.run_blocking(find_missing_key).await else { return };
+        let view = self.get_view();
+        let candidates = view.select_nodes(handle.hash.get_prefix(), CANDIDATE_COUNT, |member| {
+            member.can_execute() && self.is_reachable(&view, member.index)
+        });
+        for peer in candidates.into_iter().take_while(|peer| *peer != self.index) {
+            let request = Compile { module: module.clone(), code_key };
+            if self.fetch_code_from_peer(peer, request).await.is_some() {
+                return;
+            }
+        }
+    }
+
+    async fn fetch_code_from_peer(&self, peer: NodeIndex, request: Compile) -> Option<()> {
+        let (node, code_key) = (self.clone(), request.code_key);
+        let handle = self.transport.call(peer, request, COMPILE_TIMEOUT).await.ok()??;
+        self.fetch_unmetered(Location { handle, holders: [peer][..].into() }).await?;
+        let store_code = move || {
+            let code = node.store.read_object(&handle.hash).ok()??;
+            // SAFETY: an authenticated node named this hash as its code for `code_key`, and the
+            // store verified the bytes.
+            unsafe { node.engine.get_code_cache()?.store_code(&code_key, code.bytes()) };
+            Some(())
+        };
+        self.tasks.run_blocking(store_code).await
+    }
+
+    pub(super) async fn serve_code(self, Compile { module, code_key }: Compile) -> Option<Handle> {
+        let (node, handle) = (self.clone(), module.handle);
+        if self.engine.get_code_cache()?.compute_code_key(&handle)? != code_key {
+            return None;
+        }
+        let entry = {
+            let mut entries = self.worker.served_code.0.lock();
+            if entries.len() >= MAX_SERVED_COUNT {
+                entries.clear();
+            }
+            entries.entry(code_key).or_default().clone()
+        };
+        let mut code = entry.lock().await;
+        if code.is_none_or(|code| self.store.find_handle(&code.hash).is_none()) {
+            self.fetch_unmetered(to_location(module)).await?;
+            self.prepare_module(handle).await.ok()?;
+            let cache_code = move || {
+                let object = Object::from_blob(node.engine.get_code_cache()?.load_code(&code_key)?);
+                let handle = object.handle();
+                node.store.insert_cached(object);
+                Some(handle)
+            };
+            *code = self.tasks.run_blocking(cache_code).await;
+        }
+        *code
+    }
+
+    /// Code serves every later job too, so no job's transfers include it.
+    async fn fetch_unmetered(&self, location: Location) -> Option<()> {
+        let meter = TransferMeter::default();
+        self.replication.fetch_objects(vec![location], &meter).await.pop()?.ok()
+    }
+}
