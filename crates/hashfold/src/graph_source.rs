@@ -23,7 +23,7 @@ impl GraphSource {
         let path = if path == "-" { Path::new("/dev/stdin") } else { path };
         let bytes =
             read_graph_file(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let has_directory = path.is_file() && !path.starts_with("/dev");
+        let has_directory = path.is_file() && !path.starts_with("/dev/fd") && path != "/dev/stdin";
         let directory = path.parent().filter(|_| has_directory).unwrap_or(Path::new(""));
         Ok(Self { path: path.into(), directory: directory.into(), bytes })
     }

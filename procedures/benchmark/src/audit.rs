@@ -67,6 +67,7 @@ fn sum_samples(cell: &Cell) -> (i32, i32, i64) {
 }
 
 /// Returns the field of each cell's daily mean.
+#[inline(never)]
 pub(crate) fn decode_snapshot(environment: &mut impl Environment) -> io::Result<()> {
     let (mut input, [scale, offset], cell_count) = open_snapshot(environment)?;
     let scales: [f64; 9] = std::array::from_fn(|count| scale / count.max(1) as f64);
@@ -115,6 +116,7 @@ impl<T: Read + Seek> Reference<T> {
 
 /// Maps field 0 to the target grid with the weights of reference 1. Each of `pass_count`
 /// relaxation passes over the weights adds CPU time without changing the bytes read or written.
+#[inline(never)]
 pub(crate) fn regrid_field(
     environment: &mut impl Environment,
     offset: usize,
@@ -152,6 +154,7 @@ fn sum_weighted(values: &[f32], weights: &[f32]) -> (f64, f64) {
 }
 
 /// Returns the elementwise mean of the input fields.
+#[inline(never)]
 pub(crate) fn compute_climatology(
     environment: &mut impl Environment,
     input_count: usize,
@@ -180,6 +183,7 @@ pub(crate) fn compute_climatology(
 
 /// Returns, on the target grid, the root mean square difference between the samples of snapshot 0
 /// and climatology 1.
+#[inline(never)]
 pub(crate) fn compute_anomaly(environment: &mut impl Environment) -> io::Result<()> {
     let (mut input, [scale, offset], cell_count) = open_snapshot(environment)?;
     let mut climatology = environment.open_input(1)?;
@@ -205,6 +209,7 @@ pub(crate) fn compute_anomaly(environment: &mut impl Environment) -> io::Result<
 }
 
 /// Returns the [`RegionalMeans`] of fields 0 and 1, with the cell areas of reference 2.
+#[inline(never)]
 pub(crate) fn compute_regional_means(
     environment: &mut impl Environment,
     offset: usize,
@@ -230,6 +235,7 @@ pub(crate) fn compute_regional_means(
 }
 
 /// Returns the least-squares [`Trend`] of consecutive [`RegionalMeans`].
+#[inline(never)]
 pub(crate) fn compute_trend(
     environment: &mut impl Environment,
     input_count: usize,
@@ -251,6 +257,7 @@ pub(crate) fn compute_trend(
 }
 
 /// Samples climatology 0 on the common grid, and extrapolates it by ten snapshots of trend 1.
+#[inline(never)]
 pub(crate) fn project_climatology(environment: &mut impl Environment) -> io::Result<()> {
     let mut climatology = environment.open_input(0)?;
     let mut trend: Trend = Default::default();

@@ -6,6 +6,7 @@ use std::io::{self, Seek, SeekFrom};
 const BLOCK_LENGTH: usize = 4096;
 const ELEMENT_STRIDE: u64 = 8191;
 
+#[inline(never)]
 pub fn increment_counter(environment: &mut impl Environment) -> io::Result<()> {
     let mut counter = [0u64];
     read_values(&mut environment.open_input(0)?, &mut counter)?;
@@ -29,17 +30,20 @@ fn sum_arrays(environment: &mut impl Environment, input_count: usize) -> io::Res
     Ok(totals)
 }
 
+#[inline(never)]
 pub fn write_sum(environment: &mut impl Environment, input_count: usize) -> io::Result<()> {
     let totals = sum_arrays(environment, input_count)?;
     write_values(environment, &totals)
 }
 
+#[inline(never)]
 pub fn write_mean_of_sum(environment: &mut impl Environment, input_count: usize) -> io::Result<()> {
     let totals = sum_arrays(environment, input_count)?;
     let sum: f64 = totals.iter().map(|&total| f64::from(total)).sum();
     write_values(environment, &[sum / totals.len() as f64])
 }
 
+#[inline(never)]
 pub fn read_element(environment: &mut impl Environment, index: usize) -> io::Result<()> {
     let mut input = environment.open_input(0)?;
     let length = count_values::<f32>(&mut input)?.max(1) as u64;
@@ -49,6 +53,7 @@ pub fn read_element(environment: &mut impl Environment, index: usize) -> io::Res
     write_values(environment, &[f64::from(element[0]) + index as f64])
 }
 
+#[inline(never)]
 pub fn split_array(environment: &mut impl Environment, part_count: usize) -> io::Result<()> {
     let mut input = environment.open_input(0)?;
     let mut part = vec![0f32; count_values::<f32>(&mut input)? / part_count.max(1)];

@@ -23,6 +23,8 @@ pub trait Environment {
 }
 
 /// `arguments` holds a kernel's name followed by its integer parameters.
+///
+/// Kernels are never inlined here: together, their buffers would overflow the 64 KiB stack.
 pub fn run_kernel<'a>(
     mut arguments: impl Iterator<Item = &'a str>,
     environment: &mut impl Environment,

@@ -100,6 +100,7 @@ fn set_band(summary: &mut Summary, band: usize, column: [f64; 4]) {
 }
 
 /// Input 0 is the chunk. Input 1 is the reference, of which only the chunk-sized `slice` is read.
+#[inline(never)]
 pub(crate) fn summarize_chunk(
     environment: &mut impl Environment,
     slice: usize,
@@ -135,6 +136,7 @@ pub(crate) fn summarize_chunk(
     write_values(environment, &summary)
 }
 
+#[inline(never)]
 pub(crate) fn merge_summaries(
     environment: &mut impl Environment,
     input_count: usize,
