@@ -1,8 +1,9 @@
-//! Measures the store on a real disk: `measure_store DIRECTORY ENTRY_COUNT`.
+//! Measures the store on a real disk: `measure_store DIRECTORY ENTRY_COUNT VALUE_BYTES`.
 
 use hashfold_model::{Hash, Kind, Object};
 use hashfold_store::{
     Disk, Log, ObjectStore, ObjectStoreOptions, RealDisk, Result, Table, TableOptions, Update,
+    remove_files,
 };
 use hashfold_transport::Tasks;
 use std::hint::black_box;
@@ -10,8 +11,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_128;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCH_SIZE: u64 = 1000;
-const VALUE: [u8; 40] = [7; 40];
+const CACHED_COUNT: u64 = 50_000;
 const OBJECT_COUNT: u64 = 16_000;
 
 fn create_key(number: u64) -> Hash {
@@ -23,13 +27,18 @@ fn print_cost(label: &str, elapsed: Duration, count: u64) {
     println!("{label:<44}{:>12.2} us", elapsed.as_secs_f64() * 1e6 / count as f64);
 }
 
-async fn measure_table(disk: &Arc<dyn Disk>, tasks: &Tasks, entry_count: u64) -> Result<()> {
+async fn measure_table(
+    disk: &Arc<dyn Disk>,
+    tasks: &Tasks,
+    entry_count: u64,
+    value_bytes: usize,
+) -> Result<()> {
     let open = || Table::open(disk.clone(), "table", TableOptions::default(), tasks);
     let table = open()?;
     let start = Instant::now();
     for first in (0..entry_count).step_by(BATCH_SIZE as usize) {
         let keys: Vec<_> = (first..first + BATCH_SIZE).map(create_key).collect();
-        table.update_batch(&keys, |_, _| Update::Put(VALUE.into()))?;
+        table.update_batch(&keys, |_, _| Update::Put(vec![7; value_bytes]))?;
         table.sync().await?;
     }
     print_cost("table: insert, synced batches of 1,000", start.elapsed(), entry_count);
@@ -73,10 +82,10 @@ async fn measure_objects(disk: &Arc<dyn Disk>, tasks: &Tasks) -> Result<()> {
         let label = format!("objects: verified read, {thread_count} threads");
         print_cost(&label, start.elapsed(), OBJECT_COUNT / thread_count as u64);
     }
-    let blobs: Vec<_> = (0..200_000).map(|number| create_blob(number, 256)).collect();
+    let blobs: Vec<_> = (0..CACHED_COUNT).map(|number| create_blob(number, 256)).collect();
     let start = Instant::now();
     blobs.into_iter().for_each(|blob| store.insert_cached(blob));
-    print_cost("objects: cached 256 B", start.elapsed(), 200_000);
+    print_cost("objects: cached 256 B", start.elapsed(), CACHED_COUNT);
     let start = Instant::now();
     for number in 0..500 {
         store.insert_durable(vec![(create_blob(number, 64), 0)]).await?;
@@ -87,8 +96,8 @@ async fn measure_objects(disk: &Arc<dyn Disk>, tasks: &Tasks) -> Result<()> {
 
 #[tokio::main]
 async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
-    let [_, parent, entry_count] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: measure_store DIRECTORY ENTRY_COUNT".into());
+    let [_, parent, entry_count, value_bytes] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: measure_store DIRECTORY ENTRY_COUNT VALUE_BYTES".into());
     };
     let directory = tempfile::tempdir_in(parent)?;
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(directory.path())?);
@@ -100,6 +109,9 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         log.sync().await?;
     }
     print_cost("log: one commit", start.elapsed(), 500);
-    measure_objects(&disk, &tasks).await?;
-    Ok(measure_table(&disk, &tasks, entry_count.parse()?).await?)
+    measure_table(&disk, &tasks, entry_count.parse()?, value_bytes.parse()?).await?;
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+    remove_files(&*disk, "table")?;
+    Ok(measure_objects(&disk, &tasks).await?)
 }

@@ -86,7 +86,8 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
 
 const RECENT_READ_COUNT: usize = 4096;
 
-/// Remembers recent disk reads, so that data read only once does not enter the memory cache.
+/// Remembers recent disk reads, so that data read only once or twice does not enter the memory
+/// cache: touching new memory costs several times as much as reading from the page cache again.
 pub struct RecentReads(Vec<AtomicU64>);
 
 impl RecentReads {
@@ -94,8 +95,13 @@ impl RecentReads {
         Self((0..RECENT_READ_COUNT).map(|_| AtomicU64::new(0)).collect())
     }
 
-    /// Returns whether the uniformly distributed `tag` was recorded recently.
+    /// Returns whether the uniformly distributed `tag` was recorded twice before, recently.
     pub fn record_read(&self, tag: u64) -> bool {
-        self.0[tag as usize % RECENT_READ_COUNT].swap(tag, Relaxed) == tag
+        // The lowest bit of a slot marks the second read. A lost update only delays admission.
+        let slot = &self.0[tag as usize % RECENT_READ_COUNT];
+        let (first_read, second_read) = (tag & !1, tag | 1);
+        let previous = slot.load(Relaxed);
+        slot.store(if previous & !1 == first_read { second_read } else { first_read }, Relaxed);
+        previous == second_read
     }
 }
