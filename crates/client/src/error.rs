@@ -12,7 +12,7 @@ pub enum ClientError {
     /// No node gave a valid answer within the retry timeout. The request is safe to repeat.
     #[error("the cluster is unavailable: {0}")]
     Unavailable(String),
-    #[error("the cluster is overloaded: {message}; retry after {} s", retry_after.as_secs())]
+    #[error("{message}; retry after {} s", retry_after.as_secs())]
     Overloaded { message: String, retry_after: Duration },
     /// A local file could not be read or written, or changed during its upload.
     #[error("{}: {message}", path.display())]

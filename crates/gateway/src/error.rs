@@ -68,10 +68,14 @@ impl ApiError {
             JobError::Conflict => {
                 Self::new(ErrorCode::Conflict, format!("{subject} names a different submission"))
             }
-            JobError::OverQuota(message) => Self::new(ErrorCode::Overloaded, message),
-            JobError::Overloaded { retry_after } => {
-                Self { retry_after, ..Self::new(ErrorCode::Overloaded, "too much work is queued") }
+            // A quota on queued work frees up as the tenant's jobs finish.
+            JobError::OverQuota(message) => {
+                Self::new(ErrorCode::Overloaded, format!("quota exceeded: {message}"))
             }
+            JobError::Overloaded { retry_after } => Self {
+                retry_after,
+                ..Self::new(ErrorCode::Overloaded, "the cluster is overloaded")
+            },
             JobError::Unavailable(message) => Self::from_unavailability(message),
         }
     }

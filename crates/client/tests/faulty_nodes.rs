@@ -1,0 +1,125 @@
+//! The client against mock nodes that refuse, hang, break off or return wrong bytes.
+
+use axum::body::Body;
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use hashfold_client::api::{DownloadEntry, ErrorBody, ErrorCode, JobOptions, binary};
+use hashfold_client::{Client, ClientError, ClientOptions};
+use hashfold_model::{Graph, Kind};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::net::TcpListener;
+
+type Parameters = Query<HashMap<String, String>>;
+
+async fn bind_listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+async fn start_node(router: Router) -> String {
+    let (listener, url) = bind_listener().await;
+    tokio::spawn(axum::serve(listener, router.route("/v1/health", get("ok"))).into_future());
+    url
+}
+
+fn create_client(endpoints: Vec<String>, retry_timeout: Duration) -> Client {
+    Client::new(ClientOptions { retry_timeout, ..ClientOptions::new(endpoints, "token".into()) })
+        .unwrap()
+}
+
+fn create_error(code: ErrorCode) -> axum::response::Response {
+    let status = StatusCode::from_u16(code.get_http_status()).unwrap();
+    let body = ErrorBody { code, error: "refused".into(), hashes: Vec::new() };
+    (status, [("retry-after", "1")], Json(body)).into_response()
+}
+
+/// Answers every download with `entry` and `payload`.
+fn create_download_router(entry: DownloadEntry, payload: &[u8]) -> Router {
+    let frame = Bytes::from([&binary::start_frame(&vec![entry], 0), payload].concat());
+    Router::new().route("/v1/objects/download", post(async move || frame))
+}
+
+#[tokio::test]
+async fn silent_and_unready_nodes_are_passed_over() {
+    let (_silent_listener, silent_url) = bind_listener().await;
+    let unready = Router::new().fallback(async || create_error(ErrorCode::Unavailable));
+    // It answers probes, so it is not abandoned although it takes longer than their timeout.
+    let slow = Router::new().route(
+        "/v1/jobs",
+        get(async || {
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            "[]"
+        }),
+    );
+    let endpoints = vec![silent_url, start_node(unready).await, start_node(slow).await];
+    // Each client starts at a random endpoint.
+    let requests = (0..20).map(async |_| {
+        create_client(endpoints.clone(), Duration::from_secs(60)).list_jobs(0, 1).await.unwrap()
+    });
+    assert!(futures::future::join_all(requests).await.iter().all(Vec::is_empty));
+    let error =
+        create_client(endpoints[..2].to_vec(), Duration::ZERO).list_jobs(0, 1).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+}
+
+#[tokio::test]
+async fn a_refused_submission_is_repeated_after_the_stated_time_with_the_same_id() {
+    let attempts = Arc::new(Mutex::new(Vec::new()));
+    let recorded_attempts = attempts.clone();
+    let submit = async move |Query(parameters): Parameters| {
+        let mut attempts = recorded_attempts.lock();
+        attempts.push((parameters["job"].clone(), Instant::now()));
+        create_error(if attempts.len() == 1 {
+            ErrorCode::Overloaded
+        } else {
+            ErrorCode::InvalidInput
+        })
+    };
+    let endpoint = start_node(Router::new().route("/v1/jobs", post(submit))).await;
+    let client = create_client(vec![endpoint], Duration::from_secs(60));
+    let error = client.run_graph(&Graph::default(), &JobOptions::default()).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::InvalidInput));
+    let [first, second] = &attempts.lock().clone()[..] else { panic!("expected two attempts") };
+    assert!(first.0 == second.0 && second.1 - first.1 >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn wrong_bytes_never_reach_the_target() {
+    let small =
+        create_download_router(DownloadEntry::Inline { kind: Kind::Blob, length: 5 }, b"wrong");
+    let large =
+        create_download_router(DownloadEntry::Large { size: 5, endpoints: Vec::new() }, b"")
+            .route("/v1/objects/{hash}", get("wrong"));
+    for router in [small, large] {
+        let client = create_client(vec![start_node(router).await], Duration::ZERO);
+        let directory = tempfile::tempdir().unwrap();
+        let target = directory.path().join("target");
+        std::fs::write(&target, "previous").unwrap();
+        let error = client.download(Kind::Blob.hash_bytes(b"right"), &target).await.unwrap_err();
+        assert!(matches!(error, ClientError::Unavailable(_)), "{error}");
+        assert_eq!(std::fs::read(&target).unwrap(), b"previous");
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_download_resumes_at_its_offset() {
+    let blob: Bytes = (0..1_000_000u32).flat_map(u32::to_le_bytes).collect();
+    let entry = DownloadEntry::Large { size: blob.len() as u64, endpoints: Vec::new() };
+    let served_blob = blob.clone();
+    let get_part = async move |Query(parameters): Parameters| {
+        let offset: usize = parameters["offset"].parse().unwrap();
+        Body::from(served_blob.slice(offset..served_blob.len().min(offset + 1_500_000)))
+    };
+    let router = create_download_router(entry, b"").route("/v1/objects/{hash}", get(get_part));
+    let client = create_client(vec![start_node(router).await], Duration::ZERO);
+    assert!(client.get_blob(Kind::Blob.hash_bytes(&blob)).await.unwrap() == blob);
+}

@@ -1,0 +1,117 @@
+//! Graph shapes whose data movement or memory use overwhelms similar systems.
+
+mod common;
+
+use common::graph::GraphText;
+use common::oracle::check_outputs;
+use common::{Cluster, generate_bytes, get_count, send_request};
+use hashfold_client::graph_file::Retention;
+use serde_json::json;
+
+fn create_names(prefix: &str, count: usize) -> Vec<String> {
+    (0..count).map(|index| format!("{prefix}-{index}")).collect()
+}
+
+/// Rechunking, as in <https://github.com/dask/dask/issues/11162>.
+#[test]
+fn selections_move_only_the_selected_entries() {
+    const SPLIT_COUNT: usize = 500;
+    const ENTRY_COUNT: usize = 100;
+    const SLICE_BYTES: usize = 200_000;
+    let cluster = Cluster::start(5);
+    let mut graph = GraphText::new();
+    for index in 0..SPLIT_COUNT {
+        let slice = format!("slice-{index}");
+        graph.add_step(&slice, &format!("generate {SLICE_BYTES} {index}"), &[]);
+        graph.add_step(&format!("split-{index}"), &format!("split {ENTRY_COUNT}"), &[&slice]);
+        graph.set_key("result", "directory");
+    }
+    for entry in 0..ENTRY_COUNT {
+        let parts = create_names(&format!("part-{entry}"), SPLIT_COUNT);
+        for (index, part) in parts.iter().enumerate() {
+            let (split, path) = (format!("split-{index}"), entry.to_string());
+            graph.add_line(json!({"name": part, "select": split, "path": path}));
+        }
+        graph.add_reduction(&format!("tile-{entry}"), "checksum", &parts, SPLIT_COUNT);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl"]);
+    check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
+    let transferred_bytes = get_count(&output.get_last_record(), "transferred_bytes");
+    assert!(transferred_bytes < 2 * (SPLIT_COUNT * SLICE_BYTES) as u64, "{transferred_bytes}");
+}
+
+#[test]
+fn byte_ranges_do_not_move_their_blob() {
+    const BLOB_BYTES: usize = 64 << 20;
+    let cluster = Cluster::start(8);
+    cluster.workspace.write_file("blob", generate_bytes(BLOB_BYTES, 0));
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "blob", "file": "blob"}));
+    for (index, name) in create_names("range", 32).iter().enumerate() {
+        graph.add_line(
+            json!({"name": name, "select": "blob", "offset": index << 21, "length": 4096}),
+        );
+        graph.add_step(&format!("checksum-{index}"), "checksum", &[name]);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl"]);
+    check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
+    let transferred_bytes = get_count(&output.get_last_record(), "transferred_bytes");
+    assert!(transferred_bytes < BLOB_BYTES as u64 / 8, "{transferred_bytes}");
+}
+
+/// As in <https://github.com/ray-project/ray/issues/2945>.
+#[test]
+fn a_broadcast_reaches_each_node_once_and_overloads_none() {
+    const NODE_COUNT: usize = 16;
+    const BLOB_BYTES: u64 = 32 << 20;
+    let cluster = Cluster::start_with(NODE_COUNT, &["--slots", "1"], &[]);
+    cluster.workspace.write_file("reference", generate_bytes(BLOB_BYTES as usize, 0));
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "reference", "file": "reference"}));
+    for name in create_names("reader", 500) {
+        graph.add_step(&name, "checksum", &["reference"]).set_key("salt", &*name);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let mut records = cluster.expect_success(&["run", "graph.jsonl"]).parse_records();
+    assert_eq!(records.pop().unwrap()["execution_count"], 500);
+    assert!(records.iter().all(|record| record["result"] == records[0]["result"]));
+    let token = cluster.get_client_options().token;
+    for index in 0..NODE_COUNT {
+        let status =
+            send_request(&cluster.get_node(index).endpoint, Some(&token), "GET /v1/cluster", b"");
+        let health = &status.expect_status(200).parse_json()["health"];
+        assert!(get_count(health, "received_bytes") < BLOB_BYTES * 3 / 2, "node {index}: {health}");
+        assert!(get_count(health, "sent_bytes") < BLOB_BYTES * 6, "node {index}: {health}");
+    }
+}
+
+/// As in <https://github.com/dask/distributed/issues/5223>.
+#[test]
+fn peak_memory_does_not_grow_with_the_number_of_large_intermediates() {
+    let variables = [("HASHFOLD_MEMORY_CACHE", "32MiB"), ("HASHFOLD_DISK_CACHE", "128MiB")];
+    let cluster = Cluster::start_with(3, &["--slots", "2"], &variables);
+    let measure_peak_bytes = |step_count: usize| {
+        let mut graph = GraphText::new();
+        let lengths = create_names("length", step_count);
+        for (index, name) in lengths.iter().enumerate() {
+            let (load, seed) = (format!("load-{index}"), step_count * 10_000 + index);
+            graph.add_step(&load, &format!("generate {} {seed}", 4 << 20), &[]);
+            graph.add_step(name, "length", &[&load]);
+        }
+        graph
+            .add_reduction("total", "sum", &lengths, 8)
+            .write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.expect_success(&["run", "graph.jsonl"]);
+        let expected = (step_count << 22).to_string();
+        assert_eq!(cluster.get_result(&output.find_record("total")), expected.as_bytes());
+        (0..3).map(|index| cluster.read_peak_memory_bytes(index)).max().unwrap()
+    };
+    let (small_peak_bytes, large_peak_bytes) = (measure_peak_bytes(200), measure_peak_bytes(2000));
+    // Each node produces 2.4 GiB more in the second job.
+    assert!(
+        large_peak_bytes < small_peak_bytes + (400 << 20),
+        "{small_peak_bytes} to {large_peak_bytes}"
+    );
+}

@@ -1,0 +1,315 @@
+//! Tokens, roles, isolation between tenants, quotas and the bill.
+
+mod common;
+
+use common::graph::GraphText;
+use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
+use hashfold_client::api::{UploadEntry, binary};
+use hashfold_model::{Handle, Hash, Kind, Object, Tree, TreeEntry};
+use serde_json::{Value, json};
+
+/// Every route in the node's own description, such as `GET /v1/jobs/{job}`.
+fn list_routes(endpoint: &str) -> Vec<String> {
+    let description = send_request(endpoint, None, "GET /v1/openapi.json", b"").parse_json();
+    let paths = description["paths"].as_object().unwrap().iter();
+    let routes = paths.flat_map(|(path, item)| {
+        item.as_object()
+            .unwrap()
+            .keys()
+            .map(move |method| format!("{} {path}", method.to_uppercase()))
+    });
+    routes.collect()
+}
+
+/// The data of the tenant `alpha`, which has run one job.
+struct Victim {
+    token: String,
+    job: String,
+    input: String,
+    computation: String,
+    result: String,
+}
+
+impl Victim {
+    fn create(cluster: &Cluster) -> Self {
+        let token = cluster.create_token("alpha", "submitter");
+        cluster.workspace.write_file("input", "confidential");
+        GraphText::new()
+            .add_line(json!({"name": "input", "file": "input"}))
+            .add_step("secret-name", "concatenate !", &["input"])
+            .write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.run_with_token(&token, &["run", "graph.jsonl"]).expect_status(0);
+        let record = output.find_record("secret-name");
+        cluster
+            .run_with_token(&token, &["upload", "graph.jsonl", "-o", "stored.jsonl"])
+            .expect_status(0);
+        Self {
+            token,
+            job: get_text(&output.get_last_record(), "job").into(),
+            input: hash_blob("confidential"),
+            computation: get_text(&record, "computation").into(),
+            result: get_text(&record, "result").into(),
+        }
+    }
+
+    /// A request to `route` that names the victim's data wherever it can.
+    fn create_request(&self, cluster: &Cluster, route: &str) -> (String, Vec<u8>) {
+        let input: Hash = self.input.parse().unwrap();
+        let body = match route {
+            "POST /v1/jobs" | "POST /v1/estimates" => cluster.workspace.read_file("stored.jsonl"),
+            "POST /v1/lookups" => json!([self.computation]).to_string().into(),
+            "POST /v1/tokens" => json!({"tenant": "alpha", "role": "admin"}).to_string().into(),
+            "POST /v1/objects/upload" => {
+                let handle = Handle { kind: Kind::Blob, size: 12, hash: input };
+                let tree = Object::from_tree(
+                    &Tree::new(vec![TreeEntry { name: "x".into(), handle }]).unwrap(),
+                );
+                let (hash, length) = (tree.handle().hash, tree.bytes().len() as u64);
+                let entries = vec![UploadEntry { kind: Kind::Tree, hash, length, position: 0 }];
+                [&binary::start_frame(&entries, 0)[..], tree.bytes()].concat()
+            }
+            _ if route.starts_with("POST /v1/objects/") => input.0.into(),
+            _ if route.starts_with("PUT ") => b"{}".into(),
+            _ => Vec::new(),
+        };
+        let token_id = hash_blob(&self.token);
+        let parameters = [
+            ("{job}", &*self.job),
+            ("{hash}", &self.input),
+            ("{computation}", &self.computation),
+            ("{id}", &token_id),
+            ("{name}", "alpha"),
+            ("{index}", "0"),
+        ];
+        let route = parameters
+            .iter()
+            .fold(route.to_owned(), |route, (name, value)| route.replace(name, value));
+        assert!(!route.contains('{'), "the test has no value for a parameter of {route}");
+        (route, body)
+    }
+}
+
+const PUBLIC_ROUTES: [&str; 3] = ["GET /v1/health", "GET /v1/ready", "GET /v1/openapi.json"];
+
+#[test]
+fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
+    let cluster = Cluster::start(3);
+    let victim = Victim::create(&cluster);
+    let (endpoint, other_token) =
+        (cluster.get_node(1).endpoint, cluster.create_token("beta", "admin"));
+    let routes = list_routes(&endpoint);
+    assert!(routes.len() > 20);
+    for template in routes.iter().filter(|route| !PUBLIC_ROUTES.contains(&route.as_str())) {
+        let (route, body) = victim.create_request(&cluster, template);
+        for token in [None, Some("wrong"), Some(&*hash_blob(&victim.token))] {
+            assert_eq!(send_request(&endpoint, token, &route, &body).status, 401, "{route}");
+        }
+        let response = send_request(&endpoint, Some(&other_token), &route, &body);
+        let (request, text) = (
+            route.clone() + &String::from_utf8_lossy(&body),
+            String::from_utf8_lossy(&response.body),
+        );
+        let secrets = [
+            &*victim.job,
+            &victim.computation,
+            &victim.result,
+            "confidential",
+            "secret-name",
+            "alpha",
+        ];
+        for secret in secrets.iter().filter(|secret| !request.contains(**secret)) {
+            assert!(!text.contains(secret), "{route} reveals {secret}: {text}");
+        }
+        let names_victim = template.contains('{') || !body.is_empty();
+        match &**template {
+            "POST /v1/objects/missing" => assert_eq!(response.body, body),
+            "POST /v1/lookups" => assert_eq!(response.parse_json()[0]["status"], "not_found"),
+            // These answer 200 with the same content as for objects that nobody has stored.
+            "PUT /v1/objects" | "POST /v1/objects/download" | "POST /v1/estimates" => {
+                assert!(!text.contains("true"), "{route}: {text}");
+            }
+            _ if names_victim => {
+                assert!(matches!(response.status, 400..=404 | 422), "{route}: {text}")
+            }
+            _ => {}
+        }
+    }
+    cluster.run_with_token(&victim.token, &["get", &victim.input]).expect_status(0);
+
+    // Uploading the same bytes grants them, and the memo table is global.
+    let output = cluster.run_with_token(&other_token, &["run", "graph.jsonl"]).expect_status(0);
+    assert_eq!(output.find_record("secret-name")["result"], victim.result);
+    assert_eq!(output.get_last_record()["execution_count"], 0);
+    assert_eq!(
+        cluster.run_with_token(&other_token, &["get", &victim.result]).stdout,
+        b"confidential!"
+    );
+}
+
+#[test]
+fn an_auditor_reads_and_verifies_free_of_charge_and_changes_nothing() {
+    let cluster = Cluster::start(3);
+    let victim = Victim::create(&cluster);
+    let (endpoint, token) =
+        (cluster.get_node(0).endpoint, cluster.create_token("alpha", "auditor"));
+    let get_total_price = || -> u64 {
+        let records =
+            cluster.run_with_token(&victim.token, &["usage"]).expect_status(0).parse_records();
+        records.iter().map(|record| get_count(record, "price")).sum()
+    };
+    let price = get_total_price();
+    for command in ["lookup", "eval", "verify"] {
+        let output =
+            cluster.run_with_token(&token, &[command, &victim.computation]).expect_status(0);
+        assert_eq!(output.get_last_record()["result"], victim.result);
+    }
+    assert_eq!(cluster.run_with_token(&token, &["get", &victim.input]).stdout, b"confidential");
+    assert_eq!(get_total_price(), price);
+
+    for template in list_routes(&endpoint) {
+        let is_read = template.starts_with("GET ")
+            || template.starts_with("POST /v1/computations/")
+            || ["POST /v1/lookups", "POST /v1/objects/download"].contains(&&*template);
+        if !is_read {
+            let (route, body) = victim.create_request(&cluster, &template);
+            assert_eq!(send_request(&endpoint, Some(&token), &route, &body).status, 403, "{route}");
+        }
+    }
+    // A refusal must reach a client that is still sending a large body.
+    let mut graph =
+        GraphText { lines: vec![json!({"name": "toolbox", "text": "x".repeat(30 << 20)})] };
+    graph.add_step("step", "echo", &[]).write_file(&cluster.workspace, "large.jsonl");
+    for arguments in [["run", "large.jsonl"], ["put", "input"], ["token", "list"]] {
+        cluster.run_with_token(&token, &arguments).expect_invalid_input(&["permission denied"]);
+    }
+}
+
+#[test]
+fn a_revoked_token_is_refused_by_every_node() {
+    let cluster = Cluster::start(3);
+    let admin = cluster.create_token("alpha", "admin");
+    let created = cluster.run_with_token(&admin, &["token", "create", "--role", "submitter"]);
+    let created = created.expect_status(0).get_last_record();
+    let token = get_text(&created, "token");
+    let get_statuses = || {
+        [0, 1, 2].map(|index| {
+            send_request(&cluster.get_node(index).endpoint, Some(token), "GET /v1/jobs", b"").status
+        })
+    };
+    assert_eq!(get_statuses(), [200; 3]);
+    let escalation = cluster.run_with_token(token, &["token", "create", "--role", "admin"]);
+    escalation.expect_invalid_input(&["permission denied"]);
+    cluster.run_with_token(&admin, &["token", "revoke", token]).expect_status(0);
+    assert_eq!(get_statuses(), [401; 3]);
+    let records = cluster.run_with_token(&admin, &["token", "list"]).parse_records();
+    let summaries: Vec<_> = records
+        .iter()
+        .map(|record| json!([record["tenant"], record["is_revoked"], record["token"]]))
+        .collect();
+    assert_eq!(summaries, [json!(["alpha", false, null]), json!(["alpha", true, null])]);
+
+    let operator = cluster.get_client_options().token;
+    let operator_id = hash_blob(&operator);
+    cluster
+        .run_command(&["token", "revoke", &operator_id])
+        .expect_invalid_input(&["last operator token"]);
+    let arguments = ["token", "create", "--tenant", "=cmd()", "--role", "admin"];
+    cluster.run_command(&arguments).expect_invalid_input(&["invalid tenant name"]);
+}
+
+fn write_chain(cluster: &Cluster, step_count: usize) {
+    let mut graph = GraphText::new();
+    graph.add_step("0", "spin 3000000 increment", &[]);
+    for index in 1..step_count {
+        graph.add_step(&index.to_string(), "spin 3000000 increment", &[&(index - 1).to_string()]);
+    }
+    graph.write_file(&cluster.workspace, "chain.jsonl");
+}
+
+#[test]
+fn the_bill_is_itemized_and_independent_of_the_cluster() {
+    let prices = [1, 5].map(|node_count| {
+        let cluster = Cluster::start(node_count);
+        write_chain(&cluster, 10);
+        let summary = cluster.expect_success(&["run", "chain.jsonl"]).get_last_record();
+        cluster.expect_success(&["run", "chain.jsonl"]);
+        let usage = cluster.expect_success(&["usage"]).parse_records();
+        let prices: Vec<_> = usage.iter().map(|record| &record["price"]).collect();
+        assert_eq!(prices, [&json!(0), &summary["price"]]);
+        let item: &Value = &usage[1]["procedures"][0];
+        assert_eq!((&item["execution_count"], &item["price"]), (&json!(10), &summary["price"]));
+
+        let csv = cluster.expect_success(&["usage", "--csv"]).stdout;
+        let rows: Vec<_> =
+            csv::Reader::from_reader(&csv[..]).into_records().map(Result::unwrap).collect();
+        assert_eq!((rows.len(), &rows[1][0]), (2, get_text(&summary, "job")));
+        assert_eq!(rows[1][8], summary["price"].to_string());
+        get_count(&summary, "price")
+    });
+    assert!(prices[0] > 10 && prices[0] == prices[1], "{prices:?}");
+}
+
+#[test]
+fn an_estimate_precedes_a_job_and_a_budget_stops_it() {
+    let cluster = Cluster::start(3);
+    write_chain(&cluster, 10);
+    let estimate = cluster.expect_success(&["estimate", "chain.jsonl"]).get_last_record();
+    assert_eq!(
+        (get_count(&estimate, "step_count"), get_count(&estimate, "answered_step_count")),
+        (10, 0)
+    );
+    let price =
+        get_count(&cluster.expect_success(&["run", "chain.jsonl"]).get_last_record(), "price");
+    write_chain(&cluster, 20);
+    let output = cluster.expect_success(&["estimate", "chain.jsonl"]);
+    assert_eq!(
+        (&output.find_record("9")["is_answered"], &output.find_record("10")["is_answered"]),
+        (&json!(true), &json!(false))
+    );
+    let estimated_price = get_count(&output.get_last_record(), "estimated_price");
+    assert!((price / 2..price * 2).contains(&estimated_price), "{estimated_price} for {price}");
+
+    write_chain(&cluster, 2000);
+    let output = cluster
+        .run_command(&["run", "chain.jsonl", "--budget", &price.to_string()])
+        .expect_status(1);
+    assert!(get_text(&output.find_record("1999"), "error").contains("budget"));
+    assert!(get_count(&output.get_last_record(), "price") <= price * 2);
+}
+
+#[test]
+fn quotas_limit_storage_and_queued_work() {
+    let cluster = Cluster::start(3);
+    let token = cluster.create_token("alpha", "admin");
+    let run_as_tenant = |arguments: &[&str]| {
+        cluster.run_with_token(&token, &[arguments, &["--retry-timeout", "0"]].concat())
+    };
+    let quotas = [
+        "tenant",
+        "set-quotas",
+        "alpha",
+        "--storage-bytes",
+        "1000000",
+        "--unfinished-job-count",
+        "1",
+        "--queued-step-count",
+        "5",
+    ];
+    run_as_tenant(&quotas).expect_invalid_input(&["permission denied"]);
+    cluster.expect_success(&quotas);
+    for size in [1_010_000, 20 << 20] {
+        cluster.workspace.write_file("large", generate_bytes(size, 0));
+        run_as_tenant(&["put", "large"]).expect_invalid_input(&["quota", "1000000"]);
+    }
+    write_chain(&cluster, 6);
+    assert!(run_as_tenant(&["submit", "chain.jsonl"]).expect_status(4).stderr.contains("quota"));
+
+    GraphText::new()
+        .add_step("loop", "spin forever", &[])
+        .write_file(&cluster.workspace, "loop.jsonl");
+    let job = run_as_tenant(&["submit", "loop.jsonl"]).expect_status(0).get_last_record();
+    write_chain(&cluster, 1);
+    run_as_tenant(&["run", "chain.jsonl"]).expect_status(4);
+    run_as_tenant(&["cancel", get_text(&job, "job")]).expect_status(0);
+    wait_until("the quota to be free", || run_as_tenant(&["run", "chain.jsonl"]).status == Some(0));
+}
