@@ -2,9 +2,9 @@
 
 const BITS_PER_KEY: u64 = 12;
 const BUCKET_BYTES: usize = 32;
-/// Larger runs have no filter, which bounds memory. There are few of them, and they hold most
-/// keys, so a filter would rarely save a read of a present key.
-const MAX_KEY_COUNT: u64 = 1 << 24;
+/// Larger runs have no filter, which bounds the filters of a table of any size to a few hundred
+/// MB. Each such run adds one block read to a lookup that reaches it.
+const MAX_KEY_COUNT: u64 = 1 << 26;
 
 /// An empty filter admits every key.
 pub struct Filter(pub Vec<u8>);
