@@ -3,6 +3,7 @@
 use crate::options::ClusterOptions;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use hashfold_client::{ClientOptions, ClusterDirectory};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -85,6 +86,18 @@ impl Cluster {
 
     pub fn get_work_directory(&self) -> &Path {
         self.work_directory.path()
+    }
+
+    /// The settings with which the `hashfold` command would connect.
+    pub fn get_client_options(&self) -> Result<ClientOptions> {
+        if let Some(directory) = &self.directory {
+            return Ok(ClusterDirectory::open(directory)?.get_client_options()?);
+        }
+        let endpoints = self.endpoint.iter().flat_map(|list| list.split(',')).map(String::from);
+        let token = std::env::var("HASHFOLD_TOKEN").context("--endpoint needs HASHFOLD_TOKEN")?;
+        let certificate_path = std::env::var_os("HASHFOLD_CA_CERTIFICATE");
+        let ca_certificate_pem = certificate_path.map(fs::read_to_string).transpose()?;
+        Ok(ClientOptions { ca_certificate_pem, ..ClientOptions::new(endpoints.collect(), token) })
     }
 
     pub fn is_temporary(&self) -> bool {

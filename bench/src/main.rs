@@ -7,6 +7,7 @@ mod driver;
 mod faults;
 mod graph;
 mod graph_file;
+mod latency;
 mod manifest;
 mod options;
 mod report;
@@ -51,6 +52,10 @@ fn main() -> Result<()> {
         Command::Soak(soak) => {
             register_signal_handlers()?;
             soak::run_soak(&options.cluster, soak, options.seed)
+        }
+        Command::Latency { samples } => {
+            register_signal_handlers()?;
+            latency::measure_latency(&options, *samples)
         }
         Command::Collect { listen, shard_count } => {
             let directory =

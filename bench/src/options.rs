@@ -32,6 +32,11 @@ pub enum Command {
     Workload(Workload),
     /// Executes steps twice on four differently configured nodes, which it pauses in turn.
     Soak(SoakOptions),
+    /// One-step jobs, one at a time, from a connected client.
+    Latency {
+        #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
+        samples: u32,
+    },
     /// Receives the manifests that shards send to --collector, and writes them to --manifests.
     Collect {
         /// HOST:PORT to listen on. Senders are not authenticated, so use a private network.

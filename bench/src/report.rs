@@ -36,6 +36,11 @@ pub enum Record<'a> {
         node_peak_memory_bytes: Option<u64>,
         faults: Option<String>,
     },
+    Latency {
+        sample_count: usize,
+        p50_ms: f64,
+        p99_ms: f64,
+    },
 }
 
 impl Record<'_> {
@@ -90,6 +95,10 @@ impl fmt::Display for Record<'_> {
                 }
                 faults.iter().try_for_each(|faults| write!(formatter, "; {faults}"))
             }
+            Self::Latency { sample_count, p50_ms, p99_ms } => write!(
+                formatter,
+                "latency: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms over {sample_count} correct jobs"
+            ),
         }
     }
 }
