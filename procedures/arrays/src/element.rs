@@ -1,0 +1,123 @@
+//! NumPy's element types, and their conversions from and to `f64`.
+
+use anyhow::{Result, bail};
+use serde::Deserialize;
+
+/// An integer of this magnitude or more may already have been rounded.
+const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ElementType {
+    Bool,
+    Int8,
+    Int16,
+    Int32,
+    Int64,
+    Uint8,
+    Uint16,
+    Uint32,
+    Uint64,
+    Float32,
+    Float64,
+}
+
+/// Evaluates `$body` with `$name` as the Rust type that stores `$element_type`.
+macro_rules! with_storage_type {
+    ($element_type:expr, $name:ident => $body:expr) => {
+        with_storage_type!($element_type, $name => $body; Bool u8, Int8 i8, Int16 i16, Int32 i32,
+            Int64 i64, Uint8 u8, Uint16 u16, Uint32 u32, Uint64 u64, Float32 f32, Float64 f64)
+    };
+    ($element_type:expr, $name:ident => $body:expr; $($variant:ident $storage:ty),*) => {
+        match $element_type {
+            $(ElementType::$variant => {
+                type $name = $storage;
+                $body
+            })*
+        }
+    };
+}
+
+#[allow(clippy::unnecessary_cast, reason = "the casts are generic over the storage type")]
+impl ElementType {
+    pub fn get_size(self) -> usize {
+        with_storage_type!(self, Storage => size_of::<Storage>())
+    }
+
+    /// Fills `values` with consecutive little-endian elements from the start of `bytes`.
+    pub fn decode_run(self, bytes: &[u8], values: &mut [f64]) {
+        with_storage_type!(self, Storage => {
+            let elements = &bytes.as_chunks().0[..values.len()];
+            for (value, element) in values.iter_mut().zip(elements) {
+                *value = Storage::from_le_bytes(*element) as f64;
+            }
+        })
+    }
+
+    /// Fills `values` with the little-endian elements of `bytes` at `indexes`.
+    pub fn decode_scattered(
+        self,
+        bytes: &[u8],
+        indexes: impl Iterator<Item = usize>,
+        values: &mut [f64],
+    ) {
+        with_storage_type!(self, Storage => {
+            let elements = bytes.as_chunks().0;
+            for (value, index) in values.iter_mut().zip(indexes) {
+                *value = Storage::from_le_bytes(elements[index]) as f64;
+            }
+        })
+    }
+
+    /// Fails on a 64-bit integer that `f64` may not hold exactly, unless it is `fill_value`.
+    pub fn check_decoded(self, values: &[f64], fill_value: f64) -> Result<()> {
+        match self {
+            Self::Int64 | Self::Uint64 => {
+                check_integers(values.iter().filter(|value| **value != fill_value))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Converts like `numpy.ndarray.astype`. Integers truncate and wrap, and NaN becomes 0.
+    pub fn cast_values(self, sources: &[f64], values: &mut [f64]) -> Result<()> {
+        let pairs = values.iter_mut().zip(sources);
+        match self {
+            Self::Float64 => pairs.for_each(|(value, source)| *value = *source),
+            Self::Float32 => pairs.for_each(|(value, source)| *value = f64::from(*source as f32)),
+            Self::Bool => pairs.for_each(|(value, source)| *value = f64::from(*source != 0.0)),
+            _ => {
+                check_integers(sources.iter())?;
+                with_storage_type!(self, Storage => {
+                    pairs.for_each(|(value, source)| *value = *source as i64 as Storage as f64);
+                });
+                check_integers(values.iter())?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn encode_values(self, values: &[f64], bytes: &mut Vec<u8>) -> Result<()> {
+        const BLOCK_LENGTH: usize = 1024;
+        let start = bytes.len();
+        bytes.resize(start + values.len() * self.get_size(), 0);
+        let byte_blocks = bytes[start..].chunks_mut(BLOCK_LENGTH * self.get_size());
+        let mut buffer = [0.0; BLOCK_LENGTH];
+        for (byte_block, block) in byte_blocks.zip(values.chunks(BLOCK_LENGTH)) {
+            self.cast_values(block, &mut buffer[..block.len()])?;
+            with_storage_type!(self, Storage => {
+                for (element, value) in byte_block.as_chunks_mut().0.iter_mut().zip(&buffer) {
+                    *element = (*value as Storage).to_le_bytes();
+                }
+            });
+        }
+        Ok(())
+    }
+}
+
+fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {
+    if let Some(value) = values.find(|value| value.abs() >= MAX_EXACT_INTEGER) {
+        bail!("the integer {value} is too large: magnitudes must be below 2^53");
+    }
+    Ok(())
+}

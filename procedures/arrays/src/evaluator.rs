@@ -1,0 +1,173 @@
+//! Evaluates an expression one short row at a time, so that its intermediates stay in the cache.
+
+use crate::program::{Expression, Instruction, Output, Register};
+use crate::reader::{Reader, Row};
+use crate::reducers::{Accumulator, Destination};
+use anyhow::{Result, ensure};
+
+const MAX_ROW_LENGTH: usize = 512;
+/// A shorter row costs more in interpretation than a longer one loses by not being contiguous.
+const MIN_ROW_LENGTH: usize = 16;
+
+struct Slot<'a> {
+    values: Vec<f64>,
+    /// The number of the row that `values` holds.
+    row_number: Option<u64>,
+    reader: Option<Reader<'a>>,
+}
+
+struct Evaluator<'a> {
+    instructions: &'a [Instruction],
+    slots: Vec<Slot<'a>>,
+    row_number: u64,
+}
+
+pub fn evaluate_expression(
+    mut expression: Expression,
+    outputs: &[Output],
+) -> Result<Vec<Accumulator>> {
+    // A last axis of length 1 gives a zero-dimensional expression its row.
+    expression.shape.push(1);
+    let Expression { shape, reduced_axes, instructions, results } = &expression;
+    let (result_strides, result_count) =
+        compute_strides(shape, |axis| !reduced_axes.contains(&axis));
+    let (sample_strides, sample_count) =
+        compute_strides(shape, |axis| reduced_axes.contains(&axis));
+    let create_accumulator =
+        |output: &Output| Accumulator::new(&output.reducer, result_count, sample_count);
+    let mut accumulators: Vec<Accumulator> = outputs.iter().map(create_accumulator).collect();
+    if shape.contains(&0) {
+        return Ok(accumulators);
+    }
+
+    let mut evaluator = Evaluator::new(instructions)?;
+    let (outer_axes, row_axis) = choose_loop_order(&expression);
+    let mut position = vec![0; shape.len()];
+    loop {
+        for start in (0..shape[row_axis]).step_by(MAX_ROW_LENGTH) {
+            position[row_axis] = start;
+            let length = MAX_ROW_LENGTH.min(shape[row_axis] - start);
+            let row = Row { position: &position, axis: row_axis, length };
+            let [destination, sample] =
+                [&result_strides, &sample_strides].map(|strides| Destination {
+                    start: position.iter().zip(strides).map(|(index, stride)| index * stride).sum(),
+                    stride: strides[row_axis],
+                });
+            evaluator.row_number += 1;
+            for (accumulator, &register) in accumulators.iter_mut().zip(results) {
+                evaluator.compute_register(register, &row)?;
+                accumulator.add_row(
+                    destination,
+                    sample,
+                    &evaluator.slots[register].values[..length],
+                );
+            }
+        }
+        let Some(level) = outer_axes.iter().rposition(|&axis| position[axis] + 1 < shape[axis])
+        else {
+            return Ok(accumulators);
+        };
+        position[outer_axes[level]] += 1;
+        outer_axes[level + 1..].iter().for_each(|&axis| position[axis] = 0);
+        if level == 0 {
+            let readers = evaluator.slots.iter_mut().filter_map(|slot| slot.reader.as_mut());
+            readers.for_each(Reader::evict_unused_chunks);
+        }
+    }
+}
+
+/// The C-order strides of the selected axes, with 0 for the others, and their element count.
+fn compute_strides(shape: &[usize], is_selected: impl Fn(usize) -> bool) -> (Vec<usize>, usize) {
+    let (mut strides, mut count) = (vec![0; shape.len()], 1);
+    for axis in (0..shape.len()).rev().filter(|&axis| is_selected(axis)) {
+        strides[axis] = count;
+        count *= shape[axis];
+    }
+    (strides, count)
+}
+
+/// Returns the outer axes, outermost first, and the row axis. They follow the storage order of the
+/// largest array, so that its chunks are read once and sequentially.
+fn choose_loop_order(expression: &Expression) -> (Vec<usize>, usize) {
+    let Expression { shape, instructions, .. } = expression;
+    let arrays = instructions.iter().filter_map(|instruction| match instruction {
+        Instruction::Read(array) => Some(array),
+        _ => None,
+    });
+    let largest_array = arrays.max_by_key(|array| {
+        let lengths = array.axes.iter().map(|axis| axis.chunk_lengths.iter().sum::<usize>() as u64);
+        lengths.product::<u64>()
+    });
+    let stored_axes = largest_array.map_or(&[][..], |array| &array.axes);
+    let mut axes: Vec<usize> = (0..shape.len()).filter(|&axis| shape[axis] > 1).collect();
+    axes.sort_by_key(|&axis| {
+        stored_axes
+            .iter()
+            .rposition(|stored| stored.strides.get(axis).is_some_and(|stride| *stride != 0))
+    });
+    let row_level = (0..axes.len()).max_by_key(|&level| shape[axes[level]].min(MIN_ROW_LENGTH));
+    let row_axis = row_level.map_or(0, |level| axes.remove(level));
+    (axes, row_axis)
+}
+
+impl<'a> Evaluator<'a> {
+    fn new(instructions: &'a [Instruction]) -> Result<Self> {
+        let create_slot = |instruction: &'a Instruction| {
+            let (initial_value, reader) = match instruction {
+                Instruction::Scalar(number) => (number.0, None),
+                Instruction::Read(array) => (0.0, Some(Reader::new(array)?)),
+                _ => (0.0, None),
+            };
+            Ok(Slot { values: vec![initial_value; MAX_ROW_LENGTH], row_number: None, reader })
+        };
+        let slots = instructions.iter().map(create_slot).collect::<Result<_>>()?;
+        Ok(Self { instructions, slots, row_number: 0 })
+    }
+
+    fn compute_register(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
+        if self.slots[register].row_number.replace(self.row_number) == Some(self.row_number) {
+            return Ok(());
+        }
+        let mut buffer = std::mem::take(&mut self.slots[register].values);
+        let values = &mut buffer[..row.length];
+        match &self.instructions[register] {
+            Instruction::Scalar(_) => {}
+            Instruction::Read(_) => {
+                let reader = self.slots[register].reader.as_mut().expect("`new` made a reader");
+                reader.read_row(row, values)?;
+            }
+            Instruction::Cast(element_type, operand) => {
+                self.compute_register(*operand, row)?;
+                element_type.cast_values(&self.slots[*operand].values[..row.length], values)?;
+            }
+            Instruction::Apply(operator, operands) => {
+                let mut rows = [&[][..]; 3];
+                ensure!(
+                    operands.len() <= rows.len(),
+                    "{operator:?} has {} operands",
+                    operands.len()
+                );
+                operands.iter().try_for_each(|&operand| self.compute_register(operand, row))?;
+                for (operand_row, &operand) in rows.iter_mut().zip(operands) {
+                    *operand_row = &self.slots[operand].values[..row.length];
+                }
+                operator.apply_to_row(&rows[..operands.len()], values)?;
+            }
+            Instruction::Choose(selector, choices) => {
+                self.compute_register(*selector, row)?;
+                let mut start = 0;
+                while start < row.length {
+                    let selections = &self.slots[*selector].values[start..row.length];
+                    let end = start
+                        + selections.iter().take_while(|x| **x == selections[0]).count().max(1);
+                    let choice = choices[selections[0] as usize];
+                    self.compute_register(choice, row)?;
+                    values[start..end].copy_from_slice(&self.slots[choice].values[start..end]);
+                    start = end;
+                }
+            }
+        }
+        self.slots[register].values = buffer;
+        Ok(())
+    }
+}

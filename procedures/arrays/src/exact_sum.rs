@@ -1,0 +1,159 @@
+//! Arrays of exact sums. A result is the true sum rounded once, whatever the order of the terms.
+//!
+//! Each sum is the unevaluated total of two `f64`, which error-free additions update with SIMD.
+//! That holds about 106 significant bits. What does not fit goes to a sparse map of big integers.
+
+use crate::partial::{Decoder, encode_bytes, encode_count, encode_plane};
+use anyhow::{Result, ensure};
+use num_bigint::{BigInt, Sign};
+use std::collections::BTreeMap;
+use std::ops::{Add, Sub};
+use wide::f64x4;
+
+const FRACTION_BITS: u64 = f64::MANTISSA_DIGITS as u64 - 1;
+const LANE_COUNT: usize = 4;
+
+/// Invariant: sum `i` is exactly `highs[i] + lows[i] + excesses[i]`, unless it is in `non_finite`.
+pub struct ExactSums {
+    highs: Vec<f64>,
+    lows: Vec<f64>,
+    /// In units of the smallest subnormal number.
+    excesses: BTreeMap<usize, BigInt>,
+    /// The sums of the infinite and NaN terms, which do not depend on order. Empty without any.
+    non_finite: Vec<f64>,
+}
+
+/// Knuth's TwoSum: the rounded sum and its exact error. The error is NaN after an overflow.
+#[inline(always)]
+fn add_with_error<T: Copy + Add<Output = T> + Sub<Output = T>>(left: T, right: T) -> (T, T) {
+    let sum = left + right;
+    let right_part = sum - left;
+    (sum, (left - (sum - right_part)) + (right - right_part))
+}
+
+/// Returns the new high and low parts, and the remainder that they cannot hold.
+#[inline(always)]
+fn add_to_pair<T: Copy + Add<Output = T> + Sub<Output = T>>(high: T, low: T, term: T) -> [T; 3] {
+    let (high, error) = add_with_error(high, term);
+    let (low, remainder) = add_with_error(low, error);
+    [high, low, remainder]
+}
+
+impl ExactSums {
+    pub fn new(length: usize) -> Self {
+        let (highs, lows) = (vec![0.0; length], vec![0.0; length]);
+        Self { highs, lows, excesses: BTreeMap::new(), non_finite: Vec::new() }
+    }
+
+    pub fn add_term(&mut self, index: usize, term: f64) {
+        let [high, low, remainder] = add_to_pair(self.highs[index], self.lows[index], term);
+        if remainder.is_finite() {
+            (self.highs[index], self.lows[index]) = (high, low);
+            if remainder != 0.0 {
+                *self.excesses.entry(index).or_default() += convert_to_units(remainder);
+            }
+        } else if term.is_finite() {
+            *self.excesses.entry(index).or_default() += convert_to_units(term);
+        } else {
+            self.non_finite.resize(self.highs.len(), 0.0);
+            self.non_finite[index] += term;
+        }
+    }
+
+    /// Adds `terms[i]` to sum `start + i`.
+    pub fn add_elementwise(&mut self, start: usize, terms: &[f64]) {
+        let (groups, tail) = terms.as_chunks::<LANE_COUNT>();
+        for (group, index) in groups.iter().zip((start..).step_by(LANE_COUNT)) {
+            let [highs, lows] = [&mut self.highs, &mut self.lows]
+                .map(|plane| plane[index..].first_chunk_mut().expect("the row is in range"));
+            let [high, low, remainder] = add_to_pair(
+                f64x4::from_array(*highs),
+                f64x4::from_array(*lows),
+                f64x4::from_array(*group),
+            );
+            if remainder.simd_eq(f64x4::ZERO).all() {
+                (*highs, *lows) = (high.to_array(), low.to_array());
+            } else {
+                group.iter().zip(index..).for_each(|(term, index)| self.add_term(index, *term));
+            }
+        }
+        let tail_start = start + terms.len() - tail.len();
+        tail.iter().zip(tail_start..).for_each(|(term, index)| self.add_term(index, *term));
+    }
+
+    /// Adds all of `terms` to sum `index`.
+    pub fn add_all(&mut self, index: usize, terms: &[f64]) {
+        let (groups, tail) = terms.as_chunks::<LANE_COUNT>();
+        let (mut high, mut low) = (f64x4::ZERO, f64x4::ZERO);
+        let mut is_exact = high.simd_eq(low);
+        for group in groups {
+            let remainder;
+            [high, low, remainder] = add_to_pair(high, low, f64x4::from_array(*group));
+            is_exact &= remainder.simd_eq(f64x4::ZERO);
+        }
+        let lanes = [high.to_array(), low.to_array()];
+        let head = if is_exact.all() { lanes.as_flattened() } else { groups.as_flattened() };
+        head.iter().chain(tail).for_each(|term| self.add_term(index, *term));
+    }
+
+    pub fn round_sums(self) -> Vec<f64> {
+        let Self { highs: mut sums, mut lows, excesses, non_finite } = self;
+        for (index, excess) in excesses {
+            let total = excess + convert_to_units(sums[index]) + convert_to_units(lows[index]);
+            (sums[index], lows[index]) = (round_units(&total), 0.0);
+        }
+        sums.iter_mut().zip(lows).for_each(|(sum, low)| *sum += low);
+        for (sum, special) in sums.iter_mut().zip(non_finite).filter(|(_, special)| *special != 0.0)
+        {
+            *sum = special;
+        }
+        sums
+    }
+
+    pub fn encode_partial(&self, bytes: &mut Vec<u8>) {
+        for plane in [&self.highs, &self.lows, &self.non_finite] {
+            encode_plane(plane, bytes);
+        }
+        encode_count(self.excesses.len(), bytes);
+        for (index, excess) in &self.excesses {
+            encode_count(*index, bytes);
+            encode_bytes(&excess.to_signed_bytes_le(), bytes);
+        }
+    }
+
+    pub fn merge_partial(&mut self, partial: &mut Decoder<'_>) -> Result<()> {
+        let length = self.highs.len();
+        for _ in 0..3 {
+            partial.visit_plane(length, true, |start, terms| self.add_elementwise(start, terms))?;
+        }
+        for _ in 0..partial.decode_count()? {
+            let index = partial.decode_count()?;
+            ensure!(index < length, "a partial sum has index {index}, but the length is {length}");
+            let excess = BigInt::from_signed_bytes_le(partial.decode_bytes()?);
+            *self.excesses.entry(index).or_default() += excess;
+        }
+        Ok(())
+    }
+}
+
+/// `value` must be finite.
+fn convert_to_units(value: f64) -> BigInt {
+    let bits = value.abs().to_bits();
+    let shift = (bits >> FRACTION_BITS).saturating_sub(1);
+    let significand = (bits - (shift << FRACTION_BITS)) as i64;
+    BigInt::from(if value < 0.0 { -significand } else { significand }) << shift
+}
+
+/// Rounds to nearest, with ties to even.
+fn round_units(units: &BigInt) -> f64 {
+    let magnitude = units.magnitude();
+    let shift = magnitude.bits().saturating_sub(FRACTION_BITS + 1);
+    let significand = (magnitude >> shift).iter_u64_digits().next().unwrap_or(0);
+    let rounds_up = shift > 0
+        && magnitude.bit(shift - 1)
+        && (significand % 2 == 1 || magnitude.trailing_zeros() < Some(shift - 1));
+    // The significand's leading bit, and any carry out of it, increment the exponent field.
+    let bits = (shift << FRACTION_BITS) + significand + u64::from(rounds_up);
+    let value = f64::from_bits(bits.min(f64::INFINITY.to_bits()));
+    if units.sign() == Sign::Minus { -value } else { value }
+}

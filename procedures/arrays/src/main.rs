@@ -1,0 +1,69 @@
+//! The array kernels that the Python package runs. `argv[1]` is a [`program::Program`] in JSON.
+//!
+//! A step either evaluates a fused expression over one block of an array and reduces it, or merges
+//! the partial reductions of other steps. Every value is an `f64` while it is computed, and the
+//! program rounds it to its NumPy type explicitly. No final result depends on the order in which
+//! elements or partial reductions are combined.
+//!
+//! The module's hash is part of every computation hash, so any change here, or in a dependency,
+//! needs a new `KERNELS_HASH` in `python/hashfold/arrays/kernels.py`.
+
+mod blosc;
+mod codecs;
+mod element;
+mod evaluator;
+mod exact_sum;
+mod operators;
+mod partial;
+mod program;
+mod reader;
+mod reducers;
+
+use anyhow::{Context, Result, ensure};
+use program::{Program, Task};
+use reducers::Accumulator;
+use std::io::Write;
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    match run_program() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("{error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_program() -> Result<()> {
+    let text = std::env::args().nth(1).context("argument 1, the program, is missing")?;
+    let Program { version, task, outputs, is_final } =
+        serde_json::from_str(&text).context("the program is invalid")?;
+    ensure!(version == program::VERSION, "program version {version} is not {}", program::VERSION);
+
+    let accumulators = match task {
+        Task::Evaluate(expression) => evaluator::evaluate_expression(expression, &outputs)?,
+        Task::Merge { length, input_count } => {
+            let mut accumulators: Vec<_> =
+                outputs.iter().map(|output| Accumulator::new(&output.reducer, length, 0)).collect();
+            for input in 0..input_count {
+                let bytes = std::fs::read(format!("/in/{input}"))?;
+                let mut partial = partial::Decoder(&bytes);
+                accumulators.iter_mut().try_for_each(|item| item.merge_partial(&mut partial))?;
+            }
+            accumulators
+        }
+    };
+
+    let mut bytes = Vec::new();
+    for (accumulator, output) in accumulators.into_iter().zip(&outputs) {
+        if is_final {
+            output.dtype.encode_values(&accumulator.compute_results(), &mut bytes)?;
+        } else {
+            accumulator.encode_partial(&mut bytes)?;
+        }
+    }
+    let mut stdout = std::io::stdout();
+    stdout.write_all(&bytes)?;
+    Ok(stdout.flush()?)
+}
