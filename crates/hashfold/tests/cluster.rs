@@ -1,0 +1,146 @@
+//! The `cluster` and `node` commands.
+
+mod common;
+
+use common::graph::GraphText;
+use common::{Cluster, Workspace, get_text, run_command, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Stdio};
+
+fn list_states(cluster: &Cluster) -> Vec<String> {
+    cluster.list_nodes().into_iter().map(|node| node.state).collect()
+}
+
+fn store_text(cluster: &Cluster, text: &str) -> String {
+    cluster.workspace.write_file("text", text);
+    get_text(&cluster.expect_success(&["put", "text"]).get_last_record(), "hash").into()
+}
+
+#[test]
+fn restart_keeps_data_and_replaces_only_a_taken_port() {
+    let cluster = Cluster::start(3);
+    let hash = store_text(&cluster, "kept");
+    let status = cluster.expect_success(&["cluster", "status"]);
+    assert!(status.stderr.contains("for development"));
+    for path in ["", "credentials/ca-key.pem", "credentials/admin-token", "node-0"] {
+        let metadata = cluster.workspace.get_path("cluster").join(path).metadata().unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o077, 0, "{path}");
+    }
+    let before = cluster.list_nodes();
+    cluster.pause_node(2);
+    assert_eq!(cluster.list_nodes()[2].state, "unavailable");
+    cluster.expect_success(&["cluster", "down"]);
+    assert_eq!(list_states(&cluster), ["down"; 3]);
+
+    let _occupant = TcpListener::bind(before[1].endpoint.trim_start_matches("http://")).unwrap();
+    cluster.restart();
+    assert_eq!(list_states(&cluster), ["up"; 3]);
+    assert_eq!(cluster.get_node(0).endpoint, before[0].endpoint);
+    assert_ne!(cluster.get_node(1).endpoint, before[1].endpoint);
+    assert_eq!(cluster.run_on_node(1, &["get", &hash]).stdout, b"kept");
+}
+
+#[test]
+fn nodes_start_one_by_one_after_a_total_failure() {
+    let cluster = Cluster::start(3);
+    let hash = store_text(&cluster, "kept");
+    cluster.kill_all_nodes();
+    (0..3).for_each(|index| cluster.start_node(index, &[]));
+    assert_eq!(cluster.expect_success(&["get", &hash]).stdout, b"kept");
+}
+
+#[test]
+fn data_survives_the_replacement_of_every_node() {
+    let cluster = Cluster::start(3);
+    let hash = store_text(&cluster, "moved");
+    cluster.run_command(&["cluster", "start-node", "9"]).expect_invalid_input(&["index is 3"]);
+    for index in 0..3 {
+        cluster.start_node(index + 3, &[]);
+        cluster.expect_success(&["cluster", "remove", &index.to_string()]);
+    }
+    assert_eq!(Vec::from_iter(cluster.list_nodes().iter().map(|node| node.index)), [3, 4, 5]);
+    cluster.kill_nodes(&[3]);
+    cluster.wipe_node(3);
+    cluster.start_node(3, &[]);
+    assert_eq!(cluster.run_on_node(3, &["get", &hash]).stdout, b"moved");
+}
+
+#[test]
+fn failed_start_shows_the_log_and_leaves_no_process() {
+    let workspace = Workspace::create();
+    let mut command =
+        workspace.create_command(&["cluster", "up", "--cluster", "c", "--nodes", "2"]);
+    run_command(command.env("HASHFOLD_CHECK_RATE", "7"), b"")
+        .expect_invalid_input(&["check_rate is 7"]);
+    let records = workspace.run_command(&["cluster", "status", "--cluster", "c"]).parse_records();
+    assert!(records.len() == 2 && records.iter().all(|record| record["pid"].is_null()));
+    let output = workspace.run_command(&["cluster", "down", "--cluster", "other"]);
+    output.expect_invalid_input(&["other holds no cluster"]);
+}
+
+struct ForegroundNode(Child);
+
+impl Drop for ForegroundNode {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn foreground_nodes_form_a_cluster_from_shared_settings_and_serve_tls() {
+    let workspace = Workspace::create();
+    let create_credentials = ["cluster", "create-credentials", "secrets"];
+    workspace.run_command(&create_credentials).expect_status(0);
+    workspace.run_command(&create_credentials).expect_invalid_input(&["already holds credentials"]);
+    let free_ports = (20_000 + std::process::id() as u16 % 10_000..)
+        .filter(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok());
+    let ports: Vec<String> = free_ports.take(4).map(|port| port.to_string()).collect();
+    let settings = "credentials = 'secrets'\nhost = '127.0.0.1'\nlisten = '0.0.0.0'\nslots = 1";
+    workspace.write_file("node.toml", format!("{settings}\nseeds = ['127.0.0.1:{}']", ports[0]));
+    let start_node = |index: usize| {
+        let mut command = workspace.create_command(&["node", "--config", "node.toml"]);
+        command.args(["--index", &index.to_string(), "--data-directory", &index.to_string()]);
+        command.args(["--peer-port", &ports[2 * index], "--api-port", &ports[2 * index + 1]]);
+        ForegroundNode(
+            command.args(["--log-format", "json"]).stderr(Stdio::piped()).spawn().unwrap(),
+        )
+    };
+    let mut nodes = [start_node(1), start_node(0)];
+
+    let token = String::from_utf8(workspace.read_file("secrets/admin-token")).unwrap();
+    let endpoint = format!("https://127.0.0.1:{}", ports[3]);
+    let run_client = |arguments: &[&str]| {
+        let mut command = workspace.create_command(arguments);
+        command.args(["--endpoint", &endpoint, "--ca-certificate", "secrets/ca.pem"]);
+        run_command(command.env("HASHFOLD_TOKEN", token.trim()), b"")
+    };
+    wait_until("two members", || run_client(&["cluster", "status"]).parse_records().len() == 2);
+    GraphText::new().add_step("greeting", "echo hello", &[]).write_file(&workspace, "graph");
+    assert_eq!(run_client(&["run", "graph"]).find_record("greeting")["size"], 5);
+
+    let process = &mut nodes[0].0;
+    kill(Pid::from_raw(process.id() as i32), Signal::SIGTERM).unwrap();
+    let log = std::io::read_to_string(process.stderr.take().unwrap()).unwrap();
+    assert!(process.wait().unwrap().success());
+    let records = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert!(Vec::from_iter(records).iter().any(|record| record["message"] == "stopping"), "{log}");
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn injected_corruption_is_a_determinism_fault() {
+    let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_FAULT", "corrupt-output=1")]);
+    let mut graph = GraphText::new();
+    graph.add_step("blob", "generate 1000000 1", &[]).set_key("output", true);
+    graph.add_step("tree", "split 3", &["toolbox"]).set_key("result", "directory");
+    graph.set_key("output", true).write_file(&cluster.workspace, "graph");
+    let output = cluster.run_command(&["run", "graph"]);
+    for name in ["blob", "tree"] {
+        let record = output.find_record(name);
+        cluster.run_command(&["verify", get_text(&record, "computation")]).expect_status(3);
+    }
+}
