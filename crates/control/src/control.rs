@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
+use tracing::Instrument;
 
 /// When it is full, proposers wait and packets are dropped.
 const INPUT_QUEUE_LENGTH: usize = 16 << 10;
@@ -81,7 +82,8 @@ impl Control {
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
-        transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents));
+        let span = tracing::info_span!("control", node = local_index);
+        transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));
         Ok(control)
     }
 

@@ -167,6 +167,10 @@ impl Consensus {
         self.election.can_postpone = true;
         let backoff = self.timeouts.campaign_spacing * (2 << attempt_count.min(6));
         self.handle_leader_loss(backoff.min(self.timeouts.election * 2));
+        if attempt_count == 0 && !self.is_small_cluster() {
+            // If relays are down, this node goes direct before the next ranks start.
+            self.election.deadline = self.now + self.timeouts.campaign_spacing / 2;
+        }
 
         let required_position = self.election.requirement.unwrap_or_default().position;
         if self.get_last_position() < required_position {
@@ -227,7 +231,10 @@ impl Consensus {
     }
 
     pub(super) fn answer_poll(&mut self, to: NodeIndex, query_id: u64) {
-        let (term, position) = (self.raft.term, self.get_last_position());
+        // If the longest log were that of a node that never campaigns, nobody could be elected.
+        let can_campaign = self.raft.promotable() && !self.persistence.is_stalled(self.now);
+        let position = if can_campaign { self.get_last_position() } else { Position::default() };
+        let term = self.raft.term;
         let is_leader = self.raft.state == StateRole::Leader;
         self.send_message(to, Body::PollReply { query_id, term, position, is_leader });
     }

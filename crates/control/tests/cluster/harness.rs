@@ -172,6 +172,16 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (node, process) in &self.processes {
+                let control = &process.control;
+                println!(
+                    "node {node}: {:?}, voters {:?}",
+                    control.get_status(),
+                    control.get_voters()
+                );
+            }
+        }
         self.processes.values().for_each(|process| process.tasks.shut_down());
     }
 }

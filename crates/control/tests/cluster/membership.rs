@@ -125,3 +125,21 @@ async fn seventh_voter_waits_until_accepted_jobs_are_packed() {
     cluster.wait_until_settled().await;
     assert_eq!(control.get_voters().len(), 7);
 }
+
+#[tokio::test(start_paused = true)]
+async fn learner_with_the_longest_log_does_not_block_an_election() {
+    let mut cluster = Cluster::start(6).await;
+    let replicas = Coverage::Replicas { disks: cluster.get_control(0).get_voters() };
+    cluster.propose(0, create_start(1, 0, Some(replicas))).await.unwrap();
+    cluster.start_node(6).await;
+    wait_until("the learner is up", || cluster.get_view(0).is_up(6)).await;
+    let leader = cluster.find_leader().unwrap();
+    let voters: Vec<_> = (0..6).filter(|node| *node != leader).collect();
+    cluster.network.partition(&[leader], &voters);
+    let proposer = cluster.get_control(leader).clone();
+    tokio::spawn(async move { proposer.propose(create_publish(0..1)).await });
+    sleep(Duration::from_millis(10)).await;
+    cluster.crash_node(leader);
+    cluster.restart_all_nodes().await;
+    cluster.assert_published(0..0).await;
+}

@@ -258,7 +258,8 @@ impl Simulation {
     }
 }
 
-fn run_seed(seed: u64) {
+/// Returns a digest of all traffic.
+fn run_seed(seed: u64) -> u64 {
     println!("seed {seed}");
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_time().start_paused(true).build().unwrap().block_on(async {
@@ -279,7 +280,8 @@ fn run_seed(seed: u64) {
         }
         simulation.check_majority().await;
         assert_eq!(simulation.history.lock().violations, [""; 0], "seed {seed}");
-    });
+        simulation.cluster.network.get_trace_digest()
+    })
 }
 
 #[test]
@@ -289,4 +291,9 @@ fn replies_are_consistent_under_random_faults() {
     for seed in start.parse().unwrap()..end.parse().unwrap() {
         run_seed(seed);
     }
+}
+
+#[test]
+fn equal_seeds_give_equal_runs() {
+    assert_eq!(run_seed(1000), run_seed(1000));
 }
