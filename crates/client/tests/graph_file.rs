@@ -34,7 +34,7 @@ fn hash_text(text: &str) -> Hash {
 fn every_key_maps_to_the_model() {
     let hashes = compute_hashes(&format!(
         r#"{PRELUDE}
-        {{"name": "head", "select": "a", "offset": 1, "length": 2}}
+        {{"name": "head", "select": "a", "offset": 1.0, "length": 2}}
         {{"name": "entry", "select": "head", "path": "x/y"}}
         {}"#,
         json!({
@@ -78,7 +78,7 @@ fn equivalent_spellings_are_one_step_with_the_largest_limits() {
     let upper_case_hash = hash_text("first").to_string().to_uppercase();
     let graph = parse_graph(format!(
         r#"{PRELUDE}{{"name": "same", "hash": "{upper_case_hash}"}}
-        {{"name": "list", "procedure": "p", "inputs": ["a", "p"], "limits": {{"fuel": 9}}}}
+        {{"name": "list", "procedure": "p", "inputs": ["a", "p"], "limits": {{"fuel": 9e0, "memory_bytes": null}}}}
         {{"name": "map", "procedure": "p", "inputs": {{"1": "p", "0": "same"}}, "limits": {{"fuel": 3}}}}
         {{"name": "mounts", "procedure": "p", "mounts": {{"/in/0": "\u0061", "/in/1": "p"}}, "args": [], "salt": "", "env": null, "result": "stdout", "limits": {{"fuel": 1}}}}"#
     ))
@@ -143,6 +143,7 @@ fn errors_name_the_line_and_the_cause() {
         (r#"{"name": "x", "procedure": "p", "thunks": {"t": "a"}}"#, "is not a step"),
         (r#"{"name": "x", "select": "a", "offset": 1}"#, r#""offset" and "length""#),
         (r#"{"name": "x", "select": "a", "offset": -1, "length": 1}"#, "key `offset`"),
+        (r#"{"name": "x", "select": "a", "offset": 0, "length": 1.5}"#, "key `length`"),
         (r#"{"name": "x", "select": "a", "path": "b//c"}"#, r#"invalid name """#),
         (r#"{"name": "x", "procedure": "p", "inputs": ["b"]}"#, r#""x": unknown name "b""#),
         (r#"{"name": "a", "text": "2"}"#, r#"duplicate name "a", first defined on line 2"#),

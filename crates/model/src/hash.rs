@@ -56,12 +56,10 @@ impl FromStr for Hash {
 }
 
 pub(crate) fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], ParseHashError> {
-    let mut bytes = [0; N];
-    hex::decode_to_slice(text, &mut bytes).map_err(|_| ParseHashError {
-        digit_count: 2 * N,
-        text: text.chars().take(80).collect(),
-    })?;
-    Ok(bytes)
+    // The length check refuses the prefix "0x", which the decoder would accept.
+    let bytes = const_hex::decode_to_array(text).ok().filter(|_| text.len() == 2 * N);
+    bytes
+        .ok_or_else(|| ParseHashError { digit_count: 2 * N, text: text.chars().take(80).collect() })
 }
 
 /// Writes hexadecimal text to JSON and raw bytes to binary formats.

@@ -16,7 +16,7 @@ pub struct JobId(pub [u8; 16]);
 
 impl fmt::Display for JobId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(self.0))
+        formatter.write_str(&const_hex::encode(self.0))
     }
 }
 

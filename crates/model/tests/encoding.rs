@@ -128,7 +128,7 @@ fn documented_example_has_its_bytes() {
         create_blob("module").hash,
         path.compute_hash()
     );
-    assert_eq!(hex::encode(example.encode()), expected.replace(' ', ""));
+    assert_eq!(const_hex::encode(example.encode()), expected.replace(' ', ""));
 }
 
 /// `reencode` decodes and encodes again. It must reject or reproduce each mutation of `bytes`.

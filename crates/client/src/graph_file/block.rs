@@ -1,6 +1,6 @@
 //! Parses a run of consecutive lines, independently of the rest of the file.
 
-use super::syntax::{Entries, Fields, Text};
+use super::syntax::{Entries, Fields, Integer, Text};
 use hashfold_model::{Application, Argument, Hash, Limits, Operation, validate_entry_name};
 use std::{borrow::Cow, collections::HashMap};
 
@@ -18,8 +18,14 @@ pub enum Definition<'a> {
 pub struct Line<'a> {
     pub name: Cow<'a, str>,
     pub definition: Definition<'a>,
+}
+
+/// What the sequential passes read of every line. It is apart from `Line` to fit in the cache.
+#[derive(Clone, Copy)]
+pub struct LineSummary {
     /// The end of the line's range in `Block::dependencies`.
     pub dependency_end: u32,
+    pub is_step: bool,
     pub is_marked_output: bool,
 }
 
@@ -39,6 +45,7 @@ pub struct Dependency<'a> {
 #[derive(Default)]
 pub struct Block<'a> {
     pub lines: Vec<Line<'a>>,
+    pub summaries: Vec<LineSummary>,
     /// The arguments of all lines, each line's in the order that its operation expects.
     pub dependencies: Vec<Dependency<'a>>,
     /// Distinct within the block.
@@ -55,7 +62,8 @@ pub struct BlockParser<'a> {
 
 impl<'a> BlockParser<'a> {
     pub fn new(line_count: usize) -> Self {
-        let block = Block { lines: Vec::with_capacity(line_count), ..Block::default() };
+        let (lines, summaries) = (Vec::with_capacity(line_count), Vec::with_capacity(line_count));
+        let block = Block { lines, summaries, ..Block::default() };
         Self { block, operation_indexes: HashMap::default(), bindings: Vec::new() }
     }
 
@@ -75,12 +83,12 @@ impl<'a> BlockParser<'a> {
         let definition = self
             .parse_definition(&mut fields)
             .map_err(|message| format!("{:?}: {message}", fields.name.0))?;
-        self.block.lines.push(Line {
-            name: fields.name.0,
-            definition,
+        self.block.summaries.push(LineSummary {
+            is_step: matches!(definition, Definition::Step { .. }),
             dependency_end: self.block.dependencies.len() as u32,
             is_marked_output: fields.output == Some(true),
         });
+        self.block.lines.push(Line { name: fields.name.0, definition });
         Ok(())
     }
 
@@ -107,12 +115,15 @@ impl<'a> BlockParser<'a> {
             self.block.dependencies.push(Dependency { name, access: Access::Reference });
             match (fields.path.take(), fields.offset, fields.length) {
                 (Some(path), None, None) => Operation::SelectPath(path),
-                (None, Some(offset), Some(length)) => Operation::SelectRange { offset, length },
+                (None, Some(Integer(offset)), Some(Integer(length))) => {
+                    Operation::SelectRange { offset, length }
+                }
                 _ => return Err(r#""select" needs either "path", or "offset" and "length""#.into()),
             }
         };
         let operation = self.intern_operation(operation)?;
-        Ok(Definition::Step { operation, limits: fields.limits.map(Box::new) })
+        let limits = fields.limits.as_ref().map(|limits| Box::new(limits.to_limits()));
+        Ok(Definition::Step { operation, limits })
     }
 
     fn intern_operation(&mut self, operation: Operation) -> Result<u32, String> {

@@ -9,7 +9,7 @@ mod order;
 mod parallel;
 mod syntax;
 
-use block::{Block, BlockParser, Definition, Line};
+use block::{Block, BlockParser, Definition, Line, LineSummary};
 use hashfold_model::{Argument, Hash};
 use parallel::{BLOCK_LENGTH, KeyIndex, map_blocks};
 use rayon::prelude::*;
@@ -180,14 +180,18 @@ impl<'a> GraphFile<'a> {
         self.blocks.iter().flat_map(|block| &block.lines)
     }
 
+    fn get_summary(&self, line: usize) -> LineSummary {
+        self.blocks[line / BLOCK_LENGTH].summaries[line % BLOCK_LENGTH]
+    }
+
     fn is_step(&self, line: usize) -> bool {
-        matches!(self.get_line(line).definition, Definition::Step { .. })
+        self.get_summary(line).is_step
     }
 
     fn get_arguments(&self, line: usize) -> &[Argument<LineIndex>] {
         let is_first = line.is_multiple_of(BLOCK_LENGTH);
-        let start = if is_first { 0 } else { self.get_line(line - 1).dependency_end };
-        let end = self.get_line(line).dependency_end;
+        let start = if is_first { 0 } else { self.get_summary(line - 1).dependency_end };
+        let end = self.get_summary(line).dependency_end;
         &self.arguments[line / BLOCK_LENGTH][start as usize..end as usize]
     }
 
@@ -203,8 +207,9 @@ impl<'a> GraphFile<'a> {
             let dependencies = &self.blocks[lines.start / BLOCK_LENGTH].dependencies;
             let mut arguments = Vec::with_capacity(dependencies.len());
             for line in lines {
-                let Line { name: step_name, dependency_end, .. } = self.get_line(line);
-                for dependency in &dependencies[arguments.len()..*dependency_end as usize] {
+                let (step_name, end) =
+                    (&self.get_line(line).name, self.get_summary(line).dependency_end);
+                for dependency in &dependencies[arguments.len()..end as usize] {
                     let name = &*dependency.name;
                     let target = names
                         .find_key(name)

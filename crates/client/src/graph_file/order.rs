@@ -18,7 +18,8 @@ enum Action {
 
 impl GraphFile<'_> {
     pub(super) fn find_outputs(&self) -> Vec<bool> {
-        let is_marked: Vec<_> = self.iterate_lines().map(|line| line.is_marked_output).collect();
+        let is_marked: Vec<_> =
+            (0..self.line_count()).map(|line| self.get_summary(line).is_marked_output).collect();
         if is_marked.contains(&true) {
             return is_marked;
         }

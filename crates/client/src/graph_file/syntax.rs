@@ -41,6 +41,56 @@ impl<'de: 'a, 'a> Deserialize<'de> for Entries<'a> {
     }
 }
 
+/// A non-negative integer, which may be written as `4096.0` or `2e9`.
+#[derive(Clone, Copy)]
+pub struct Integer(pub u64);
+
+struct IntegerVisitor;
+
+impl Visitor<'_> for IntegerVisitor {
+    type Value = Integer;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a non-negative integer, with plain digits from 2^53 on")
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<Integer, E> {
+        Ok(Integer(value))
+    }
+
+    fn visit_f64<E: de::Error>(self, value: f64) -> Result<Integer, E> {
+        // A larger value may have been rounded.
+        let is_exact = value.fract() == 0.0 && (0.0..(1u64 << 53) as f64).contains(&value);
+        let integer = is_exact.then_some(Integer(value as u64));
+        integer.ok_or_else(|| E::invalid_value(de::Unexpected::Float(value), &self))
+    }
+}
+
+impl<'de> Deserialize<'de> for Integer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(IntegerVisitor)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a map of limits")]
+pub struct LimitFields {
+    memory_bytes: Option<Integer>,
+    fuel: Option<Integer>,
+    output_bytes: Option<Integer>,
+}
+
+impl LimitFields {
+    pub fn to_limits(&self) -> Limits {
+        let defaults = Limits::default();
+        Limits {
+            memory_bytes: self.memory_bytes.map_or(defaults.memory_bytes, |limit| limit.0),
+            fuel: self.fuel.map_or(defaults.fuel, |limit| limit.0),
+            output_bytes: self.output_bytes.map_or(defaults.output_bytes, |limit| limit.0),
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fields<'a> {
@@ -58,11 +108,11 @@ pub struct Fields<'a> {
     pub thunks: Option<Entries<'a>>,
     pub salt: Option<String>,
     pub result: Option<ResultMode>,
-    pub limits: Option<Limits>,
+    pub limits: Option<LimitFields>,
     pub select: Option<Text<'a>>,
     pub path: Option<String>,
-    pub offset: Option<u64>,
-    pub length: Option<u64>,
+    pub offset: Option<Integer>,
+    pub length: Option<Integer>,
     pub output: Option<bool>,
 }
 
@@ -127,6 +177,10 @@ fn describe_error(text: &str, error: &serde_json::Error) -> String {
         return format!(
             "malformed JSON: {message}; an object must end on the line where it starts"
         );
+    }
+    if message == "trailing characters" {
+        let column = error.column();
+        return format!("{message} at column {column}: expected LF or CRLF after each object");
     }
     if !error.is_data() {
         return format!("malformed JSON at column {}: {message}", error.column());
