@@ -73,8 +73,12 @@ impl Progress {
         self.steps[step as usize].has_origin = true;
     }
 
-    /// Counts an execution that an earlier coordinator of the job recorded.
+    /// Counts an execution that an earlier coordinator of the job recorded. While the value of a
+    /// demand is unknown, the computation hash stands for the resolved key.
     fn restore_charge(&mut self, step: StepIndex, record: &StepRecord) {
+        if self.steps[step as usize].is_charged {
+            return;
+        }
         let key = self.compute_resolved_key(step).unwrap_or(self.hashes[step as usize]);
         let module = self.graph.get_edges(step).first().and_then(|edge| self.find_hash(*edge));
         self.steps[step as usize].is_charged = true;
@@ -138,6 +142,9 @@ impl Progress {
 
     fn handle_finished_step(&mut self, node: NodeIndex, step: StepIndex, finished: FinishedStep) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
+        if self.steps[step as usize].is_charged {
+            self.ledger.rename_key(self.hashes[step as usize].get_prefix(), key_prefix);
+        }
         for charge in &finished.charges {
             self.ledger.add_charge(*charge);
         }
@@ -427,6 +434,67 @@ impl Progress {
         if self.steps[step as usize].check.take().is_some() {
             self.pending_check_count -= 1;
             self.exclusions.remove(&step);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PlacementPolicy, RunContext};
+    use hashfold_model::{GraphBuilder, JobId, Limits, Object, TenantId, Usage};
+    use std::sync::Arc;
+
+    /// A new coordinator can miss a demand's record, if its replica is unreachable.
+    #[test]
+    fn step_restored_before_its_demand_is_charged_once() {
+        let mut builder = GraphBuilder::default();
+        let module = Edge::Object(builder.add_literal("module".into()));
+        let operation = Operation::Apply(Default::default());
+        let first = builder.add_step(&operation, &[module], Limits::default()).unwrap();
+        let second =
+            builder.add_step(&operation, &[Edge::Strict(first)], Limits::default()).unwrap();
+        let (graph, hashes) = builder.finish();
+        let context = RunContext {
+            job: JobId(Default::default()),
+            tenant: TenantId(0),
+            depth: 0,
+            executes_twice: false,
+            thunk_limit: 0,
+            thunk_holders: NodeList::new(),
+        };
+        let outcome = Outcome::Value(Object::from_blob("value").handle());
+        let record = StepRecord {
+            evidence: smallvec![Evidence { outcome, node: 0 }],
+            claims: smallvec![context.job],
+            ..StepRecord::default()
+        };
+        let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
+
+        for is_reported in [false, true] {
+            let (graph, hashes, options) =
+                (graph.clone(), hashes.clone(), (0, PlacementPolicy::default(), 0));
+            let mut progress = Progress::new(graph, hashes, vec![second], context.clone(), options);
+            progress.apply_record(second, &record, false);
+            progress.apply_record(first, &record, false);
+            if is_reported {
+                let key_prefix = progress.compute_resolved_key(second).unwrap().get_prefix();
+                let charge = Charge { key_prefix, procedure_prefix: 0, usage: Usage::default() };
+                let finished = FinishedStep {
+                    key_prefix,
+                    outcome,
+                    holders: smallvec![0],
+                    executor: 0,
+                    was_executed: true,
+                    charges: smallvec![charge],
+                    diagnostic: String::new(),
+                };
+                progress.handle_finished_step(0, second, finished);
+            } else {
+                progress.apply_record(second, &record, false);
+            }
+            assert_eq!(progress.ledger().execution_count(), 2, "is_reported = {is_reported}");
+            assert_eq!(progress.ledger().price(), 2, "is_reported = {is_reported}");
         }
     }
 }
