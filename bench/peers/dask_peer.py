@@ -33,7 +33,7 @@ LOOPBACK_OPTIONS = ["--host", "127.0.0.1", "--no-dashboard", "--dashboard-addres
 POLL_INTERVAL_SECONDS = 0.1
 
 
-def start_cluster(configuration: dict[str, Any]) -> Client:
+def start_cluster(configuration: dict[str, Any], worker_count: int, thread_count: int) -> Client:
     """The processes end with the PID namespace of `run_isolated.sh`."""
     workload.require_isolation()
     dask.config.set(configuration)
@@ -46,11 +46,11 @@ def start_cluster(configuration: dict[str, Any]) -> Client:
         subprocess.Popen(command + LOOPBACK_OPTIONS, env=environment)
 
     start_process("distributed.cli.dask_scheduler", "--port=8786")
-    for index in range(workload.NODE_COUNT):
-        options = [f"--nthreads={workload.SLOT_COUNT}", "--no-nanny", "--memory-limit=0"]
+    for index in range(worker_count):
+        options = [f"--nthreads={thread_count}", "--no-nanny", "--memory-limit=0"]
         start_process("distributed.cli.dask_worker", f"--name=node{index}", *options)
     client = Client(scheduler_file=scheduler_file, direct_to_workers=True, timeout=60)
-    client.wait_for_workers(workload.NODE_COUNT)
+    client.wait_for_workers(worker_count)
     client.run_on_scheduler(lambda: gc.disable())
     client.run(lambda: gc.set_threshold(100_000, 50, 100))
     return client
@@ -63,7 +63,9 @@ def select_worker(index: int) -> list[str]:
 class DaskPeer:
     def __init__(self, forces_locality: bool) -> None:
         locality = LOCALITY_CONFIGURATION if forces_locality else {}
-        self.client = start_cluster(CONFIGURATION | locality)
+        self.client = start_cluster(
+            CONFIGURATION | locality, workload.NODE_COUNT, workload.SLOT_COUNT
+        )
         self.graph: dict[Any, Task] = {}
         self.task_numbers = itertools.count()
 

@@ -1,6 +1,7 @@
 """A tuned Ray cluster with one raylet and object store for each node."""
 
 import functools
+import logging
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -50,7 +51,7 @@ class RayPeer:
             address=cluster.address,
             _node_ip_address="127.0.0.1",
             log_to_driver=False,
-            logging_level="ERROR",
+            logging_level=logging.ERROR,
         )
 
     def submit_round_robin(self, function: Function, calls: Sequence[tuple[Any, ...]]) -> list[Any]:

@@ -1,0 +1,45 @@
+"""Deterministic, memoized serverless compute, with lazy xarray datasets. See `docs/python.md`."""
+
+from hashfold.arrays.analysis import fit_trend, regrid_array
+from hashfold.arrays.dataset import open_dataset
+from hashfold.arrays.kernels import KERNELS_HASH, pin_kernels
+from hashfold.arrays.manager import build_graph
+from hashfold.client import Client, Job, JobStatus, Result
+from hashfold.cluster import LocalCluster
+from hashfold.errors import (
+    DeterminismFaultError,
+    HashfoldError,
+    InvalidInputError,
+    JobCancelledError,
+    StepError,
+    StepFailedError,
+    UnavailableError,
+    UnsupportedFormatError,
+    UnsupportedOperationError,
+)
+from hashfold.graph import Graph, Node
+
+__all__ = [
+    "KERNELS_HASH",
+    "Client",
+    "DeterminismFaultError",
+    "Graph",
+    "HashfoldError",
+    "InvalidInputError",
+    "Job",
+    "JobCancelledError",
+    "JobStatus",
+    "LocalCluster",
+    "Node",
+    "Result",
+    "StepError",
+    "StepFailedError",
+    "UnavailableError",
+    "UnsupportedFormatError",
+    "UnsupportedOperationError",
+    "build_graph",
+    "fit_trend",
+    "open_dataset",
+    "pin_kernels",
+    "regrid_array",
+]

@@ -1,0 +1,8 @@
+"""Lazy arrays for xarray, from the outside in:
+
+- `dataset` opens files, which `netcdf` and `zarr_store` index as chunk byte ranges;
+- `array` and `functions` record NumPy calls as the `expressions` of an array;
+- `planner` cuts each reduction into `blocks`, and adds one step for each to a graph;
+- `lowering` writes a step's program for the kernels in `procedures/arrays`;
+- `manager` lets xarray compute the arrays.
+"""

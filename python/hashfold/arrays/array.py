@@ -1,0 +1,191 @@
+"""The array type that xarray wraps. NumPy's protocols turn every operation into an expression."""
+
+import math
+import sys
+from collections.abc import Callable
+from typing import Any, NoReturn, Self, TypeVar
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from numpy.typing import DTypeLike, NDArray
+
+from hashfold.arrays import views
+from hashfold.arrays.expressions import Constant, Elementwise, Expression
+from hashfold.arrays.planner import Plan
+from hashfold.client import Client, get_default_client
+from hashfold.errors import UnsupportedOperationError
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# The implementations of NumPy's functions and ufuncs, which `functions` and `reductions` register.
+IMPLEMENTATIONS: dict[object, Callable[..., Any]] = {}
+
+
+def refuse_operation(description: str, advice: str = "") -> NoReturn:
+    raise UnsupportedOperationError(
+        f"{description} cannot run on the cluster. {advice}docs/python.md lists the lazy "
+        "operations; call .compute() first to run others on this machine."
+    )
+
+
+def is_explicit_conversion() -> bool:
+    """Whether `__array__` was reached from user code that reads xarray's `values` property.
+
+    xarray and other libraries also convert implicitly, which would move the work to the client.
+    """
+    frame: Any = sys._getframe(2)
+    function_name = None
+    while frame is not None and frame.f_globals.get("__name__", "").startswith("xarray."):
+        frame, function_name = frame.f_back, frame.f_code.co_name
+    return function_name == "values"
+
+
+def delegate_to(function: Callable[..., Any]) -> Callable[..., Any]:
+    return lambda self, *arguments, **options: function(self, *arguments, **options)
+
+
+class LazyArray(NDArrayOperatorsMixin):
+    """An immutable array whose values the cluster computes on request."""
+
+    def __init__(self, expression: Expression) -> None:
+        self.expression = expression
+        self.shape = expression.shape
+        self.dtype = expression.dtype
+        self.ndim = len(self.shape)
+        self.size = math.prod(self.shape)
+
+    @property
+    def chunks(self) -> tuple[tuple[int, ...], ...]:
+        return tuple(tuple(np.diff(axis).tolist()) for axis in self.expression.boundaries)
+
+    def __repr__(self) -> str:
+        block_count = math.prod(len(axis) - 1 for axis in self.expression.boundaries)
+        return f"hashfold.LazyArray<shape={self.shape}, dtype={self.dtype}, blocks={block_count}>"
+
+    def _repr_inline_(self, _max_width: int) -> str:
+        return "hashfold.LazyArray"
+
+    def compute(self, client: Client | None = None) -> NDArray[Any]:
+        client = client or get_default_client()
+        return Plan([self.expression], client).compute_arrays(client)[0]
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        # Nothing is left to compute on a single value.
+        if self.size > 1 and not is_explicit_conversion():
+            refuse_operation("An operation that converts a lazy array to NumPy")
+        return np.asarray(self.compute(), dtype)
+
+    def __bool__(self) -> bool:
+        return bool(self.item())
+
+    def __float__(self) -> float:
+        return float(self.item())
+
+    def __int__(self) -> int:
+        return int(self.item())
+
+    def item(self) -> Any:
+        if self.size != 1:
+            raise ValueError(f"an array of shape {self.shape} is not a single value")
+        return self.compute().item()
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError("a zero-dimensional array has no length")
+        return self.shape[0]
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *operands: Any, **options: Any) -> Any:
+        # xarray objects unwrap themselves, and call the ufunc again.
+        if any(hasattr(operand, "dims") for operand in operands):
+            return NotImplemented
+        if method != "__call__" or options or ufunc not in IMPLEMENTATIONS:
+            details = "" if method == "__call__" else f".{method}"
+            refuse_operation(f"numpy.{ufunc.__name__}{details}({', '.join(['...', *options])})")
+        return IMPLEMENTATIONS[ufunc](*operands)
+
+    def __array_function__(
+        self, function: Callable[..., Any], _types: Any, arguments: Any, options: Any
+    ) -> Any:
+        if function not in IMPLEMENTATIONS:
+            refuse_operation(f"{function.__module__}.{function.__name__}")
+        return IMPLEMENTATIONS[function](*arguments, **options)
+
+    def _update_in_place(self, ufunc: np.ufunc, other: Any) -> Any:
+        return ufunc(self, other).astype(self.dtype, casting="same_kind")
+
+    def __iadd__(self, other: Any) -> Any:
+        return self._update_in_place(np.add, other)
+
+    def __isub__(self, other: Any) -> Any:
+        return self._update_in_place(np.subtract, other)
+
+    def __imul__(self, other: Any) -> Any:
+        return self._update_in_place(np.multiply, other)
+
+    def __itruediv__(self, other: Any) -> Any:
+        return self._update_in_place(np.divide, other)
+
+    def __getitem__(self, key: Any) -> "LazyArray":
+        key = key if isinstance(key, tuple) else (key,)
+        if any(isinstance(item, LazyArray) for item in key):
+            advice = (
+                "Use .where() to mask, and hashfold.fit_trend for polyfit with missing values. "
+            )
+            refuse_operation("Indexing by a lazy array", advice)
+        return LazyArray(views.index_axes(self.expression, key))
+
+    def __setitem__(self, _key: Any, _value: Any) -> None:
+        refuse_operation("Assignment to elements", "Use .where() instead. ")
+
+    def astype(self, dtype: DTypeLike, *, casting: Any = "unsafe", **_layout: Any) -> "LazyArray":
+        dtype = np.dtype(dtype)
+        if not np.can_cast(self.dtype, dtype, casting):
+            raise TypeError(f"cannot cast {self.dtype} to {dtype} with casting={casting!r}")
+        return (
+            self if dtype == self.dtype else LazyArray(Elementwise(None, [self.expression], dtype))
+        )
+
+    def reshape(self, *shape: Any) -> "LazyArray":
+        return LazyArray(views.reshape_axes(self.expression, np.ravel(shape).astype(int).tolist()))
+
+    def transpose(self, *axes: Any) -> "LazyArray":
+        order = np.ravel(axes).astype(int).tolist() if axes else range(self.ndim)[::-1]
+        return LazyArray(views.transpose_axes(self.expression, order))
+
+    def copy(self) -> Self:
+        return self
+
+    def __deepcopy__(self, _memo: Any) -> Self:
+        return self
+
+    @property
+    def real(self) -> Self:
+        return self
+
+    @property
+    def imag(self) -> "LazyArray":
+        return convert_to_lazy(np.broadcast_to(np.zeros((), self.dtype), self.shape))
+
+    all = delegate_to(np.all)
+    any = delegate_to(np.any)
+    clip = delegate_to(np.clip)
+    max = delegate_to(np.max)
+    mean = delegate_to(np.mean)
+    min = delegate_to(np.min)
+    ravel = delegate_to(np.ravel)
+    round = delegate_to(np.round)
+    sum = delegate_to(np.sum)
+
+
+def convert_to_lazy(value: Any, dtype: DTypeLike | None = None) -> LazyArray:
+    if isinstance(value, LazyArray):
+        return value if dtype is None else value.astype(dtype)
+    return LazyArray(Constant(np.asarray(value, dtype)))
+
+
+def register_function(*functions: object) -> Callable[[Function], Function]:
+    def register(implementation: Function) -> Function:
+        IMPLEMENTATIONS.update(dict.fromkeys(functions, implementation))
+        return implementation
+
+    return register

@@ -1,0 +1,184 @@
+"""The immutable expressions that lazy arrays record.
+
+All indexing, reshaping, broadcasting and windowing is one expression, `View`, which maps each
+position to a position of its operand. Lowering composes these maps down to the stored chunks, so a
+step reads only the chunks that it needs, and no view is ever materialized.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hashfold.arrays import blocks
+from hashfold.arrays.blocks import Boundaries, Index
+from hashfold.arrays.storage import StoredArray
+from hashfold.errors import UnsupportedOperationError
+
+# A variant of `Reducer` in `procedures/arrays/src/program.rs`.
+Reducer: TypeAlias = str | dict[str, Any]
+
+
+def is_supported_dtype(dtype: np.dtype[Any]) -> bool:
+    return dtype.kind in "biu" or (dtype.kind == "f" and dtype.itemsize in (4, 8))
+
+
+class Expression:
+    """The base class. `boundaries` are the blocks that can be read independently.
+
+    `origins` identifies the stored data that the expression reads. Reductions with equal origins
+    share their steps, so a weighted mean's two sums decode each chunk once.
+    """
+
+    def __init__(
+        self,
+        boundaries: Boundaries,
+        dtype: np.dtype[Any],
+        operands: Sequence["Expression"] = (),
+        *,
+        is_origin: bool = False,
+    ) -> None:
+        if not is_supported_dtype(dtype):
+            raise UnsupportedOperationError(f"lazy arrays do not support dtype {dtype}")
+        self.boundaries = boundaries
+        self.shape = tuple(int(axis[-1]) for axis in boundaries)
+        self.dtype = dtype.newbyteorder("=")
+        self.operands = tuple(operands)
+        self.reads_files: bool = any(operand.reads_files for operand in operands)
+        self.origins: frozenset[object] = (
+            frozenset([object()])
+            if is_origin
+            else frozenset().union(*(item.origins for item in operands))
+        )
+
+
+class Constant(Expression):
+    """A NumPy array. `values` has length 1 on the axes that it was broadcast along."""
+
+    def __init__(self, values: NDArray[Any]) -> None:
+        super().__init__(tuple(np.array([0, length]) for length in values.shape), values.dtype)
+        key = tuple(slice(0, 1) if stride == 0 else slice(None) for stride in values.strides)
+        self.values = np.array(values[key], self.dtype)
+
+
+class Source(Expression):
+    """An array in files, before any CF decoding."""
+
+    def __init__(self, stored: StoredArray) -> None:
+        boundaries = blocks.group_chunks(stored.shape, stored.chunk_shape)
+        super().__init__(boundaries, stored.encoding.dtype, is_origin=True)
+        self.reads_files = True
+        self.stored = stored
+        self.chunk_boundaries = tuple(
+            np.arange(math.ceil(length / chunk_length) + 1) * chunk_length
+            for length, chunk_length in zip(stored.shape, stored.chunk_shape, strict=True)
+        )
+
+
+class Elementwise(Expression):
+    """A kernel operator on operands that broadcast together, or a cast if `operator` is `None`."""
+
+    def __init__(
+        self, operator: str | None, operands: Sequence[Expression], dtype: np.dtype[Any]
+    ) -> None:
+        shape = np.broadcast_shapes(*(operand.shape for operand in operands))
+        boundaries = tuple(
+            blocks.unite_boundaries(
+                shape[axis],
+                (item.boundaries[axis] for item in operands if len(item.shape) >= -axis),
+            )
+            for axis in range(-len(shape), 0)
+        )
+        super().__init__(boundaries, dtype, operands)
+        self.operator = operator
+
+
+class View(Expression):
+    """`operand[keys]`, with one key for each of its axes. Every key broadcasts to `shape` and has
+    as many dimensions."""
+
+    def __init__(
+        self,
+        operand: Expression,
+        keys: Sequence[Index],
+        shape: Sequence[int],
+        boundaries: Boundaries | None = None,
+    ) -> None:
+        if boundaries is None:
+            candidates: list[list[Index]] = [[] for _ in shape]
+            for key, operand_boundaries in zip(keys, operand.boundaries, strict=True):
+                if key.size > 1 and len(operand_boundaries) > 2:
+                    # A window's key varies along two axes. Its last element decides its block.
+                    axis = next(axis for axis, length in enumerate(key.shape) if length > 1)
+                    line = key.reshape(key.shape[axis], -1)[:, -1]
+                    candidates[axis].append(blocks.select_boundaries(operand_boundaries, line))
+            boundaries = tuple(map(blocks.unite_boundaries, shape, candidates))
+        is_selection = any(
+            key.size < length for key, length in zip(keys, operand.shape, strict=True)
+        )
+        super().__init__(
+            boundaries, operand.dtype, [operand], is_origin=is_selection and bool(operand.origins)
+        )
+        self.keys = tuple(keys)
+
+
+class Concatenation(Expression):
+    """Operands of one dtype, none of which is empty along `axis`."""
+
+    def __init__(self, operands: Sequence[Expression], axis: int) -> None:
+        self.axis = axis
+        self.offsets = np.cumsum([0, *(operand.shape[axis] for operand in operands)])
+        starts = [
+            item.boundaries[axis][:-1] + offset
+            for item, offset in zip(operands, self.offsets, strict=False)
+        ]
+        boundaries = tuple(
+            np.concatenate([*starts, self.offsets[-1:]])
+            if index == axis
+            else blocks.unite_boundaries(length, (item.boundaries[index] for item in operands))
+            for index, length in enumerate(operands[0].shape)
+        )
+        super().__init__(boundaries, operands[0].dtype, operands)
+
+
+class Reduction(Expression):
+    """The only expression that steps compute, one *tile* for each of its own blocks.
+
+    A reduced axis is kept with length 1, except that the last axis holds a quantile's
+    probabilities. `input_boundaries` cuts the operand into one step for each block.
+    """
+
+    def __init__(
+        self,
+        operand: Expression,
+        axes: Sequence[int],
+        reducer: Reducer,
+        dtype: np.dtype[Any],
+        input_boundaries: Boundaries | None = None,
+    ) -> None:
+        self.axes = tuple(sorted(axes))
+        self.reducer = reducer
+        self.input_boundaries = (
+            plan_blocks(operand, self.axes) if input_boundaries is None else input_boundaries
+        )
+        boundaries = [
+            np.array([0, 1]) if axis in self.axes else axis_boundaries
+            for axis, axis_boundaries in enumerate(self.input_boundaries)
+        ]
+        if isinstance(reducer, dict) and "quantiles" in reducer:
+            boundaries[-1] = np.array([0, len(reducer["quantiles"])])
+        super().__init__(tuple(boundaries), dtype, [operand], is_origin=True)
+        self.reads_files = False
+
+
+def plan_blocks(operand: Expression, reduced_axes: Sequence[int]) -> Boundaries:
+    """Blocks of files are never merged, so a step reads one file where it is stored."""
+    boundaries = (
+        operand.boundaries if operand.reads_files else blocks.coalesce_blocks(operand.boundaries)
+    )
+    kept_axes = [axis for axis in range(len(boundaries)) if axis not in reduced_axes]
+    all_axes = [*kept_axes, *reduced_axes]
+    boundaries = blocks.split_blocks(boundaries, kept_axes, kept_axes, blocks.MAX_BLOCK_RESULTS)
+    return blocks.split_blocks(boundaries, all_axes, all_axes, blocks.MAX_BLOCK_ELEMENTS)

@@ -1,0 +1,205 @@
+"""NumPy's elementwise and shape functions on lazy arrays, with NumPy's result dtypes."""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from hashfold.arrays import views
+from hashfold.arrays.array import (
+    IMPLEMENTATIONS,
+    LazyArray,
+    convert_to_lazy,
+    refuse_operation,
+    register_function,
+)
+from hashfold.arrays.expressions import Elementwise
+
+FLOAT64 = np.dtype(np.float64)
+# The operators of `procedures/arrays/src/operators.rs` whose result needs no rounding to its dtype.
+EXACT_OPERATORS = """ceil equal floor fmax fmin greater greater_equal isfinite isinf isnan less
+    less_equal logical_and logical_not logical_or logical_xor maximum minimum not_equal rint sign
+    trunc""".split()  # noqa: SIM905
+ROUNDED_OPERATORS = """absolute add arccos arcsin arctan arctan2 cos divide exp floor_divide hypot
+    log log10 multiply negative power remainder sin sqrt subtract tan tanh""".split()  # noqa: SIM905
+
+
+def is_weak_scalar(value: Any) -> bool:
+    """Python numbers adopt the dtype of the other operand."""
+    return type(value) in (int, float)
+
+
+def get_operand_type(value: Any) -> Any:
+    if is_weak_scalar(value):
+        return type(value)
+    return value.dtype if isinstance(value, LazyArray) else np.asarray(value).dtype
+
+
+def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
+    *dtypes, result_dtype = ufunc.resolve_dtypes((*map(get_operand_type, operands), None))
+    expressions = [convert_to_lazy(*pair).expression for pair in zip(operands, dtypes, strict=True)]
+    # Rounding an f64 result of + - * / or sqrt to f32 gives exactly the f32 operation's result.
+    dtype = result_dtype if ufunc.__name__ in EXACT_OPERATORS else FLOAT64
+    return LazyArray(Elementwise(ufunc.__name__, expressions, dtype)).astype(result_dtype)
+
+
+def apply_bitwise(logical_ufunc: np.ufunc, *operands: Any) -> LazyArray:
+    if any(get_operand_type(operand) != np.dtype(bool) for operand in operands):
+        refuse_operation("A bitwise operation on integers")
+    return apply_ufunc(logical_ufunc, *operands)
+
+
+for _name in EXACT_OPERATORS + ROUNDED_OPERATORS:
+    IMPLEMENTATIONS[getattr(np, _name)] = functools.partial(apply_ufunc, getattr(np, _name))
+
+IMPLEMENTATIONS.update(
+    {
+        np.bitwise_and: functools.partial(apply_bitwise, np.logical_and),
+        np.bitwise_or: functools.partial(apply_bitwise, np.logical_or),
+        np.bitwise_xor: functools.partial(apply_bitwise, np.logical_xor),
+        np.invert: functools.partial(apply_bitwise, np.logical_not),
+        np.fabs: np.absolute,
+        np.positive: convert_to_lazy,
+        np.square: lambda array: array * array,
+        np.deg2rad: lambda array: array * (math.pi / 180),
+        np.radians: np.deg2rad,
+        np.rad2deg: lambda array: array * (180 / math.pi),
+        np.degrees: np.rad2deg,
+        np.shape: lambda array: array.shape,
+        np.ndim: lambda array: array.ndim,
+        np.real: convert_to_lazy,
+        np.copy: convert_to_lazy,
+        np.ravel: lambda array: array.reshape(-1),
+        np.reshape: lambda array, shape: array.reshape(shape),
+        np.astype: LazyArray.astype,
+    }
+)
+
+
+@register_function(np.power)
+def raise_to_power(base: Any, exponent: Any) -> LazyArray:
+    result = apply_ufunc(np.power, base, exponent)
+    if is_weak_scalar(exponent) and exponent in (2, 0.5):
+        base = base.astype(result.dtype)
+        return apply_ufunc(np.multiply, base, base) if exponent == 2 else apply_ufunc(np.sqrt, base)
+    return result
+
+
+@register_function(np.result_type)
+def find_result_type(*values: Any) -> np.dtype[Any]:
+    return np.result_type(*(item.dtype if isinstance(item, LazyArray) else item for item in values))
+
+
+@register_function(np.where)
+def choose_elements(condition: Any, *choices: Any) -> LazyArray:
+    if len(choices) != 2:
+        refuse_operation("numpy.where without values")
+    dtype = find_result_type(*choices)
+    operands = [convert_to_lazy(condition), *(convert_to_lazy(item, dtype) for item in choices)]
+    return LazyArray(Elementwise("where", [operand.expression for operand in operands], dtype))
+
+
+@register_function(np.clip)
+def clip_elements(array: Any, min: Any = None, max: Any = None) -> Any:
+    array = array if min is None else np.maximum(array, min)
+    return array if max is None else np.minimum(array, max)
+
+
+@register_function(np.round, np.around)
+def round_elements(array: LazyArray, decimals: int = 0) -> Any:
+    if decimals < 0:
+        return (np.rint(array / 10.0**-decimals) * 10.0**-decimals).astype(array.dtype)
+    return np.rint(array * 10.0**decimals) / 10.0**decimals if array.dtype.kind == "f" else array
+
+
+@register_function(np.full_like)
+def create_filled(
+    array: LazyArray, fill_value: Any, dtype: DTypeLike | None = None, *, shape: Any = None
+) -> LazyArray:
+    value = np.asarray(fill_value, dtype or array.dtype)
+    return convert_to_lazy(np.broadcast_to(value, array.shape if shape is None else shape))
+
+
+IMPLEMENTATIONS[np.zeros_like] = functools.partial(create_filled, fill_value=0)
+IMPLEMENTATIONS[np.ones_like] = functools.partial(create_filled, fill_value=1)
+
+
+@register_function(np.transpose)
+def transpose_array(array: LazyArray, axes: Sequence[int] | None = None) -> LazyArray:
+    return array.transpose() if axes is None else array.transpose(axes)
+
+
+@register_function(np.moveaxis)
+def move_axes(array: LazyArray, source: Any, destination: Any) -> LazyArray:
+    sources = normalize_axis_tuple(source, array.ndim)
+    order = [axis for axis in range(array.ndim) if axis not in sources]
+    for target, axis in sorted(
+        zip(normalize_axis_tuple(destination, array.ndim), sources, strict=True)
+    ):
+        order.insert(target, axis)
+    return array.transpose(order)
+
+
+@register_function(np.broadcast_to)
+def broadcast_array(array: LazyArray, shape: Sequence[int]) -> LazyArray:
+    return LazyArray(views.broadcast_axes(array.expression, shape))
+
+
+@register_function(np.expand_dims)
+def insert_axes(array: LazyArray, axis: Any) -> LazyArray:
+    return array.reshape(np.expand_dims(np.broadcast_to(0, array.shape), axis).shape)
+
+
+@register_function(np.squeeze)
+def remove_axes(array: LazyArray, axis: Any = None) -> LazyArray:
+    return array.reshape(np.squeeze(np.broadcast_to(0, array.shape), axis).shape)
+
+
+@register_function(np.concatenate)
+def concatenate_arrays(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
+    dtype = np.result_type(*{array.dtype for array in arrays})
+    operands = [convert_to_lazy(array, dtype).expression for array in arrays]
+    return LazyArray(views.concatenate_expressions(operands, axis))
+
+
+@register_function(np.stack)
+def stack_arrays(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
+    return concatenate_arrays([np.expand_dims(array, axis) for array in arrays], axis)
+
+
+@register_function(np.pad)
+def pad_array(
+    array: LazyArray, pad_width: Any, mode: str = "constant", constant_values: Any = 0
+) -> LazyArray:
+    if mode not in ("constant", "edge", "wrap", "reflect", "symmetric"):
+        refuse_operation(f"Padding with mode={mode!r}")
+    widths = np.broadcast_to(pad_width, (array.ndim, 2)).tolist()
+    values = np.broadcast_to(constant_values, (array.ndim, 2))
+    for axis in (axis for axis in range(array.ndim) if any(widths[axis])):
+        if mode == "constant":
+            before, after = (
+                create_filled(
+                    array, value, shape=(*array.shape[:axis], width, *array.shape[axis + 1 :])
+                )
+                for width, value in zip(widths[axis], values[axis], strict=True)
+            )
+            array = concatenate_arrays([before, array, after], axis)
+        else:
+            indexes = np.pad(np.arange(array.shape[axis]), widths[axis], mode)  # type: ignore[call-overload]
+            array = array[(slice(None),) * axis + (indexes,)]
+    return array
+
+
+@register_function(np.lib.stride_tricks.sliding_window_view)
+def slide_windows(array: LazyArray, window_shape: Any, axis: Any = None) -> LazyArray:
+    axes = normalize_axis_tuple(
+        range(array.ndim) if axis is None else axis, array.ndim, allow_duplicate=True
+    )
+    expression = array.expression
+    for window_axis, length in zip(axes, np.ravel(window_shape).tolist(), strict=True):
+        expression = views.slide_window(expression, window_axis, length)
+    return LazyArray(expression)

@@ -1,0 +1,109 @@
+"""The entry point through which xarray computes and rechunks lazy arrays."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
+
+from hashfold.arrays import blocks, reductions, views  # noqa: F401 (registers the reductions)
+from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.planner import Plan
+from hashfold.client import Client, get_default_client
+from hashfold.graph import Graph
+
+
+def parse_chunks(length: int, request: Any, current: blocks.Index) -> blocks.Index:
+    """`request` is a block length, all block lengths, -1 for one block, or `None` or "auto"."""
+    if request is None or request == "auto":
+        return current
+    if isinstance(request, int | np.integer) and (request > 0 or request == -1):
+        return blocks.create_boundaries(length, length if request == -1 else int(request))
+    if isinstance(request, tuple | list) and sum(request) == length and min(request, default=0) > 0:
+        return np.cumsum([0, *request])
+    raise ValueError(f"chunks={request!r} is invalid for an axis of length {length}")
+
+
+class ChunkManager(ChunkManagerEntrypoint[Any]):
+    def __init__(self) -> None:
+        self.array_cls = LazyArray
+
+    def chunks(self, data: LazyArray) -> tuple[tuple[int, ...], ...]:
+        return data.chunks
+
+    def normalize_chunks(self, chunks: Any, shape: Any = None, *_: Any, **__: Any) -> Any:
+        return self.rechunk(convert_to_lazy(np.broadcast_to(0, shape)), chunks).chunks
+
+    def from_array(self, data: Any, chunks: Any, **_: Any) -> LazyArray:
+        return self.rechunk(convert_to_lazy(data), chunks)
+
+    def rechunk(self, data: LazyArray, chunks: Any, **_: Any) -> LazyArray:
+        """Sets the blocks that later steps work on. It moves no data by itself."""
+        if not isinstance(chunks, Mapping):
+            chunks = dict(
+                enumerate(chunks if isinstance(chunks, tuple | list) else [chunks] * data.ndim)
+            )
+        boundaries = tuple(
+            parse_chunks(data.shape[axis], chunks.get(axis), current)
+            for axis, current in enumerate(data.expression.boundaries)
+        )
+        return LazyArray(views.map_axes(data.expression, range(data.ndim), data.shape, boundaries))
+
+    def compute(self, *data: Any, client: Client | None = None) -> tuple[Any, ...]:
+        client = client or get_default_client()
+        expressions = [item.expression for item in data if isinstance(item, LazyArray)]
+        arrays = iter(Plan(expressions, client).compute_arrays(client))
+        return tuple(next(arrays) if isinstance(item, LazyArray) else item for item in data)
+
+    def persist(self, *data: Any, **_: Any) -> tuple[Any, ...]:
+        """Every step is memoized anyway."""
+        return data
+
+    def store(self, sources: Any, targets: Any, *, regions: Any = None, **_: Any) -> None:
+        """Lets `to_netcdf` and `to_zarr` write computed results."""
+        for values, target, region in zip(
+            self.compute(*sources), targets, regions or [None] * len(targets), strict=True
+        ):
+            target[region or ...] = values
+
+    def apply_gufunc(
+        self,
+        func: Callable[..., Any],
+        signature: str,
+        *args: Any,
+        vectorize: bool | None = None,
+        **_: Any,
+    ) -> Any:
+        """`func` is traced on the lazy arrays, so it works if it consists of lazy operations."""
+        if vectorize:
+            refuse_operation("A vectorized Python function")
+        return func(*args)
+
+    def map_blocks(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
+        refuse_operation(f"The Python function {func!r}")
+
+    def blockwise(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
+        refuse_operation(f"The Python function {func!r}")
+
+    def reduction(self, arr: Any, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
+        refuse_operation(f"The Python function {func!r}")
+
+    def scan(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
+        refuse_operation(f"The Python function {func!r}")
+
+
+def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = None) -> Graph:
+    """The graph that `.compute()` would run, to submit, price or write to a file.
+
+    Once it has run, computing the same objects only downloads its results. `client` is used only to
+    store files from an object store.
+    """
+    datasets = [
+        item.to_dataset(name=item.name or "") if isinstance(item, xr.DataArray) else item
+        for item in objects
+    ]
+    arrays: list[Any] = [
+        variable._data for dataset in datasets for variable in dataset.variables.values()
+    ]
+    return Plan([item.expression for item in arrays if isinstance(item, LazyArray)], client).graph

@@ -1,0 +1,247 @@
+"""NumPy's reductions on lazy arrays. No result depends on how its operand is chunked."""
+
+import functools
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from hashfold.arrays import blocks, views
+from hashfold.arrays.array import (
+    IMPLEMENTATIONS,
+    LazyArray,
+    convert_to_lazy,
+    refuse_operation,
+    register_function,
+)
+from hashfold.arrays.expressions import Expression, Reducer, Reduction
+from hashfold.arrays.functions import FLOAT64, choose_elements, move_axes
+from hashfold.arrays.lowering import format_number
+
+# A quantile step holds 8 bytes for each sample of each of its results.
+QUANTILE_BLOCK_ELEMENTS = 1 << 23
+MAX_QUANTILE_SAMPLES = 1 << 26
+# The most blocks that one stage of a rechunking merges, which bounds its selections a step.
+RECHUNK_FAN_IN = 32
+
+Axes = tuple[int, ...]
+# Returns the reduced axes with length 1.
+Implementation = Callable[..., Any]
+
+
+def register_reduction(
+    function: object, skipping_function: object
+) -> Callable[[Implementation], Implementation]:
+    """Registers both NumPy variants, and handles their `axis`, `keepdims` and `out`."""
+
+    def register(implementation: Implementation) -> Implementation:
+        def reduce(
+            skips_nan: bool,
+            array: LazyArray,
+            axis: Any = None,
+            *,
+            keepdims: bool = False,
+            out: None = None,
+            **options: Any,
+        ) -> Any:
+            if out is not None or "where" in options or "initial" in options:
+                refuse_operation("A reduction with `out`, `where` or `initial`")
+            axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
+            result = implementation(array, axes, skips_nan, **options)
+            return result if keepdims else np.squeeze(result, axes)
+
+        IMPLEMENTATIONS[skipping_function] = functools.partial(reduce, True)
+        IMPLEMENTATIONS[function] = functools.partial(reduce, False)
+        return implementation
+
+    return register
+
+
+def reduce_axes(array: LazyArray, axes: Axes, reducer: Reducer, dtype: DTypeLike) -> LazyArray:
+    return LazyArray(Reduction(array.expression, axes, reducer, np.dtype(dtype)))
+
+
+def get_float_dtype(array: LazyArray, dtype: DTypeLike | None) -> DTypeLike:
+    return dtype or (array.dtype if array.dtype.kind == "f" else FLOAT64)
+
+
+@register_reduction(np.sum, np.nansum)
+def compute_sum(
+    array: LazyArray, axes: Axes, skips_nan: bool, dtype: DTypeLike | None = None
+) -> LazyArray:
+    dtype = dtype or np.zeros(0, array.dtype).sum().dtype
+    return reduce_axes(array.astype(dtype), axes, {"sum": {"skips_nan": skips_nan}}, dtype)
+
+
+@register_reduction(np.mean, np.nanmean)
+def compute_mean(
+    array: LazyArray, axes: Axes, skips_nan: bool, dtype: DTypeLike | None = None
+) -> LazyArray:
+    return reduce_axes(
+        array, axes, {"mean": {"skips_nan": skips_nan}}, get_float_dtype(array, dtype)
+    )
+
+
+@register_reduction(np.var, np.nanvar)
+def compute_variance(
+    array: LazyArray, axes: Axes, skips_nan: bool, dtype: DTypeLike | None = None, ddof: float = 0
+) -> Any:
+    """Two passes, since subtracting the squared mean from the mean square cancels."""
+    deviations = array.astype(FLOAT64) - compute_mean(array, axes, skips_nan, FLOAT64)
+    is_counted = ~np.isnan(array) if skips_nan else np.ones_like(array, dtype=bool)
+    squares = compute_sum(choose_elements(is_counted, deviations * deviations, 0), axes, False)
+    divisor = compute_sum(convert_to_lazy(is_counted), axes, False, FLOAT64) - ddof
+    return choose_elements(divisor > 0, squares / divisor, np.nan).astype(
+        get_float_dtype(array, dtype)
+    )
+
+
+@register_reduction(np.std, np.nanstd)
+def compute_deviation(
+    array: LazyArray, axes: Axes, skips_nan: bool, dtype: DTypeLike | None = None, ddof: float = 0
+) -> Any:
+    variance = compute_variance(array, axes, skips_nan, FLOAT64, ddof)
+    return np.sqrt(variance).astype(get_float_dtype(array, dtype))
+
+
+@register_reduction(np.any, np.any)
+def compute_any(array: LazyArray, axes: Axes, _skips_nan: bool) -> Any:
+    return compute_sum(array.astype(bool), axes, False) > 0
+
+
+@register_reduction(np.all, np.all)
+def compute_all(array: LazyArray, axes: Axes, _skips_nan: bool) -> Any:
+    return ~compute_any(array == 0, axes, False)
+
+
+def propagate_nan(result: LazyArray, array: LazyArray, axes: Axes, skips_nan: bool) -> LazyArray:
+    """For the reducers that always skip NaN."""
+    if skips_nan or array.dtype.kind != "f":
+        return result
+    return choose_elements(compute_any(np.isnan(array), axes, False), np.nan, result)
+
+
+def compute_extremum(reducer: str, array: LazyArray, axes: Axes, skips_nan: bool) -> LazyArray:
+    if any(array.shape[axis] == 0 for axis in axes):
+        raise ValueError(f"an empty axis has no {reducer}: the shape is {array.shape}")
+    return propagate_nan(reduce_axes(array, axes, reducer, array.dtype), array, axes, skips_nan)
+
+
+register_reduction(np.min, np.nanmin)(functools.partial(compute_extremum, "minimum"))
+register_reduction(np.max, np.nanmax)(functools.partial(compute_extremum, "maximum"))
+
+
+def rechunk_for_quantiles(
+    operand: Expression, kept_count: int
+) -> tuple[Expression, blocks.Boundaries]:
+    """Returns an equal expression, and blocks of it that span its trailing, reduced axes.
+
+    Blocks that span a long time axis cover few cells, so reading the files directly would decode
+    every chunk once for each block. Instead each stage stores its blocks with the kept axes first,
+    and the next selects byte ranges of up to `RECHUNK_FAN_IN` of them.
+    """
+    kept_axes, all_axes = range(kept_count), range(len(operand.shape))
+
+    def merge_reduced_axes(
+        boundaries: blocks.Boundaries, budget: int
+    ) -> tuple[blocks.Boundaries, bool]:
+        merged = list(boundaries)
+        for axis in reversed(all_axes[kept_count:]):
+            block_count = len(merged[axis]) - 1
+            merged[axis] = blocks.merge_blocks(merged[axis], max(1, budget))
+            budget //= block_count
+        split = blocks.split_blocks(tuple(merged), kept_axes, all_axes, QUANTILE_BLOCK_ELEMENTS)
+        return split, sum(map(len, split)) > sum(map(len, merged))
+
+    boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
+    if not needs_splitting:
+        return operand, boundaries
+    stage = Reduction(operand, (), "copy", operand.dtype)
+    while True:
+        boundaries, _ = merge_reduced_axes(stage.boundaries, RECHUNK_FAN_IN)
+        if all(len(axis) == 2 for axis in boundaries[kept_count:]):
+            return stage, boundaries
+        stage = Reduction(stage, (), "copy", operand.dtype, boundaries)
+
+
+def compute_quantiles(
+    skips_nan: bool,
+    array: LazyArray,
+    q: Any,
+    axis: Any = None,
+    method: str = "linear",
+    keepdims: bool = False,
+) -> Any:
+    probabilities = np.asarray(q, FLOAT64)
+    if not ((probabilities >= 0) & (probabilities <= 1)).all():
+        raise ValueError(f"the quantiles q={q} are not all between 0 and 1")
+    axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
+    sample_count = math.prod(array.shape[axis] for axis in axes)
+    if method != "linear" or not 0 < sample_count <= MAX_QUANTILE_SAMPLES:
+        refuse_operation(
+            f"A quantile of {sample_count} samples with method={method!r}",
+            f"The method must be 'linear', with 1 to {MAX_QUANTILE_SAMPLES} samples. ",
+        )
+    kept_axes = [axis for axis in range(array.ndim) if axis not in axes]
+    # The added last axis receives the probabilities.
+    samples = array.transpose([*kept_axes, *sorted(axes)])[..., None]
+    reduced_axes = tuple(range(len(kept_axes), samples.ndim))
+    operand, boundaries = rechunk_for_quantiles(samples.expression, len(kept_axes))
+    reducer = {"quantiles": [format_number(item) for item in probabilities.flat]}
+    result = LazyArray(Reduction(operand, reduced_axes, reducer, FLOAT64, boundaries))
+    result = propagate_nan(result, samples, reduced_axes, skips_nan)
+    shape = [
+        1 if axis in axes else length
+        for axis, length in enumerate(array.shape)
+        if keepdims or axis not in axes
+    ]
+    return move_axes(result, -1, 0).reshape([*probabilities.shape, *shape])
+
+
+IMPLEMENTATIONS[np.quantile] = functools.partial(compute_quantiles, False)
+IMPLEMENTATIONS[np.nanquantile] = functools.partial(compute_quantiles, True)
+
+
+@register_reduction(np.median, np.nanmedian)
+def compute_median(array: LazyArray, axes: Axes, skips_nan: bool) -> Any:
+    return compute_quantiles(skips_nan, array, 0.5, axes, keepdims=True).astype(
+        get_float_dtype(array, None)
+    )
+
+
+@register_function(np.einsum)
+def contract_arrays(subscripts: str, *operands: Any, optimize: Any = False) -> Any:
+    """The form that `xarray.dot` uses: explicit output, and no letter twice in an operand."""
+    inputs, arrow, output = subscripts.replace(" ", "").partition("->")
+    arrays = [convert_to_lazy(operand) for operand in operands]
+
+    def list_labels(term: str, ellipsis_length: int) -> list[str | int]:
+        head, ellipsis, tail = term.partition("...")
+        return [*head, *range(-ellipsis_length if ellipsis else 0, 0), *tail]
+
+    terms = list(zip(inputs.split(","), arrays, strict=True))
+    ellipsis_lengths = [array.ndim - len(term.replace("...", "")) for term, array in terms]
+    labels = [
+        list_labels(term, length) for (term, _), length in zip(terms, ellipsis_lengths, strict=True)
+    ]
+    if not arrow or any(len(set(item)) < len(item) for item in labels):
+        refuse_operation(f"numpy.einsum({subscripts!r})")
+    kept = list_labels(output, max(ellipsis_lengths))
+    order = list(dict.fromkeys([*kept, *(label for item in labels for label in item)]))
+
+    factors = []
+    for array, array_labels in zip(arrays, labels, strict=True):
+        lengths = dict(zip(array_labels, array.shape, strict=True))
+        targets = [order.index(label) for label in array_labels]
+        view = views.map_axes(array.expression, targets, [lengths.get(label, 1) for label in order])
+        factors.append(LazyArray(view).astype(FLOAT64))
+    product = functools.reduce(operator.mul, factors)
+    axes: Sequence[int] = range(len(kept), len(order))
+    total = reduce_axes(
+        product, tuple(axes), {"sum": {"skips_nan": False}}, np.result_type(*arrays)
+    )
+    return np.squeeze(total, tuple(axes))

@@ -1,0 +1,93 @@
+"""Where an array's chunks are stored, and how they are encoded."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from fsspec import AbstractFileSystem
+
+from hashfold.graph import Node
+
+# A variant of `Codec` in `procedures/arrays/src/codecs.rs`.
+Codec: TypeAlias = str | dict[str, int]
+Coordinates: TypeAlias = tuple[int, ...]
+
+# Uncompressed data is presented as chunks of at most this size, which a step holds in memory.
+MAX_RAW_CHUNK_ELEMENTS = 1 << 18
+
+
+@dataclass(frozen=True)
+class StoredFile:
+    """A provider's file, which is stored in the cluster unconverted."""
+
+    path: str
+    size: int
+    # Changes when the contents do.
+    version: str
+    # `None` for a local file.
+    file_system: AbstractFileSystem | None = None
+
+
+class StepResult(NamedTuple):
+    node: Node
+    size: int
+
+
+Blob: TypeAlias = StoredFile | StepResult
+
+
+class Chunk(NamedTuple):
+    blob: Blob
+    offset: int
+    size: int
+    # Bit `i` is set if codec `i` was not applied.
+    skipped_codecs: int = 0
+
+
+ChunkFinder: TypeAlias = Callable[[Coordinates], Chunk | None]
+
+
+@dataclass(frozen=True)
+class Encoding:
+    dtype: np.dtype[Any]
+    # In encoding order.
+    codecs: tuple[Codec, ...] = ()
+    # The value of the elements of an absent chunk.
+    fill_value: float = 0.0
+
+
+@dataclass(frozen=True)
+class StoredArray:
+    """A regular grid of chunks in C order. With codecs, edge chunks are stored at full size."""
+
+    shape: tuple[int, ...]
+    chunk_shape: tuple[int, ...]
+    encoding: Encoding
+    find_chunk: ChunkFinder
+
+
+def describe_raw_array(
+    file: StoredFile,
+    offset: int,
+    shape: tuple[int, ...],
+    dtype: np.dtype[Any],
+    record_size: int | None = None,
+) -> StoredArray:
+    """An uncompressed array in C order. `record_size` overrides the first axis's stride."""
+    strides = [dtype.itemsize * math.prod(shape[axis + 1 :]) for axis in range(len(shape))]
+    chunk_shape: list[int] = []
+    budget = MAX_RAW_CHUNK_ELEMENTS
+    for length in reversed(shape):
+        chunk_shape.insert(0, max(1, min(length, budget)))
+        budget //= max(1, length)
+    if record_size is not None and record_size != strides[0]:
+        strides[0], chunk_shape[0] = record_size, 1
+
+    def find_chunk(coordinates: Coordinates) -> Chunk:
+        terms = zip(coordinates, chunk_shape, strides, strict=True)
+        start = offset + sum(index * length * stride for index, length, stride in terms)
+        return Chunk(file, start, math.prod(chunk_shape) * dtype.itemsize)
+
+    return StoredArray(shape, tuple(chunk_shape), Encoding(dtype), find_chunk)

@@ -1,0 +1,155 @@
+"""Finds the files and byte ranges of the chunks of Zarr v2 and v3 arrays."""
+
+import functools
+import json
+import math
+import warnings
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import google_crc32c
+import numpy as np
+from fsspec import AbstractFileSystem
+
+from hashfold.arrays.remote import describe_file
+from hashfold.arrays.storage import (
+    Chunk,
+    ChunkFinder,
+    Codec,
+    Coordinates,
+    Encoding,
+    StoredArray,
+    StoredFile,
+)
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
+
+PLAIN_CODECS = ("blosc", "crc32c", "fletcher32", "gzip", "lz4", "zlib", "zstd")
+METADATA_FILES = (".zarray", ".zattrs", "zarr.json")
+ABSENT_SHARD_ENTRY = (1 << 64) - 1
+
+
+def convert_codec(name: str, configuration: dict[str, Any]) -> Codec:
+    name = name.removeprefix("numcodecs.")
+    if name == "shuffle":
+        return {"shuffle": configuration.get("elementsize", 4)}
+    is_variant = configuration.get("cname") == "snappy" or configuration.get("location") == "start"
+    if name not in PLAIN_CODECS or is_variant:
+        raise UnsupportedFormatError(
+            f"the Zarr codec {name!r} with {configuration} is not supported"
+        )
+    return name
+
+
+class CodecChain:
+    """A list of Zarr v3 codecs: transpositions, then `bytes`, then compressors and checksums."""
+
+    def __init__(self, codecs: Sequence[dict[str, Any]], ndim: int) -> None:
+        self.axis_order = list(range(ndim))
+        self.byte_order = "<"
+        self.codecs: list[Codec] = []
+        for codec in codecs:
+            name, configuration = codec["name"], codec.get("configuration", {})
+            if name == "transpose":
+                self.axis_order = [self.axis_order[axis] for axis in configuration["order"]]
+            elif name == "bytes":
+                self.byte_order = ">" if configuration.get("endian") == "big" else "<"
+            else:
+                self.codecs.append(convert_codec(name, configuration))
+
+
+def create_shard_reader(
+    file_system: AbstractFileSystem,
+    find_file: Callable[[Coordinates], StoredFile | None],
+    shard_shape: Sequence[int],
+    configuration: dict[str, Any],
+) -> ChunkFinder:
+    """A shard's index is read when a computation first needs one of its chunks."""
+    counts = [
+        outer // inner
+        for outer, inner in zip(shard_shape, configuration["chunk_shape"], strict=True)
+    ]
+    chain = CodecChain(configuration["index_codecs"], len(counts) + 1)
+    if chain.codecs not in ([], ["crc32c"]) or chain.axis_order != sorted(chain.axis_order):
+        raise UnsupportedFormatError(
+            f"the shard index codecs {configuration['index_codecs']} are not supported"
+        )
+    table_size = 16 * math.prod(counts)
+    index_size = table_size + 4 * len(chain.codecs)
+
+    @functools.lru_cache(maxsize=4096)
+    def read_index(file: StoredFile) -> Any:
+        start = 0 if configuration.get("index_location") == "start" else file.size - index_size
+        contents = file_system.cat_file(file.path, start=max(start, 0), end=start + index_size)
+        table, checksum = contents[:table_size], int.from_bytes(contents[table_size:], "little")
+        if len(contents) != index_size or (chain.codecs and checksum != google_crc32c.value(table)):
+            raise InvalidInputError(f"the shard index of {file.path} is corrupt")
+        return np.frombuffer(table, f"{chain.byte_order}u8").reshape(*counts, 2)
+
+    def find_chunk(coordinates: Coordinates) -> Chunk | None:
+        pairs = list(map(divmod, coordinates, counts))
+        file = find_file(tuple(shard for shard, _ in pairs))
+        if file is None:
+            return None
+        offset, size = read_index(file)[tuple(inner for _, inner in pairs)].tolist()
+        return None if offset == ABSENT_SHARD_ENTRY else Chunk(file, offset, size)
+
+    return find_chunk
+
+
+def index_zarr_array(
+    file_system: AbstractFileSystem, path: str, array: Any
+) -> tuple[StoredArray, list[int]]:
+    """Returns the `zarr.Array` at `path` with its axes in storage order, and that order.
+
+    A chunk is absent only if a successful listing lacks it. A read error never yields fill values.
+    """
+    listing = file_system.find(path, detail=True)
+    files = {
+        name[len(path) + 1 :]: describe_file(file_system, name, details)
+        for name, details in listing.items()
+    }
+    chunk_shape = array.shards or array.chunks
+    expected_count = math.prod(
+        math.ceil(length / step) for length, step in zip(array.shape, chunk_shape, strict=True)
+    )
+    absent_count = expected_count - sum(name not in METADATA_FILES for name in files)
+    if absent_count > 0:
+        summary = f"{absent_count} of the {expected_count} chunks of {path} are absent"
+        warnings.warn(f"{summary}, and read as the fill value", stacklevel=2)
+
+    def find_file(coordinates: Coordinates) -> StoredFile | None:
+        return files.get(array.metadata.encode_chunk_key(coordinates))
+
+    def find_whole_file(coordinates: Coordinates) -> Chunk | None:
+        file = find_file(coordinates)
+        return None if file is None else Chunk(file, 0, file.size)
+
+    find_chunk: ChunkFinder = find_whole_file
+    if array.metadata.zarr_format == 2:
+        metadata = json.loads(file_system.cat_file(f"{path}/.zarray"))
+        dtype = np.dtype(metadata["dtype"])
+        order = list(range(array.ndim))[:: -1 if metadata["order"] == "F" else 1]
+        items = [*(metadata.get("filters") or []), metadata["compressor"]]
+        codecs = [convert_codec(item["id"], item) for item in items if item is not None]
+    else:
+        metadata = json.loads(file_system.cat_file(f"{path}/zarr.json"))
+        items = metadata["codecs"]
+        if [item["name"] for item in items] == ["sharding_indexed"]:
+            configuration = items[0]["configuration"]
+            find_chunk = create_shard_reader(file_system, find_file, chunk_shape, configuration)
+            items, chunk_shape = configuration["codecs"], configuration["chunk_shape"]
+        chain = CodecChain(items, array.ndim)
+        dtype, order, codecs = (
+            array.dtype.newbyteorder(chain.byte_order),
+            chain.axis_order,
+            chain.codecs,
+        )
+
+    inverse_order = np.argsort(order).tolist()
+    stored = StoredArray(
+        tuple(array.shape[axis] for axis in order),
+        tuple(chunk_shape[axis] for axis in order),
+        Encoding(dtype, tuple(codecs), float(array.fill_value or 0)),
+        lambda coordinates: find_chunk(tuple(coordinates[axis] for axis in inverse_order)),
+    )
+    return stored, order

@@ -1,0 +1,237 @@
+"""A connection to a cluster, and its jobs and results."""
+
+import json
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass, field, fields
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from hashfold import _native
+from hashfold.errors import (
+    DeterminismFaultError,
+    InvalidInputError,
+    JobCancelledError,
+    StepFailedError,
+)
+from hashfold.graph import Graph, StrPath
+from hashfold.progress import ProgressBars, is_interactive
+
+_open_clients: list["Client"] = []
+
+
+@dataclass(frozen=True)
+class Result:
+    """A step's durable result: a blob or a tree."""
+
+    computation: str
+    hash: str
+    size: int
+    _client: "Client" = field(repr=False, compare=False)
+
+    def read_bytes(self) -> bytes:
+        return self._client.read_blobs([self.hash])[0]
+
+    def read_array(self, dtype: DTypeLike, shape: int | Sequence[int] = -1) -> NDArray[Any]:
+        """Interprets the blob as a read-only array in C order."""
+        return np.frombuffer(self.read_bytes(), dtype).reshape(shape)
+
+    def download_to(self, path: StrPath) -> None:
+        """Writes a blob to a file, or a tree to a directory."""
+        self._client._connection.download_object(self.hash, os.fspath(path))
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    state: Literal["pending", "running", "succeeded", "failed", "cancelled"]
+    step_count: int
+    finished_step_count: int
+    execution_count: int
+    memo_hit_count: int
+    transferred_bytes: int
+    price: int
+
+    @classmethod
+    def _from_record(cls, record: dict[str, Any]) -> Self:
+        return cls(**{item.name: record[item.name] for item in fields(cls)})
+
+
+class Job:
+    """An accepted job. It runs on without this process; `Client.get_job(job.id)` finds it again."""
+
+    def __init__(self, client: "Client", id: str, report: dict[str, Any] | None = None) -> None:
+        self.id = id
+        self._client = client
+        self._report = report
+
+    def __repr__(self) -> str:
+        return f"Job({self.id!r})"
+
+    def get_status(self) -> JobStatus:
+        record = self._report or json.loads(self._client._connection.get_job_status(self.id))
+        return JobStatus._from_record(record)
+
+    def cancel(self) -> JobStatus:
+        return JobStatus._from_record(json.loads(self._client._connection.cancel_job(self.id)))
+
+    def _wait_for_outputs(self) -> list[dict[str, Any]]:
+        if self._report is None:
+            with self._client._create_progress_bars() as bars:
+                self._report = json.loads(self._client._connection.wait_for_report(self.id, bars))
+        if self._report["state"] == "cancelled":
+            raise JobCancelledError(f"job {self.id} was cancelled")
+        return list(self._report["outputs"])
+
+    def get_results(self) -> dict[str, Result]:
+        """Waits for the job, and returns every output by name. Raises if any has no result."""
+        outputs = self._wait_for_outputs()
+        # A fault is raised in preference to a failure.
+        outputs.sort(key=lambda output: output["status"] != "determinism_fault")
+        return {output["name"]: self._client._convert_answer(output) for output in outputs}
+
+    def get_result(self, name: str | None = None) -> Result:
+        """Waits for the job, and returns one output, even if others failed.
+
+        `name` may be omitted if there is only one.
+        """
+        outputs = [item for item in self._wait_for_outputs() if name in (None, item["name"])]
+        if len(outputs) != 1:
+            raise InvalidInputError(f"job {self.id} has {len(outputs)} outputs for name={name!r}")
+        return self._client._convert_answer(outputs[0])
+
+
+class Client:
+    """A connection to a cluster. The newest open one computes lazy arrays.
+
+    Without `directory` or `endpoints`, and for `token` and `ca_certificate`, it reads the same
+    environment variables as the `hashfold` command. Progress bars are shown by default in
+    terminals and notebooks.
+    """
+
+    def __init__(
+        self,
+        directory: StrPath | None = None,
+        *,
+        endpoints: Sequence[str] | str | None = None,
+        token: str | None = None,
+        ca_certificate: StrPath | None = None,
+        shows_progress: bool | None = None,
+    ) -> None:
+        if directory is None and endpoints is None:
+            directory, endpoints = os.getenv("HASHFOLD_CLUSTER"), os.getenv("HASHFOLD_ENDPOINT")
+        token = token or os.getenv("HASHFOLD_TOKEN") or None
+        ca_certificate = ca_certificate or os.getenv("HASHFOLD_CA_CERTIFICATE")
+        if endpoints:
+            if token is None:
+                raise InvalidInputError("endpoints need a token; pass token or set HASHFOLD_TOKEN")
+            urls = endpoints.split(",") if isinstance(endpoints, str) else list(endpoints)
+            certificate = Path(ca_certificate).read_text() if ca_certificate else None
+            self._connection = _native.Connection(urls, token, certificate)
+        elif directory:
+            self._connection = _native.Connection.open_directory(os.fspath(directory), token)
+        else:
+            raise InvalidInputError(
+                "no cluster is selected; create a hashfold.LocalCluster() or hashfold.Client(...), "
+                "or set HASHFOLD_CLUSTER or HASHFOLD_ENDPOINT"
+            )
+        self.shows_progress = is_interactive() if shows_progress is None else shows_progress
+        self.last_job: Job | None = None
+        _open_clients.append(self)
+
+    def close(self) -> None:
+        """Stops being the client that computes lazy arrays."""
+        if self in _open_clients:
+            _open_clients.remove(self)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _create_progress_bars(self) -> AbstractContextManager[ProgressBars | None]:
+        return ProgressBars() if self.shows_progress else nullcontext()
+
+    def _convert_answer(self, answer: dict[str, Any]) -> Result:
+        if answer["status"] == "ok":
+            return Result(answer["computation"], answer["result"], answer["size"], self)
+        if answer["status"] == "not_found":
+            raise InvalidInputError(f"computation {answer['computation']} was not found")
+        is_fault = answer["status"] == "determinism_fault"
+        error_type = DeterminismFaultError if is_fault else StepFailedError
+        raise error_type(answer.get("name"), answer["computation"], answer["error"])
+
+    def _upload_graph(self, graph: Graph) -> _native.UploadedGraph:
+        graph_file = graph._encode_lines(graph._definitions)
+        blobs = [contents for _, contents in graph._blobs.values()]
+        with self._create_progress_bars() as bars:
+            uploaded = self._connection.upload_graph(graph_file, blobs, bars)
+        # Checked after hashing, so that no change can come between the two.
+        graph._check_file_versions()
+        return uploaded
+
+    def _start_job(
+        self, graph: Graph, waits_for_end: bool, execute_twice: bool, budget: int | None
+    ) -> Job:
+        uploaded = self._upload_graph(graph)
+        with self._create_progress_bars() as bars:
+            text = self._connection.submit_graph(
+                uploaded, waits_for_end, execute_twice, budget, bars
+            )
+        report = json.loads(text)
+        self.last_job = Job(self, report["job"], report if waits_for_end else None)
+        return self.last_job
+
+    def submit_graph(
+        self, graph: Graph, *, execute_twice: bool = False, budget: int | None = None
+    ) -> Job:
+        """Uploads what the tenant lacks, and returns once the job is accepted."""
+        return self._start_job(graph, False, execute_twice, budget)
+
+    def run_graph(
+        self, graph: Graph, *, execute_twice: bool = False, budget: int | None = None
+    ) -> Job:
+        """Like `submit_graph`, but returns once the job has ended."""
+        return self._start_job(graph, True, execute_twice, budget)
+
+    def estimate_price(self, graph: Graph) -> int:
+        """The price of the steps that would execute now and whose procedure has a known cost."""
+        estimate = json.loads(self._connection.estimate_graph(self._upload_graph(graph)))
+        return int(estimate["estimated_price"])
+
+    def get_job(self, id: str) -> Job:
+        return Job(self, id)
+
+    def lookup_results(self, computations: Iterable[str]) -> list[Result | None]:
+        """Finds results that were returned before, with `None` for the unknown. Runs nothing."""
+        answers = json.loads(self._connection.lookup_results(list(computations)))
+        return [
+            None if item["status"] == "not_found" else self._convert_answer(item)
+            for item in answers
+        ]
+
+    def verify_step(self, computation: str, *, covers_ancestry: bool = False) -> Result:
+        """Executes a step again on another node, and raises if the outcomes differ."""
+        return self._convert_answer(
+            json.loads(self._connection.verify_step(computation, covers_ancestry))
+        )
+
+    def put_paths(self, paths: Iterable[StrPath]) -> list[str]:
+        """Stores files and directories durably, and returns their hashes."""
+        return self._connection.put_paths([os.fspath(path) for path in paths])
+
+    def find_missing_objects(self, hashes: Iterable[str]) -> set[str]:
+        return set(self._connection.find_missing_objects(list(hashes)))
+
+    def read_blobs(self, hashes: Iterable[str]) -> list[bytes]:
+        """Downloads and verifies blobs in batches."""
+        return self._connection.get_blobs(list(hashes))
+
+
+def get_default_client() -> Client:
+    """The newest open client, or else a new one from the environment variables."""
+    return _open_clients[-1] if _open_clients else Client()

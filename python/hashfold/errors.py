@@ -1,0 +1,46 @@
+"""The package's exceptions."""
+
+
+class HashfoldError(Exception):
+    """The base of all other exceptions."""
+
+
+class InvalidInputError(HashfoldError, ValueError):
+    """A request, graph or file was refused. Repeating the call does not help."""
+
+
+class UnavailableError(HashfoldError):
+    """The cluster is unreachable or overloaded. The call is safe to repeat."""
+
+
+class JobCancelledError(HashfoldError):
+    """The job was cancelled before it finished."""
+
+
+class StepError(HashfoldError):
+    """An output has no result. `name` and `computation` identify it."""
+
+    def __init__(self, name: str | None, computation: str, reason: str) -> None:
+        super().__init__(name, computation, reason)
+        self.name = name
+        self.computation = computation
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return f"step {self.name or self.computation!r}: {self.reason}"
+
+
+class StepFailedError(StepError):
+    """The step, or one that it depends on, failed. `reason` includes its standard error."""
+
+
+class DeterminismFaultError(StepError):
+    """Two executions of the step, or of one that it depends on, disagreed."""
+
+
+class UnsupportedOperationError(HashfoldError):
+    """An operation on a lazy array cannot run on the cluster."""
+
+
+class UnsupportedFormatError(InvalidInputError):
+    """A file uses a format, layout or codec that the kernels cannot decode."""

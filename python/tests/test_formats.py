@@ -1,0 +1,235 @@
+"""Every supported layout and codec decodes exactly. Anything else, or corruption, is an error."""
+
+from pathlib import Path
+from typing import Any
+
+import h5py
+import hashfold
+import netCDF4
+import numcodecs
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from support import create_dataset
+from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
+
+pytestmark = pytest.mark.usefixtures("cluster")
+
+# 73 x 145 is no multiple of 8, which one Blosc decoder's bit shuffle gets wrong without an error.
+CHUNK_SHAPES = [(1, 73, 145), (8, 73, 144)]
+ZARR_V2_OPTIONS: dict[str, dict[str, Any]] = {
+    **{
+        f"blosc {name} shuffle {shuffle}": {"compressors": numcodecs.Blosc(name, 5, shuffle)}
+        for name in ("blosclz", "lz4", "lz4hc", "zlib", "zstd")
+        for shuffle in (0, 1, 2)
+    },
+    "blosc small blocks": {"compressors": numcodecs.Blosc("zstd", 5, 2, blocksize=1000)},
+    "blosc stored": {"compressors": numcodecs.Blosc("lz4", 0)},
+    "shuffle and zlib": {"filters": numcodecs.Shuffle(4), "compressors": numcodecs.Zlib()},
+    "fletcher32 and gzip": {"filters": numcodecs.Fletcher32(), "compressors": numcodecs.GZip()},
+    "zstd": {"compressors": numcodecs.Zstd(checksum=True)},
+    "lz4": {"compressors": numcodecs.LZ4()},
+    "Fortran order": {"order": "F", "compressors": None},
+    "nested keys": {"chunk_key_encoding": {"name": "v2", "separator": "/"}},
+}
+ZARR_V3_OPTIONS: dict[str, dict[str, Any]] = {
+    "zstd and crc32c": {"compressors": [ZstdCodec(), Crc32cCodec()]},
+    "big-endian gzip": {"serializer": BytesCodec(endian="big"), "compressors": GzipCodec()},
+    "bit shuffle": {"compressors": BloscCodec(cname="lz4", shuffle="bitshuffle")},
+    "transposed": {"filters": TransposeCodec(order=(2, 0, 1))},
+    "sharded": {"shards": (4, 40, 100), "chunks": (2, 20, 50)},
+    "sharded and transposed": {
+        "shards": (4, 40, 100),
+        "chunks": (2, 20, 50),
+        "filters": TransposeCodec(order=(1, 2, 0)),
+    },
+}
+
+
+def create_field(dtype: str = "f4") -> Any:
+    """Repetitive enough that every compressor emits both near and far matches."""
+    rows = np.random.default_rng(0).integers(0, 100, (40, 145))
+    return rows[np.random.default_rng(1).integers(0, 40, (9, 73))].astype(dtype)
+
+
+def write_zarr(path: Path, version: Any, values: Any, **options: Any) -> Any:
+    dims = ["time", "lat", "lon"]
+    options |= (
+        {"attributes": {"_ARRAY_DIMENSIONS": dims}} if version == 2 else {"dimension_names": dims}
+    )
+    options = {
+        "chunks": CHUNK_SHAPES[0],
+        "fill_value": np.nan if values.dtype.kind == "f" else -1,
+    } | options
+    array = zarr.open_group(path, zarr_format=version).create_array(
+        "field", shape=values.shape, dtype=values.dtype, **options
+    )
+    array[...] = values
+    return array
+
+
+@pytest.mark.parametrize("chunk_shape", CHUNK_SHAPES)
+@pytest.mark.parametrize("name", ZARR_V2_OPTIONS)
+def test_zarr_v2_decodes_exactly(tmp_path: Path, name: str, chunk_shape: tuple[int, ...]) -> None:
+    write_zarr(tmp_path, 2, create_field(), chunks=chunk_shape, **ZARR_V2_OPTIONS[name])
+    np.testing.assert_array_equal(hashfold.open_dataset(tmp_path).field.values, create_field())
+
+
+@pytest.mark.parametrize("dtype", ["i2", "f8"])
+@pytest.mark.parametrize("name", ZARR_V3_OPTIONS)
+def test_zarr_v3_decodes_exactly(tmp_path: Path, name: str, dtype: str) -> None:
+    write_zarr(tmp_path, 3, create_field(dtype), **ZARR_V3_OPTIONS[name])
+    np.testing.assert_array_equal(hashfold.open_dataset(tmp_path).field.values, create_field(dtype))
+
+
+def test_absent_zarr_chunks_are_reported(tmp_path: Path) -> None:
+    values = create_field()
+    values[3] = np.nan
+    write_zarr(tmp_path, 3, values)
+    with pytest.warns(UserWarning, match="1 of the 9 chunks"):
+        dataset = hashfold.open_dataset(tmp_path)
+    np.testing.assert_array_equal(dataset.field.values, values)
+
+
+def test_chunk_deleted_after_opening_is_an_error(tmp_path: Path) -> None:
+    """https://github.com/pangeo-data/pangeo/issues/691"""
+    write_zarr(tmp_path, 2, create_field())
+    dataset = hashfold.open_dataset(tmp_path)
+    (tmp_path / "field/3.0.0").unlink()
+    with pytest.raises(hashfold.InvalidInputError, match=r"3\.0\.0"):
+        dataset.field.sum().compute()
+
+
+@pytest.mark.parametrize(
+    "options", [{"compressors": numcodecs.BZ2()}, {"filters": numcodecs.Delta("f4")}]
+)
+def test_unsupported_zarr_codec_is_an_error(tmp_path: Path, options: dict[str, Any]) -> None:
+    write_zarr(tmp_path, 2, create_field(), **options)
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"'field'.*'(bz2|delta)'"):
+        hashfold.open_dataset(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"compression": "zlib", "fletcher32": True},
+        {"compression": "zlib", "shuffle": False, "endian": "big", "datatype": ">f4"},
+        {"fletcher32": True},
+        {},
+    ],
+)
+def test_netcdf4_with_unwritten_chunks_decodes_exactly(
+    tmp_path: Path, options: dict[str, Any]
+) -> None:
+    with netCDF4.Dataset(tmp_path / "data.nc", "w") as file:
+        dims = [file.createDimension(*item).name for item in [("t", None), ("y", 73), ("x", 145)]]
+        defaults: dict[str, Any] = {"datatype": "f4", "chunksizes": (2, 50, 50), "fill_value": -9}
+        file.createVariable("field", dimensions=dims, **defaults | options)[[0, 1, 6]] = (
+            create_field()[:3]
+        )
+        # This one makes the unlimited dimension longer than `field`.
+        file.createVariable("counter", "i4", "t")[:] = np.arange(11)
+        file.createVariable("scalar", "f8")[...] = 2.5
+        file.createVariable("unwritten", "i2", "y", fill_value=3)
+    expected = xr.load_dataset(tmp_path / "data.nc", engine="netcdf4")
+    xr.testing.assert_identical(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+
+
+def test_hdf5_chunk_that_skipped_a_filter_decodes_exactly(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "data.h5", "w") as file:
+        dataset = file.create_dataset("field", data=np.arange(8.0), chunks=(4,), compression="gzip")
+        dataset.id.write_direct_chunk((4,), np.full(4, 9.0).tobytes(), filter_mask=1)
+    assert hashfold.open_dataset(tmp_path / "data.h5").field.values.tolist() == [
+        0,
+        1,
+        2,
+        3,
+        9,
+        9,
+        9,
+        9,
+    ]
+
+
+@pytest.mark.parametrize("options", [{"compression": "lzf"}, {"scaleoffset": 2}])
+def test_unsupported_hdf5_filter_is_an_error(tmp_path: Path, options: dict[str, Any]) -> None:
+    with h5py.File(tmp_path / "data.h5", "w") as file:
+        file.create_dataset("field", data=create_field(), **options)
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"lzf|scaleoffset"):
+        hashfold.open_dataset(tmp_path / "data.h5")
+    assert not hashfold.open_dataset(tmp_path / "data.h5", drop_variables=["field"])
+
+
+@pytest.mark.parametrize("encoding", [{"zlib": True}, {"fletcher32": True}])
+def test_corrupt_chunk_fails_a_step_that_names_the_file(
+    tmp_path: Path, encoding: dict[str, Any]
+) -> None:
+    path = tmp_path / "corrupt.nc"
+    create_dataset(10).to_netcdf(path, encoding={"tas": encoding})
+    with h5py.File(path) as file:
+        chunk = file["tas"].id.get_chunk_info(0)
+    contents = bytearray(path.read_bytes())
+    contents[chunk.byte_offset + chunk.size // 2] ^= 1
+    path.write_bytes(contents)
+    with pytest.raises(hashfold.StepFailedError, match=r"(?s)corrupt\.nc.*cannot decode"):
+        hashfold.open_dataset(path).tas.mean().compute()
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF3_64BIT"])
+@pytest.mark.parametrize("names", [["odd"], ["odd", "unsigned", "fixed"]])
+def test_classic_records_decode_exactly(tmp_path: Path, file_format: Any, names: list[str]) -> None:
+    values = np.arange(-7, 8, dtype=np.int8).reshape(5, 3)
+    variables = {
+        "odd": (("t", "x"), values.astype(np.int16)),
+        "unsigned": (("t", "x"), values, {"_Unsigned": "true", "_FillValue": np.int8(-2)}),
+        "fixed": ("x", [0.5, 1.5, 2.5]),
+    }
+    path = tmp_path / "data.nc"
+    xr.Dataset(variables)[names].to_netcdf(
+        path, format=file_format, engine="netcdf4", unlimited_dims="t"
+    )
+    xr.testing.assert_identical(hashfold.open_dataset(path).compute(), xr.load_dataset(path))
+
+
+def test_each_file_has_its_own_packing_and_time_units(tmp_path: Path) -> None:
+    """https://github.com/pydata/xarray/issues/4282"""
+    dataset = create_dataset(2, (4, 4), calendar="360_day")
+    for day, (scale, offset, fill) in enumerate([(0.002, 280, -32767), (0.05, -100, 32767)]):
+        packing = {
+            "dtype": "int16",
+            "scale_factor": scale,
+            "add_offset": offset,
+            "_FillValue": fill,
+        }
+        dataset.isel(time=[day]).to_netcdf(tmp_path / f"in-{1 - day}.nc", encoding={"tas": packing})
+    expected = xr.concat([xr.load_dataset(tmp_path / f"in-{index}.nc") for index in (1, 0)], "time")
+
+    combined = hashfold.open_dataset(tmp_path / "in-*.nc")
+    xr.testing.assert_equal(combined.tas.mean("time").compute(), expected.tas.mean("time"))
+    combined.to_netcdf(tmp_path / "out.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "out.nc"), expected)
+
+
+def test_files_stack_into_an_ensemble(tmp_path: Path) -> None:
+    members = [create_dataset(3) + index for index in range(3)]
+    for index, member in enumerate(members):
+        member.to_netcdf(tmp_path / f"{index}.nc")
+    ensemble = hashfold.open_dataset(tmp_path / "*.nc", concat_dim="member")
+    xr.testing.assert_equal(ensemble.compute(), xr.concat(members, "member"))
+
+
+def test_file_that_changed_after_opening_is_an_error(tmp_path: Path) -> None:
+    create_dataset(3).to_netcdf(tmp_path / "data.nc")
+    dataset = hashfold.open_dataset(tmp_path / "data.nc")
+    create_dataset(40).to_netcdf(tmp_path / "data.nc")
+    with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
+        dataset.compute()
+
+
+def test_wrong_paths_are_errors(tmp_path: Path) -> None:
+    (tmp_path / "table.csv").write_text("a,b")
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"table\.csv starts with"):
+        hashfold.open_dataset(tmp_path / "table.csv")
+    with pytest.raises(FileNotFoundError, match="no file matches"):
+        hashfold.open_dataset(tmp_path / "*.nc")

@@ -1,0 +1,149 @@
+"""The graph builder, jobs and results."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import hashfold
+import numpy as np
+import pytest
+from hashfold.cluster import find_executable
+from support import REPOSITORY
+
+TOOLBOX = REPOSITORY / "procedures/modules/toolbox.wasm"
+
+
+def create_graph() -> tuple[hashfold.Graph, hashfold.Node]:
+    graph = hashfold.Graph()
+    return graph, graph.add_file(TOOLBOX)
+
+
+def build_sum(count: int) -> hashfold.Graph:
+    graph, toolbox = create_graph()
+    numbers = [graph.add_text(str(number)) for number in range(count)]
+    successors = graph.map_nodes(toolbox, numbers, args=["increment"])
+    graph.reduce_nodes(toolbox, successors, fan_in=4, name="total", args=["sum"])
+    return graph
+
+
+def test_appending_to_a_reduction_executes_one_step_on_each_level(cluster: hashfold.Client) -> None:
+    assert cluster.run_graph(build_sum(100)).get_result().read_bytes() == b"5050"
+    job = cluster.run_graph(build_sum(101))
+    assert job.get_result("total").read_bytes() == b"5151"
+    assert job.get_status().execution_count <= 1 + 4
+
+
+def test_selections_trees_and_arrays(cluster: hashfold.Client, tmp_path: Path) -> None:
+    graph, toolbox = create_graph()
+    data = graph.add_bytes(np.arange(12, dtype="<f4").tobytes())
+    parts = graph.add_step(
+        toolbox, {"data": data}, args=["split", "3"], result="directory", name="parts"
+    )
+    graph.mark_output(
+        parts,
+        graph.select_path(parts, "1", name="middle"),
+        graph.select_range(data, 4, 8, name="range"),
+    )
+    results = cluster.run_graph(graph).get_results()
+    assert results["middle"].read_array("<f4", (2, 2)).tolist() == [[4, 5], [6, 7]]
+    assert results["range"].read_array("<f4").tolist() == [1, 2]
+    results["parts"].download_to(tmp_path / "parts")
+    assert np.fromfile(tmp_path / "parts/2", "<f4").tolist() == [8, 9, 10, 11]
+    with pytest.raises(hashfold.InvalidInputError, match="not a blob"):
+        results["parts"].read_bytes()
+
+
+def test_lookup_and_verification(cluster: hashfold.Client) -> None:
+    result = cluster.run_graph(build_sum(3)).get_result()
+    assert cluster.lookup_results([result.computation, "0" * 64]) == [result, None]
+    assert cluster.verify_step(result.computation) == result
+    assert cluster.estimate_price(build_sum(3)) == 0
+
+
+def test_failure_names_the_step_and_shows_its_standard_error(cluster: hashfold.Client) -> None:
+    graph, toolbox = create_graph()
+    broken = graph.add_step(toolbox, args=["exit", "7", "no such variable"], name="broken")
+    graph.add_step(toolbox, [broken], args=["length"], name="dependent")
+    graph.add_step(toolbox, args=["echo", "fine"], name="independent")
+    job = cluster.run_graph(graph)
+    with pytest.raises(hashfold.StepFailedError, match=r"(?s)dependent.*broken.*no such variable"):
+        job.get_results()
+    assert job.get_result("independent").read_bytes() == b"fine"
+
+
+def test_determinism_fault_has_its_own_type(cluster: hashfold.Client) -> None:
+    """A released build cannot be made to disagree with itself, so the report is written here."""
+    answer = {"name": "step", "computation": "0" * 64, "error": "results differ"}
+    outputs = [answer | {"status": status} for status in ("failed", "determinism_fault")]
+    job = hashfold.Job(cluster, "", {"state": "failed", "outputs": outputs})
+    with pytest.raises(hashfold.DeterminismFaultError, match="results differ"):
+        job.get_results()
+
+
+def test_job_outlives_its_client(cluster: hashfold.LocalCluster) -> None:
+    script = f"""
+import hashfold
+graph = hashfold.Graph()
+graph.add_step(graph.add_file({str(TOOLBOX)!r}), args=["spin", "1000000000", "echo", "done"])
+print(hashfold.Client({str(cluster.directory)!r}).submit_graph(graph).id)
+"""
+    job_id = subprocess.check_output([sys.executable, "-c", script], text=True).strip()
+    assert cluster.get_job(job_id).get_result().read_bytes() == b"done"
+
+
+def test_cancelled_job_raises(cluster: hashfold.Client) -> None:
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["spin", "forever"])
+    job = cluster.submit_graph(graph)
+    assert job.cancel().state == "cancelled"
+    with pytest.raises(hashfold.JobCancelledError):
+        job.get_result()
+
+
+def test_progress_is_shown(
+    cluster: hashfold.LocalCluster, capsys: pytest.CaptureFixture[str]
+) -> None:
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["spin", "5000000000"])
+    with hashfold.Client(cluster.directory, shows_progress=True) as client:
+        client.run_graph(graph)
+    assert "running" in capsys.readouterr().err
+
+
+def test_written_graph_runs_on_the_command_line(
+    cluster: hashfold.LocalCluster, tmp_path: Path
+) -> None:
+    graph, toolbox = create_graph()
+    inputs = [graph.add_bytes(b"\xff"), graph.add_text('é"\n')]
+    graph.add_step(toolbox, inputs, args=["concatenate", '"},{'], name='a "name"')
+    graph.write_file(tmp_path / "graph.jsonl")
+    command = [find_executable(), "run", tmp_path / "graph.jsonl", "--cluster", cluster.directory]
+    answer = json.loads(subprocess.check_output([*map(str, command), "--json"]).splitlines()[0])
+    result = cluster.run_graph(graph).get_result(answer["name"])
+    assert (result.computation, result.hash) == (answer["computation"], answer["result"])
+    assert result.read_bytes() == b"\xff" + 'é"\n"},{'.encode()
+
+
+def test_invalid_graphs_are_refused(cluster: hashfold.Client) -> None:
+    graph, toolbox = create_graph()
+    with pytest.raises(hashfold.InvalidInputError, match="not a node of this graph"):
+        graph.add_step(toolbox, [create_graph()[1]])
+    with pytest.raises(TypeError, match="'arguments'"):
+        graph.add_step(toolbox, arguments=[])  # type: ignore[call-arg]
+    graph.add_step(toolbox, [graph.add_file("/nonexistent/day1", name="day")])
+    with pytest.raises(hashfold.InvalidInputError, match="already has a node named 'day'"):
+        graph.add_text("", name="day")
+    with pytest.raises(hashfold.InvalidInputError, match="/nonexistent/day1"):
+        cluster.run_graph(graph)
+
+
+def test_client_without_a_cluster_says_how_to_select_one() -> None:
+    with pytest.raises(hashfold.InvalidInputError, match="LocalCluster"):
+        hashfold.Client()
+
+
+def test_cluster_directory_keeps_results(tmp_path: Path) -> None:
+    for expected_count in (3, 0):
+        with hashfold.LocalCluster(tmp_path / "cluster", node_count=1, slot_count=1) as client:
+            assert client.run_graph(build_sum(2)).get_status().execution_count == expected_count

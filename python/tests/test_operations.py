@@ -1,0 +1,196 @@
+"""Each supported xarray operation stays lazy and agrees with xarray; the others are refused."""
+
+from collections.abc import Callable
+from typing import Any
+
+import hashfold
+import numpy as np
+import pytest
+import scipy.sparse
+import xarray as xr
+from hashfold.arrays import blocks, reductions
+from support import assert_agreement, create_dataset
+
+pytestmark = [
+    pytest.mark.usefixtures("cluster"),
+    pytest.mark.filterwarnings("ignore::RuntimeWarning"),
+]
+
+Datasets = tuple[xr.Dataset, xr.Dataset]
+
+
+@pytest.fixture(scope="module")
+def datasets(tmp_path_factory: pytest.TempPathFactory) -> Datasets:
+    """Three files whose chunks divide none of the axes."""
+    directory, eager = tmp_path_factory.mktemp("operations"), create_dataset(500)
+    for index, days in enumerate([slice(0, 100), slice(100, 366), slice(366, None)]):
+        encoding = {"tas": {"zlib": True, "shuffle": True, "chunksizes": (7, 4, 11)}}
+        eager.isel(time=days).to_netcdf(directory / f"{index}.nc", encoding=encoding)
+    return hashfold.open_dataset(directory / "*.nc", chunks={"time": 90, "lon": 11}), eager
+
+
+def compute_weights(data: xr.Dataset) -> Any:
+    return np.cos(np.deg2rad(data.lat))
+
+
+def compute_anomaly(data: xr.Dataset) -> Any:
+    climatology = data.tas.sel(time="2000").groupby("time.month").mean()
+    return data.tas.groupby("time.month") - climatology
+
+
+def stack_members(data: xr.Dataset) -> Any:
+    return xr.concat([data.tas, data.tas * 1.01, data.tas.shift(time=1)], "member")
+
+
+POINTS = xr.DataArray([3, 1, 5, 1], dims="point")
+DENSE_WEIGHTS = xr.DataArray(
+    np.random.default_rng(2).random((6, 20, 4)), dims=("lat", "lon", "box")
+)
+EXACT_OPERATIONS: dict[str, Callable[[Any], Any]] = {
+    "identity": lambda data: data.tas,
+    "label selection": lambda data: data.tas.sel(time=slice("2000-03", "2001-02"), lat=80),
+    "strided selection": lambda data: data.tas.isel(time=slice(400, 3, -13), lon=slice(1, None, 3)),
+    "outer selection": lambda data: data.tas.isel(time=[499, 0, 250, 0], lon=[19, 2]),
+    "pointwise selection": lambda data: data.tas.isel(lat=POINTS, lon=POINTS * 3),
+    "mask selection": lambda data: data.tas.sel(time=data.time.dt.season == "JJA"),
+    "empty selection": lambda data: data.tas.isel(time=slice(0, 0)),
+    "transpose": lambda data: data.tas.transpose("lon", "time", "lat"),
+    "stack": lambda data: data.tas.stack(cell=("lat", "lon")),
+    "roll": lambda data: data.tas.roll(lon=7),
+    "pad": lambda data: data.tas.pad(lon=2, mode="wrap").pad(lat=(1, 0)),
+    "difference": lambda data: data.tas.diff("time"),
+    "arithmetic": lambda data: abs(-((data.tas - 273.15) * 1.8 + 32) / data.tas) ** 2,
+    "division with remainder": lambda data: (data.tas - 288) // 3 + (data.tas - 288) % -3,
+    "coordinate arithmetic": lambda data: data.tas * data.lat + data.time.dt.day,
+    "comparisons": lambda data: ((data.tas > 290) & ~(data.tas >= 300)) | (data.tas == data.tas[0]),
+    "where": lambda data: data.tas.where(data.tas > 285).where(data.lat > 0, -1),
+    "top-level where": lambda data: xr.where(data.tas.isnull(), 0, 1),
+    "rounding": lambda data: data.tas.fillna(0).clip(280, 300).round(1).astype(np.int16),
+    "count": lambda data: data.tas.count("time"),
+    "threshold count": lambda data: (data.tas > 300).resample(time="YS").sum(),
+    "minimum": lambda data: data.tas.min(("time", "lon")),
+    "maximum": lambda data: data.tas.max("lat"),
+    "maximum with NaN": lambda data: data.tas.max("lat", skipna=False),
+    "any and all": lambda data: (data.tas > 320).any("time") ^ (data.tas > 260).all("time"),
+}
+ROUNDED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
+    "functions": lambda data: np.log(data.tas) + np.sqrt(data.tas) * np.exp(np.sin(data.tas)),
+    "sum": lambda data: data.tas.sum("time"),
+    "sum with a minimum count": lambda data: data.tas.sum("lat", min_count=5),
+    "sum with NaN": lambda data: data.tas.sum("lat", skipna=False),
+    "empty sum": lambda data: data.tas.isel(time=slice(0, 0)).sum("time"),
+    "mean": lambda data: data.tas.mean(),
+    "dataset mean": lambda data: data.mean("lon").tas,
+    "standard deviation": lambda data: data.tas.std("time", ddof=1),
+    "variance": lambda data: data.tas.var(("lat", "lon")),
+    "weighted mean": lambda data: data.tas.weighted(compute_weights(data)).mean(("lat", "lon")),
+    "weighted deviation": lambda data: data.tas.weighted(compute_weights(data)).std("lat"),
+    "climatology": lambda data: data.tas.groupby("time.month").mean(),
+    "seasonal maximum": lambda data: data.tas.groupby("time.season").max(),
+    "anomaly": compute_anomaly,
+    "anomaly series": lambda data: (
+        compute_anomaly(data).weighted(compute_weights(data)).mean(("lat", "lon"))
+    ),
+    "resample": lambda data: data.tas.resample(time="5D").mean(),
+    "coarsen": lambda data: data.tas.coarsen(time=7, lon=3, boundary="pad").mean(),
+    "rolling mean": lambda data: data.tas.rolling(time=31, center=True, min_periods=20).mean(),
+    "rolling maximum": lambda data: data.tas.rolling(lat=2, lon=3).max(),
+    "ensemble mean": lambda data: stack_members(data).mean("member"),
+    "ensemble deviation": lambda data: stack_members(data).std("member"),
+    "quantiles": lambda data: data.tas.quantile([0, 0.05, 0.5, 1], "time"),
+    "quantile with NaN": lambda data: data.tas.quantile(0.3, "lat", skipna=False),
+    "monthly quantile": lambda data: data.tas.groupby("time.month").quantile(0.9),
+    "median": lambda data: data.tas.median(("lat", "lon")),
+    "dense regridding": lambda data: xr.dot(data.tas.fillna(0), DENSE_WEIGHTS),
+    "polyfit": lambda data: data.tas.fillna(288).polyfit("lon", 1).polyfit_coefficients,
+}
+REFUSED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
+    "cumulative sum": lambda array: array.cumsum("time"),
+    "interpolation": lambda array: array.interp(lat=[0.5]),
+    "argmax": lambda array: array.argmax("time"),
+    "Fourier transform": lambda array: np.fft.fft(array.data),
+    "conversion": np.asarray,
+    "unknown ufunc": np.arccosh,
+    "Python function": lambda array: xr.apply_ufunc(
+        float, array, dask="parallelized", vectorize=True
+    ),
+    "quantile method": lambda array: array.quantile(0.5, method="nearest"),
+    "quadratic fit": lambda array: array.polyfit("time", 2, skipna=False),
+    "complex numbers": lambda array: array * 1j,
+}
+
+
+@pytest.mark.parametrize("name", EXACT_OPERATIONS)
+def test_exact_operation_gives_xarrays_values(datasets: Datasets, name: str) -> None:
+    result, expected = map(EXACT_OPERATIONS[name], datasets)
+    assert result.chunks is not None
+    assert result.dtype == expected.dtype
+    xr.testing.assert_identical(result.compute(), expected)
+
+
+@pytest.mark.parametrize("name", ROUNDED_OPERATIONS)
+def test_rounded_operation_agrees_with_xarray(datasets: Datasets, name: str) -> None:
+    assert_agreement(ROUNDED_OPERATIONS[name], *datasets, absolute_tolerance=2e-4)
+
+
+@pytest.mark.parametrize("name", REFUSED_OPERATIONS)
+def test_other_operation_is_refused(datasets: Datasets, name: str) -> None:
+    with pytest.raises(hashfold.UnsupportedOperationError):
+        REFUSED_OPERATIONS[name](datasets[0].tas)
+
+
+def test_building_an_expression_runs_no_job(cluster: hashfold.Client, datasets: Datasets) -> None:
+    previous_job = cluster.last_job
+    for name, operation in (EXACT_OPERATIONS | ROUNDED_OPERATIONS).items():
+        if name != "polyfit":
+            assert "LazyArray" in repr(operation(datasets[0]))
+    assert cluster.last_job is previous_job
+
+
+def test_explicit_conversions_compute(datasets: Datasets, tmp_path: Any) -> None:
+    result, expected = (data.tas.max("time") for data in datasets)
+    np.testing.assert_array_equal(result.values, expected.values)
+    np.testing.assert_array_equal(result.to_numpy(), expected.values)
+    assert float(result.max()) == float(expected.max())
+    result.to_netcdf(tmp_path / "result.nc")
+    xr.testing.assert_identical(xr.load_dataarray(tmp_path / "result.nc"), expected)
+
+
+def test_oversized_blocks_are_split(datasets: Datasets, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(blocks, "MAX_BLOCK_ELEMENTS", 300)
+    monkeypatch.setattr(blocks, "MAX_BLOCK_RESULTS", 16)
+    assert max(datasets[0].tas.mean("time").chunksizes["lat"]) == 1
+    assert_agreement(lambda data: data.tas.mean("time"), *datasets)
+
+
+def test_quantiles_rechunk_in_stages(datasets: Datasets, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(reductions, "QUANTILE_BLOCK_ELEMENTS", 4000)
+    monkeypatch.setattr(reductions, "RECHUNK_FAN_IN", 2)
+    assert max(datasets[0].tas.quantile(0.5, "time").chunksizes["lon"]) <= 4000 // 500
+    assert_agreement(lambda data: data.tas.quantile([0.1, 0.5], "time"), *datasets)
+
+
+def test_trend_agrees_with_polyfit(datasets: Datasets) -> None:
+    lazy, eager = datasets
+    trend = hashfold.fit_trend(lazy.tas, "time").compute()
+    expected = eager.tas.assign_coords(time=np.arange(500)).polyfit("time", 1).polyfit_coefficients
+    np.testing.assert_allclose(trend.slope, expected.sel(degree=1), rtol=1e-8)
+    np.testing.assert_allclose(trend.intercept, expected.sel(degree=0), rtol=1e-10)
+
+
+@pytest.mark.parametrize("skipna", [False, True])
+def test_regridding_is_a_sparse_product(datasets: Datasets, skipna: bool) -> None:
+    lazy, eager = datasets
+    generator = np.random.default_rng(3)
+    dense = generator.random((12, 120)) * (generator.random((12, 120)) < 0.04)
+    dense[5] = 0
+    weights, target = scipy.sparse.csr_array(dense), {"y": range(3), "x": range(4)}
+    result = hashfold.regrid_array(lazy.tas, weights, ("lat", "lon"), target, skipna=skipna)
+
+    fields = eager.tas.values.reshape(500, -1).T.astype(np.float64)
+    expected = weights @ (np.nan_to_num(fields) if skipna else fields)
+    if skipna:
+        expected *= dense.sum(axis=1, keepdims=True) / (weights @ ~np.isnan(fields))
+    expected[dense.sum(axis=1) == 0] = np.nan
+    assert result.dims == ("time", "y", "x")
+    np.testing.assert_allclose(result.values, expected.T.reshape(500, 3, 4), rtol=1e-12)
