@@ -21,6 +21,7 @@ impl Node {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
         let mut driver = None;
         live.run_while_current(self.run_job(&entry, live, &mut driver)).await;
+        tracing::debug!(job = %entry.id, "ended");
         let end = self.control.get_job(entry.id).ok().flatten().and_then(|entry| entry.end);
         if let Some(driver) = driver
             && end.is_some_and(|end| end.state == EndState::Succeeded)
@@ -39,6 +40,7 @@ impl Node {
         else {
             return self.finish_cancelled_job(entry, live, StoredReport::default()).await;
         };
+        tracing::debug!(job = %entry.id, "started");
         let driver = slot.insert(driver);
         let graph = driver.progress.graph().clone();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
@@ -109,6 +111,7 @@ impl Node {
         observer: &mut ProgressObserver<'_>,
     ) -> Result<(), JobError> {
         let tenant = entry.spec.tenant;
+        tracing::debug!(job = %entry.id, "the outputs are durable");
         driver.progress.queue_remaining_origins();
         driver.flush_records().await;
         loop {
@@ -125,6 +128,7 @@ impl Node {
             let totals = live.status.lock().totals;
             let finish = self.create_finish_command(entry, state, totals, &report).await?;
             let entries = list_new_publications(progress, &report);
+            tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
             // A fault that this run has not seen stops the batch, and the loop applies it.
             match self.control.propose(Command::Batch(vec![publish, finish])).await {

@@ -78,7 +78,9 @@ impl Node {
         options: JobOptions,
     ) -> Result<(), JobError> {
         let start_time = Instant::now();
+        tracing::debug!(%job, "received the description");
         let graph = self.decode_description(&description)?;
+        tracing::debug!(%job, "decoded the description");
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
         let _admission = self.admit_job(tenant, step_count)?;
         let node = self.clone();
@@ -159,8 +161,9 @@ impl Node {
         context: RunContext,
         authorizes: bool,
     ) -> Result<RunDriver, JobError> {
-        let tenant = context.tenant;
+        let RunContext { job, tenant, .. } = context;
         let Description { hashes, .. } = self.hash_description(graph.clone());
+        tracing::debug!(%job, "hashed the steps");
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
         let publications = self.control.read_local_publications(tenant, &keys)?;
@@ -197,14 +200,18 @@ impl Node {
             .zip(is_covered)
             .filter(|(_, is_covered)| *is_covered)
             .for_each(|(step, _)| progress.apply_known_origin(step));
+        tracing::debug!(%job, "created progress");
         self.load_records(&mut progress, |step| is_needed[step as usize]).await;
+        tracing::debug!(%job, "looked up the steps");
         let result = apply_locations(&mut progress, locating.await.unwrap_or_default());
         if authorizes {
             result?;
         }
         self.resolve_stored_selections(&mut progress).await;
+        tracing::debug!(%job, "located the inputs");
         let mut driver = RunDriver::new(self, progress, RunGoal::Return);
         driver.update_plan();
+        tracing::debug!(%job, "planned the steps");
         Ok(driver)
     }
 }
