@@ -26,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A transfer may fill the link's queues, and is expensive to repeat.
 const TRANSFER_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request with a larger body is a transfer.
+pub(crate) const MAX_SMALL_BODY_BYTES: usize = 1 << 20;
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a failed holder is not tried first.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(20);
@@ -259,7 +261,7 @@ impl Connection {
         holder_urls: &[String],
         decode: impl Fn(Bytes) -> Result<T, String>,
     ) -> Result<T> {
-        let is_transfer = request.body.len() > 1 << 20;
+        let is_transfer = request.body.len() > MAX_SMALL_BODY_BYTES;
         let mut retries = self.start_retries(holder_urls, is_transfer);
         loop {
             let endpoint = retries.select_endpoint();

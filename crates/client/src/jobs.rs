@@ -5,11 +5,12 @@ use crate::api::{
     Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobReport, JobState, JobStatus,
     JobUsage,
 };
-use crate::connection::Request;
+use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
 use crate::{Client, Progress, Result};
 use bytes::Bytes;
 use hashfold_model::{Graph, Hash, JobId};
 use hyper::Method;
+use std::time::Duration;
 
 /// A new job's ID. The client chooses it, so that a retried submission is one job.
 fn create_job_id() -> JobId {
@@ -23,6 +24,14 @@ enum Milestone {
 }
 
 impl Milestone {
+    fn format_query(self, timeout: Duration) -> String {
+        let name = match self {
+            Self::Accepted => "accepted",
+            Self::Finished => "finished",
+        };
+        format!("wait={name}&timeout_ms={}", timeout.as_millis())
+    }
+
     fn is_reached(self, state: JobState) -> bool {
         match self {
             Self::Accepted => state != JobState::Pending,
@@ -55,23 +64,19 @@ impl Client {
         milestone: Milestone,
     ) -> Result<JobReport> {
         let JobOptions { execute_twice, budget } = options;
-        let (job, wait) = (create_job_id(), self.format_wait_query(milestone));
+        let (job, body) = (create_job_id(), Bytes::from(graph.encode()));
+        // A large graph is awaited by a second request, which detects a silent node sooner and is
+        // cheap to repeat.
+        let timeout =
+            if body.len() > MAX_SMALL_BODY_BYTES { Duration::ZERO } else { self.poll_timeout };
+        let wait = milestone.format_query(timeout);
         let budget = budget.map_or_else(String::new, |budget| format!("&budget={budget}"));
         let path = format!("/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}");
-        self.poll_job(Request::new_binary(Method::POST, path, graph.encode().into()), milestone)
-            .await
-    }
-
-    fn format_wait_query(&self, milestone: Milestone) -> String {
-        let milestone = match milestone {
-            Milestone::Accepted => "accepted",
-            Milestone::Finished => "finished",
-        };
-        format!("wait={milestone}&timeout_ms={}", self.poll_timeout.as_millis())
+        self.poll_job(Request::new_binary(Method::POST, path, body), milestone).await
     }
 
     fn create_report_request(&self, job: JobId, milestone: Milestone) -> Request {
-        let path = format!("/v1/jobs/{job}/report?{}", self.format_wait_query(milestone));
+        let path = format!("/v1/jobs/{job}/report?{}", milestone.format_query(self.poll_timeout));
         Request::new_binary(Method::GET, path, Bytes::new())
     }
 

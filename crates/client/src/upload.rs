@@ -137,7 +137,7 @@ impl Client {
             run_blocking(|| blobs.into_iter().map(|blob| Object::from_blob(blob).into()).collect())
                 .await;
         let handles = objects.iter().map(|object| object.handle).collect();
-        self.upload_objects(objects).await?;
+        self.store_objects(objects, true).await?;
         Ok(handles)
     }
 
@@ -146,7 +146,7 @@ impl Client {
         let paths =
             self.hash_paths(paths.to_vec()).await.into_iter().collect::<Result<Vec<_>>>()?;
         let handles = paths.iter().map(|path| path.handle).collect();
-        self.upload_objects(paths.into_iter().flat_map(|path| path.objects).collect()).await?;
+        self.store_objects(paths.into_iter().flat_map(|path| path.objects).collect(), true).await?;
         Ok(handles)
     }
 
@@ -175,11 +175,21 @@ impl Client {
 
     /// Stores those of `objects` that the tenant lacks. They should be in order of first use, and
     /// each tree must follow its entries.
-    pub async fn upload_objects(&self, mut objects: Vec<LocalObject>) -> Result<()> {
+    pub async fn upload_objects(&self, objects: Vec<LocalObject>) -> Result<()> {
+        self.store_objects(objects, false).await
+    }
+
+    /// With `confirms_copies`, an object that is already stored gets three live copies too. A job
+    /// does not wait for that, since its acceptance protects its inputs.
+    async fn store_objects(
+        &self,
+        mut objects: Vec<LocalObject>,
+        confirms_copies: bool,
+    ) -> Result<()> {
         let mut hashes = Set::default();
         objects.retain(|object| hashes.insert(object.handle.hash));
         let hashes: Vec<_> = objects.iter().map(|object| object.handle.hash).collect();
-        let missing_hashes = self.find_missing_objects(&hashes).await?;
+        let missing_hashes = self.query_missing_objects(&hashes, confirms_copies).await?;
         if missing_hashes.is_empty() {
             return Ok(());
         }
@@ -212,9 +222,18 @@ impl Client {
 
     /// Those of `hashes` that the tenant has not stored.
     pub async fn find_missing_objects(&self, hashes: &[Hash]) -> Result<Set<Hash>> {
+        self.query_missing_objects(hashes, false).await
+    }
+
+    async fn query_missing_objects(
+        &self,
+        hashes: &[Hash],
+        confirms_copies: bool,
+    ) -> Result<Set<Hash>> {
+        let path = format!("/v1/objects/missing?confirm={confirms_copies}");
         let create_query = |batch: &[Hash]| {
             let body = binary::encode_hashes(batch);
-            let request = Request::new_binary(Method::POST, "/v1/objects/missing", body);
+            let request = Request::new_binary(Method::POST, &path, body);
             let connection = self.connection.clone();
             async move { connection.call(&request, &[], |body| binary::decode_hashes(&body)).await }
         };

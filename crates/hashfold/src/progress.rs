@@ -86,12 +86,11 @@ impl State {
         }
         let now = Instant::now();
         let (message, position, length) = match progress {
-            // The poll interval already paces these.
+            _ if now < self.next_report_at => return,
             Progress::Job(status) => {
                 let message = escape_control_characters(&format_status(status)).into_owned();
                 (message, status.finished_step_count, Some(status.step_count))
             }
-            _ if now < self.next_report_at => return,
             _ => {
                 let total = self.total_bytes.map(|bytes| format!(" of {}", HumanBytes(bytes)));
                 let amount = HumanBytes(self.byte_count);

@@ -94,3 +94,21 @@ fn incomplete_connection_options_are_bad_usage() {
     run_command(&mut command, b"").expect_invalid_input(&["HASHFOLD_TOKEN"]);
     run_command(command.env("HASHFOLD_TOKEN", "token"), b"").expect_invalid_input(&["not a URL"]);
 }
+
+#[test]
+fn a_repeated_put_survives_two_further_failures() {
+    let cluster = Cluster::start(9);
+    let paths: Vec<_> = (0..200).map(|index| format!("input-{index}")).collect();
+    for (seed, path) in (0..).zip(&paths) {
+        cluster.workspace.write_file(path, generate_bytes(70_000, seed));
+    }
+    let arguments: Vec<_> = ["put"].into_iter().chain(paths.iter().map(|path| &**path)).collect();
+    cluster.expect_success(&arguments);
+    cluster.kill_nodes(&[0, 1]);
+    let records = cluster.expect_success(&arguments).parse_records();
+    cluster.kill_nodes(&[2, 3]);
+    for record in records {
+        let hash = get_text(&record, "hash");
+        assert_eq!(hash_blob(cluster.expect_success(&["get", hash]).stdout), hash);
+    }
+}

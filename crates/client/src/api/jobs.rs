@@ -190,6 +190,8 @@ pub struct FaultRecord {
     pub engines: Vec<String>,
     /// The tenant's outputs that are the step or depend on it.
     pub affected_outputs: Vec<AffectedOutput>,
+    /// The jobs whose graphs were unreachable, so that their outputs may be missing above.
+    pub unsearched_job_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

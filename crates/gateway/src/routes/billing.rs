@@ -1,12 +1,12 @@
 //! Estimates before a job, and the bill after it.
 
-use super::jobs::{PageParameters, RetainedSteps, convert_error, convert_status};
+use super::jobs::{PageParameters, RetainedSteps, convert_status};
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Query};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage, StepEstimate};
 use hashfold_control::JobEntry;
 use hashfold_model::{Graph, GraphError};
@@ -63,8 +63,9 @@ async fn estimate_job(
     Ok(formats.create_response(&estimate, |estimate| estimate))
 }
 
-async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> Result<JobUsage> {
-    let items = gateway.node.load_job_usage(&entry).await.map_err(convert_error(entry.id))?;
+/// The totals are in the control log, so a job whose report is unreachable only lacks its items.
+async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
+    let items = gateway.node.load_job_usage(&entry).await.unwrap_or_default();
     let procedures = items.into_iter().map(|item| ProcedureUsage {
         procedure: item.procedure,
         execution_count: item.execution_count,
@@ -74,7 +75,7 @@ async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> Result<JobUsage>
         price: item.price,
     });
     let status = convert_status(node::JobStatus::from_entry(&entry));
-    Ok(JobUsage { status, procedures: procedures.collect() })
+    JobUsage { status, procedures: procedures.collect() }
 }
 
 /// Get one page of the tenant's bill, newest job first
@@ -86,5 +87,5 @@ async fn get_usage(
 ) -> Result<Json<Vec<JobUsage>>> {
     let entries = gateway.list_entries(caller.tenant, page).await?;
     let loads = futures::stream::iter(entries).map(|entry| load_usage(&gateway, entry));
-    Ok(Json(loads.buffered(CONCURRENT_REPORT_COUNT).try_collect().await?))
+    Ok(Json(loads.buffered(CONCURRENT_REPORT_COUNT).collect().await))
 }

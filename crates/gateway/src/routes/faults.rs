@@ -1,6 +1,6 @@
 //! The report of determinism faults.
 
-use super::jobs::{PageParameters, convert_error};
+use super::jobs::PageParameters;
 use crate::Gateway;
 use crate::authentication::Caller;
 use crate::error::Result;
@@ -57,6 +57,7 @@ fn convert_fault(fault: &Fault) -> FaultRecord {
         evidence: evidence.collect(),
         engines: fault.engines.clone(),
         affected_outputs: Vec::new(),
+        unsearched_job_count: 0,
     }
 }
 
@@ -77,8 +78,11 @@ async fn list_faults(
         return Ok(Json(records));
     }
     for job in entries.into_iter().map(|entry| entry.id) {
-        let graph =
-            gateway.node.load_description(caller.tenant, job).await.map_err(convert_error(job))?;
+        // A finished job's description may be lost with a minority, which must not hide the faults.
+        let Ok(graph) = gateway.node.load_description(caller.tenant, job).await else {
+            records.iter_mut().for_each(|record| record.unsearched_job_count += 1);
+            continue;
+        };
         let faults = faults.clone();
         let outputs =
             gateway.run_blocking(move || find_affected_outputs(job, &graph, faults.entries()));

@@ -8,8 +8,8 @@ use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use bytes::Bytes;
 use hashfold_client::api::{ErrorCode, ObjectRecord, UploadEntry, binary};
-use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
-use hashfold_replication::{LocateError, StoreError};
+use hashfold_model::{ClusterView, Hash, Kind, Object, Position, Set, TenantId};
+use hashfold_replication::{LocateError, Location, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -120,26 +120,41 @@ impl GatewayState {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct QueryParameters {
+    /// Counts an object as stored only once three live nodes confirm it, and copies it if needed.
+    confirm: Option<bool>,
+}
+
 /// Find which of a list of objects the tenant should upload
 #[utoipa::path(
-    post, path = "/v1/objects/missing",
+    post, path = "/v1/objects/missing", params(QueryParameters),
     request_body(content = String, content_type = "application/vnd.hashfold.binary"),
     responses((status = 200, body = String, content_type = "application/vnd.hashfold.binary"))
 )]
 async fn find_missing_objects(
     State(gateway): State<Gateway>,
     caller: Caller,
+    Query(QueryParameters { confirm }): Query<QueryParameters>,
     body: Body,
 ) -> Result<Response> {
     caller.require_submitter()?;
     let mut hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
-    let locations = gateway.node.replication().locate_objects(Some(caller.tenant), &hashes).await;
+    let replication = gateway.node.replication();
+    let locations = replication.locate_objects(Some(caller.tenant), &hashes).await;
     let view = gateway.node.control().subscribe_view().borrow().clone();
     // Uploading again also restores an object whose holders are all down.
-    let mut is_stored = locations.into_iter().map(|location| {
-        location.is_ok_and(|location| location.holders.iter().any(|holder| view.is_up(*holder)))
-    });
-    hashes.retain(|_| is_stored.next() != Some(true));
+    let has_holder = |location: &Location| location.holders.iter().any(|node| view.is_up(*node));
+    let locations: Vec<_> = locations.into_iter().flatten().filter(has_holder).collect();
+    let mut stored_hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
+    if confirm == Some(true) && !locations.is_empty() {
+        let mut results = replication.confirm_objects(caller.tenant, locations).await.into_iter();
+        stored_hashes.retain(|_| results.next() == Some(Ok(())));
+    }
+    let stored_hashes = Set::from_iter(stored_hashes);
+    hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Context, jobs::GraphArguments};
 use crate::{graph_source::GraphSource, output::format_status};
-use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage};
+use hashfold_client::api::{Estimate, JobStatus, JobUsage, ProcedureUsage};
 use indicatif::HumanBytes;
 use serde_json::json;
 use std::io::Write;
@@ -19,14 +19,15 @@ const CSV_COLUMNS: [&str; 9] = [
     "price",
 ];
 
-/// No column holds a user's text, so no cell can be a formula. A job that executed nothing has one
-/// row without a procedure.
+/// No column holds a user's text, so no cell can be a formula. A job without items has one row
+/// with its totals.
 fn write_csv(usage: &[JobUsage], output: impl Write) -> csv::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     writer.write_record(CSV_COLUMNS)?;
-    let empty_usage = [ProcedureUsage::default()];
     for JobUsage { status, procedures } in usage {
-        for item in if procedures.is_empty() { &empty_usage[..] } else { procedures } {
+        let JobStatus { execution_count, price, .. } = *status;
+        let totals = [ProcedureUsage { execution_count, price, ..ProcedureUsage::default() }];
+        for item in if procedures.is_empty() { &totals[..] } else { procedures } {
             let job = (status.job.to_string(), status.state.as_str(), status.submitted_at_ms);
             let counts = [item.execution_count, item.fuel, item.input_bytes, item.output_bytes];
             writer.serialize((job, &item.procedure, counts, item.price))?;

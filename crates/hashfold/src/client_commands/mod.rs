@@ -13,8 +13,9 @@ use hashfold_client::Client;
 use hashfold_model::{Hash, JobId};
 use jobs::{GraphArguments, SubmissionArguments};
 use std::{io::Write, path::PathBuf};
+use tokio::runtime::{Builder, Runtime};
 
-/// Enough to fill a fast link with TLS, and few enough to start quickly.
+/// Enough to fill a fast link with TLS.
 const WORKER_THREAD_COUNT: usize = 4;
 
 #[derive(Subcommand)]
@@ -108,16 +109,24 @@ struct Context {
     progress: ProgressDisplay,
 }
 
+/// Only bulk transfers get worker threads, whose start and wake-ups would slow a short command.
+fn create_runtime(command: &ClientCommand) -> std::io::Result<Runtime> {
+    use ClientCommand::{Get, Put, Upload};
+    match command {
+        Put { .. } | Get { .. } | Upload { .. } => {
+            Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()
+        }
+        _ => Builder::new_current_thread().enable_all().build(),
+    }
+}
+
 pub fn run_client_command(
     global: &GlobalOptions,
     command: ClientCommand,
 ) -> anyhow::Result<ExitStatus> {
     let (progress, client) = ProgressDisplay::attach(&crate::connection::connect(global)?);
     let mut context = Context { client, output: Output::new(global.json), progress };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
-        .enable_all()
-        .build()?;
+    let runtime = create_runtime(&command)?;
     let status = runtime.block_on(context.dispatch_command(command, global.json));
     runtime.shutdown_background();
     context.progress.clear();

@@ -99,5 +99,8 @@ fn format_fault(fault: &FaultRecord) -> String {
             output.name, output.job, output.computation
         )
     }));
+    if let count @ 1.. = fault.unsearched_job_count {
+        lines.push(format!("  may affect {count} more jobs, whose graphs are unreachable"));
+    }
     lines.join("\n")
 }

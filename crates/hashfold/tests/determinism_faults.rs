@@ -1,0 +1,54 @@
+//! How a determinism fault reaches clients. Run it with `--features fault-injection`.
+
+#![cfg(feature = "fault-injection")]
+
+mod common;
+
+use common::graph::GraphText;
+use common::{Cluster, get_text};
+
+#[test]
+fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
+    // Each node flips its own random bit, so any two executions disagree.
+    let variables = [("HASHFOLD_FAULT", "corrupt-output=1"), ("HASHFOLD_CHECK_RATE", "0")];
+    let cluster = Cluster::start_with(3, &["--slots", "2"], &variables);
+    let (token, other_token) =
+        (cluster.create_token("alpha", "submitter"), cluster.create_token("beta", "admin"));
+    let run_command = |arguments: &[&str]| cluster.run_with_token(&token, arguments);
+    let mut graph = GraphText::new();
+    graph.add_step("source", "generate 1000000 1", &[]).add_step(
+        "published",
+        "checksum",
+        &["source"],
+    );
+    graph.write_file(&cluster.workspace, "first.jsonl");
+    let first = run_command(&["run", "first.jsonl"]).expect_status(0);
+    let source = cluster.workspace.run_command(&["hash", "first.jsonl"]).find_record("source");
+    let source = get_text(&source, "computation");
+
+    for command in ["verify", "eval", "lookup"] {
+        let record = run_command(&[command, source]).expect_status(3).get_last_record();
+        assert_eq!(record["status"], "determinism_fault", "{command}");
+        assert!(record["error"].is_string() && record["result"].is_null(), "{record}");
+    }
+    graph
+        .add_step("dependent", "length", &["source"])
+        .write_file(&cluster.workspace, "second.jsonl");
+    let second = run_command(&["run", "second.jsonl"]).expect_status(3);
+    assert_eq!(second.find_record("dependent")["status"], "determinism_fault");
+    assert_eq!(second.find_record("published"), first.find_record("published"));
+
+    let faults = run_command(&["faults"]).expect_status(0).parse_records();
+    assert_eq!((faults.len(), get_text(&faults[0], "computation")), (1, source));
+    assert!(faults[0]["evidence"].as_array().unwrap().len() >= 2);
+    let outputs = faults[0]["affected_outputs"].as_array().unwrap();
+    let first_job = &first.get_last_record()["job"];
+    assert!(
+        outputs.iter().any(|output| output["name"] == "published" && output["job"] == *first_job)
+    );
+    assert!(outputs.iter().any(|output| output["name"] == "dependent"));
+
+    assert!(cluster.run_with_token(&other_token, &["faults"]).expect_status(0).stdout.is_empty());
+    let output = cluster.run_with_token(&other_token, &["lookup", source]).expect_status(0);
+    assert_eq!(output.get_last_record()["status"], "not_found");
+}
