@@ -134,7 +134,7 @@ impl Archive {
     }
 
     /// Restores each of `roots`, and each object that they reach, that has no record or no
-    /// available holder. Restoring them together decodes each pack once.
+    /// reachable replica. Restoring them together decodes each pack once.
     pub async fn restore_lost_objects(
         &self,
         coverage: &Coverage,

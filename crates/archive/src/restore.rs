@@ -5,7 +5,7 @@ use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
 use crate::protect::{TREE_READ_CONCURRENCY, list_entries};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use hashfold_model::{Coverage, Hash, Kind, Map, NodeIndex, Object, Set, TenantId};
 use hashfold_replication::{Location, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 /// A node that dies fails its call at once, so this bounds only a node that is stuck.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(3600);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONCURRENT_DECODE_COUNT: usize = 2;
 const ATTEMPT_COUNT: usize = 3;
 
@@ -48,7 +49,24 @@ impl Rpc for RestoreObjects {
     type Reply = Result<Vec<Hash>>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct FindReplicas(Vec<Hash>);
+
+impl Rpc for FindReplicas {
+    const METHOD: u16 = 321;
+    const LANE: Lane = Lane::Small;
+    /// Whether the node has a durable copy of each object.
+    type Reply = Vec<bool>;
+}
+
 pub fn register_handlers(state: &Arc<State>) {
+    state.register(|state, FindReplicas(hashes)| async move {
+        let store = state.store.clone();
+        state
+            .tasks
+            .run_blocking(move || hashes.iter().map(|hash| store.is_durable(hash)).collect())
+            .await
+    });
     state.register(|state, request: RestoreObjects| async move {
         let _permit = state.restorer.decode_permits.acquire().await;
         state.restore_from_packs(request).await
@@ -105,20 +123,18 @@ impl State {
         let (mut seen_hashes, meter) = (Set::default(), TransferMeter::default());
         while !level.is_empty() {
             level.retain(|hash| seen_hashes.insert(*hash));
-            let mut locations = self.replication.locate_objects(Some(tenant), &level).await;
-            let view = self.get_view();
-            let is_available = |location: &Location| {
-                location.holders.iter().any(|node| self.is_available(&view, *node))
-            };
-            let lost = level.iter().zip(&locations);
-            let lost = lost.filter(|(_, location)| !location.as_ref().is_ok_and(is_available));
-            let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
-            self.restore_objects(coverage, tenant, &lost_hashes).await?;
-            locations.retain(|location| location.as_ref().is_ok_and(is_available));
-            locations.extend(self.replication.locate_objects(None, &lost_hashes).await);
+            let results = self.replication.locate_objects(Some(tenant), &level).await;
+            let mut locations: Vec<Location> = results.into_iter().flatten().collect();
+            let stored_hashes = self.find_stored_hashes(&locations).await;
+            locations.retain(|location| stored_hashes.contains(&location.handle.hash));
+            level.retain(|hash| !stored_hashes.contains(hash));
+            self.restore_objects(coverage, tenant, &level).await?;
+            for result in self.replication.locate_objects(None, &level).await {
+                locations.push(result.map_err(|_| ArchiveError::Unavailable)?);
+            }
 
             let mut reads = Vec::new();
-            for Location { handle, holders } in locations.into_iter().flatten() {
+            for Location { handle, holders } in locations {
                 if handle.kind == Kind::Tree {
                     reads.push(self.replication.fetch_by_hash(handle.hash, holders, &meter));
                 }
@@ -130,6 +146,24 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Asks the holders, because one that is up may have lost its disk since it was recorded.
+    async fn find_stored_hashes(&self, locations: &[Location]) -> Set<Hash> {
+        let mut queries = BTreeMap::<NodeIndex, Vec<Hash>>::new();
+        for Location { handle, holders } in locations {
+            holders.iter().for_each(|node| queries.entry(*node).or_default().push(handle.hash));
+        }
+        let view = self.get_view();
+        queries.retain(|node, _| self.is_available(&view, *node));
+        let call = |(node, hashes): (&NodeIndex, &Vec<Hash>)| {
+            self.transport.call(*node, FindReplicas(hashes.clone()), QUERY_TIMEOUT)
+        };
+        let replies = join_all(queries.iter().map(call)).await;
+        let answers = queries.into_values().zip(replies);
+        let flags =
+            answers.flat_map(|(hashes, reply)| hashes.into_iter().zip(reply.unwrap_or_default()));
+        flags.filter_map(|(hash, is_stored)| is_stored.then_some(hash)).collect()
     }
 
     /// Asks the reachable `nodes` in turn from `first_index`, and this node last.

@@ -150,11 +150,14 @@ async fn wiped_nodes_vote_again_only_after_repacking() {
     for node in 4..7 {
         cluster.crash_node(node);
         cluster.disks[&node].wipe();
-    }
-    cluster.assert_restorable(&coverage, &objects).await;
-    for node in 4..7 {
         cluster.start_node(node).await;
     }
+    sleep(Duration::from_secs(10)).await;
+    // The recorded holders of the lost objects are up again, with empty disks.
+    assert_ne!(cluster.list_lost_hashes(&objects).await, []);
+    let roots = vec![objects[0].handle().hash];
+    cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, roots).await.unwrap();
+    assert_eq!(cluster.list_lost_hashes(&objects).await, []);
     let coverage = unblock_membership_change(&cluster, &objects, 7).await;
     (0..3).for_each(|node| cluster.crash_node(node));
     cluster.assert_restorable(&coverage, &objects).await;

@@ -1,0 +1,72 @@
+//! An accepted job finishes on any majority of the nodes (P4).
+
+mod common;
+
+use common::graph::GraphText;
+use common::{Cluster, generate_bytes, get_text, wait_until};
+use serde_json::json;
+
+const INPUT_COUNT: usize = 400;
+
+/// Writes a graph that reads all its inputs after the step `gate`, and returns the expected sum.
+/// Half of the inputs are in one directory, and one spans several packs.
+fn write_gated_graph(cluster: &Cluster, gate_command: &str) -> usize {
+    let mut graph = GraphText::new();
+    graph.add_step("gate", gate_command, &[]);
+    let mut names = vec!["directory".to_owned(), "large".to_owned()];
+    let large_size = 9_000_000;
+    cluster.workspace.write_file("large", generate_bytes(large_size, 0));
+    let mut total_size = large_size;
+    for index in 0..INPUT_COUNT {
+        let path =
+            if index % 2 == 0 { format!("directory/{index}") } else { format!("file-{index}") };
+        cluster.workspace.write_file(&path, generate_bytes(5000 + index, 1));
+        names.extend((index % 2 == 1).then_some(path));
+        total_size += 5000 + index;
+    }
+    let steps: Vec<_> = names.iter().map(|name| format!("length-of-{name}")).collect();
+    for (name, step) in names.iter().zip(&steps) {
+        // The concatenation reads every byte, which `length` alone need not do.
+        let copy = format!("copy-of-{name}");
+        graph.add_line(json!({"name": name, "file": name}));
+        graph.add_step(&copy, "concatenate", &["gate", name]).add_step(step, "length", &[&copy]);
+    }
+    graph.add_reduction("total", "sum", &steps, 8).write_file(&cluster.workspace, "graph.jsonl");
+    total_size
+}
+
+#[test]
+fn an_accepted_job_finishes_after_three_of_seven_nodes_are_destroyed() {
+    let cluster = Cluster::start(7);
+    let total_size = write_gated_graph(&cluster, "spin 3000000000 echo");
+    // The node that takes a submission coordinates the job, and the first node leads.
+    let submission = cluster.run_on_node(3, &["submit", "graph.jsonl"]).expect_status(0);
+    let destroyed_nodes = [0, 3, 5];
+    cluster.kill_nodes(&destroyed_nodes);
+    destroyed_nodes.into_iter().for_each(|index| cluster.wipe_node(index));
+
+    let output = cluster.expect_success(&["wait", get_text(&submission.get_last_record(), "job")]);
+    assert_eq!(cluster.get_result(&output.find_record("total")), total_size.to_string().as_bytes());
+}
+
+#[test]
+fn new_and_wiped_nodes_become_voters_while_a_job_is_unfinished() {
+    let cluster = Cluster::start(6);
+    write_gated_graph(&cluster, "spin forever");
+    let job = cluster.submit_job("graph.jsonl");
+    let wait_for_seven_voters = || {
+        wait_until("seven voters", || {
+            let nodes = cluster.run_command(&["cluster", "status"]).parse_records();
+            nodes.iter().filter(|node| node["role"] == "voter" && node["state"] == "up").count()
+                == 7
+        });
+    };
+    cluster.start_node(6, &[]);
+    wait_for_seven_voters();
+
+    cluster.kill_nodes(&[0, 1, 2]);
+    (0..3).for_each(|index| cluster.wipe_node(index));
+    cluster.restart();
+    wait_for_seven_voters();
+    assert_eq!(cluster.get_job_status(&job)["state"], "running");
+}
