@@ -265,15 +265,16 @@ impl Driver {
     }
 
     fn start_work(&mut self) {
-        if let Some(write) = self.consensus.take_write() {
-            self.write = Some(self.log_file.clone().save_write(self.disk, write).boxed());
-        }
         if self.state_task.is_none() {
             let task = self.consensus.take_state_task();
             if task.is_some() || !self.shared.table.is_complete() {
                 let state = self.consensus.get_state().clone();
                 self.state_task = Some(run_task(self.shared.clone(), state, task).boxed());
             }
+        }
+        // Second, because a state task may have to wait for a write.
+        if let Some(write) = self.consensus.take_write() {
+            self.write = Some(self.log_file.clone().save_write(self.disk, write).boxed());
         }
     }
 

@@ -48,6 +48,11 @@ impl Consensus {
         let count = log.committed.min(log.persisted).saturating_sub(applied_index);
         let (mut entries, mut size_bytes) = (Vec::new(), 0);
         for entry in log.store.list_entries_after(applied_index).take(count as usize) {
+            // Otherwise a power loss would revive voters whose majority may be gone by then.
+            let index = applied_index + 1 + entries.len() as u64;
+            if entry.is_configuration && !self.persistence.require_synced_commit(index) {
+                break;
+            }
             entries.push(entry.clone());
             size_bytes += entry.get_size_bytes();
             // raft-rs takes configuration changes one by one.

@@ -167,7 +167,7 @@ impl Consensus {
             election: election::Election::new(now),
             leadership: None,
             lease: lease::Lease::default(),
-            persistence: persistence::Persistence::new(now, ballot),
+            persistence: persistence::Persistence::new(now, ballot, commit_index),
             proposer: proposer::Proposer::default(),
             router: router::Router::new(disk.0),
         };

@@ -41,6 +41,11 @@ pub struct Persistence {
     /// The ballot of the latest write, finished or not.
     written_ballot: Ballot,
     synced_ballot: Ballot,
+    /// The commit index of the latest write, finished or not.
+    written_commit_index: u64,
+    synced_commit_index: u64,
+    /// A write is due if this exceeds `written_commit_index`.
+    required_commit_index: u64,
     first_unwritten_index: Option<u64>,
     unwritten_checkpoint: Option<State>,
     /// The log starts at a snapshot that is not yet on disk.
@@ -59,10 +64,13 @@ struct WriteInFlight {
 }
 
 impl Persistence {
-    pub fn new(now: Instant, ballot: Ballot) -> Self {
+    pub fn new(now: Instant, ballot: Ballot, commit_index: u64) -> Self {
         Self {
             written_ballot: ballot,
             synced_ballot: ballot,
+            written_commit_index: commit_index,
+            synced_commit_index: commit_index,
+            required_commit_index: 0,
             first_unwritten_index: None,
             unwritten_checkpoint: None,
             has_unsynced_snapshot: false,
@@ -75,6 +83,12 @@ impl Persistence {
     pub fn save_checkpoint(&mut self, checkpoint: State, is_snapshot: bool) {
         self.unwritten_checkpoint = Some(checkpoint);
         self.has_unsynced_snapshot |= is_snapshot;
+    }
+
+    /// Returns whether the disk says that entry `index` is committed, and otherwise asks for that.
+    pub fn require_synced_commit(&mut self, index: u64) -> bool {
+        self.required_commit_index = self.required_commit_index.max(index);
+        index <= self.synced_commit_index
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -91,6 +105,7 @@ impl Consensus {
         let persistence = &self.persistence;
         persistence.first_unwritten_index.is_some()
             || persistence.unwritten_checkpoint.is_some()
+            || persistence.written_commit_index < persistence.required_commit_index
             || persistence.written_ballot != self.get_ballot()
     }
 
@@ -173,6 +188,7 @@ impl Consensus {
             persistence.stamps_saved_at = self.now;
         }
         persistence.written_ballot = ballot;
+        persistence.written_commit_index = self.raft.raft_log.committed;
         persistence.write_in_flight = Some(WriteInFlight {
             started_at: self.now,
             last_position: log.get_last_position(),
@@ -193,6 +209,7 @@ impl Consensus {
         let persistence = &mut self.persistence;
         let write = persistence.write_in_flight.take().expect("take_write started a write");
         persistence.synced_ballot = persistence.written_ballot;
+        persistence.synced_commit_index = persistence.written_commit_index;
         if write.has_checkpoint && persistence.unwritten_checkpoint.is_none() {
             persistence.has_unsynced_snapshot = false;
         }
