@@ -428,6 +428,13 @@ impl Core {
         self.abandon_peer(node, &error, was_reachable);
     }
 
+    /// Fails one call whose request or reply the network has lost for good.
+    pub fn handle_lost_call(&self, call_id: CallId) {
+        let Some(call) = self.state.lock().calls.remove(&call_id) else { return };
+        let error = CallError::Unreachable { node: call.to, reason: "a packet was lost".into() };
+        let _ = call.completion.send(Err(error));
+    }
+
     fn abandon_peer(&self, node: NodeIndex, error: &CallError, notifies_subscribers: bool) {
         self.network.close_channels(node);
         self.fail_calls(node, error);

@@ -2,10 +2,11 @@
 //!
 //! Nodes are addressed by index; addresses are ignored. `Tasks::shut_down` is a process crash:
 //! peers see resets and refusals. To lose a whole machine, which is silent, isolate it first.
+//! As on TCP, the caller eventually learns of a lost request or reply, and of a restart.
 //! `Tasks::pause` is SIGSTOP: packets wait until the node resumes.
 
 use crate::core::Core;
-use crate::packet::{Channel, Network, Packet};
+use crate::packet::{CallId, Channel, Header, Message, Network, Packet};
 use crate::{CallError, Lane, Tasks, Transport};
 use hashfold_model::{Map, NodeIndex, Set};
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+const LOSS_NOTIFICATION_DELAY: Duration = Duration::from_secs(20);
 
 /// What happens to each packet. The default is a reliable, ordered network with a delay of 1 ms.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,6 +55,8 @@ struct State {
     processes: Map<NodeIndex, Process>,
     blocked_links: Set<(NodeIndex, NodeIndex)>,
     isolated_nodes: Set<NodeIndex>,
+    /// For each crashed node, the clients that its reset did not reach.
+    uninformed_clients: Map<NodeIndex, Vec<Address>>,
     next_process_id: u64,
     event_count: u64,
     trace_digest: u64,
@@ -77,6 +82,7 @@ struct Address {
 enum Event {
     Packet(Lane, Packet),
     Reset,
+    LostCall(CallId),
 }
 
 impl SimulatedNetwork {
@@ -88,6 +94,7 @@ impl SimulatedNetwork {
             processes: Map::default(),
             blocked_links: Set::default(),
             isolated_nodes: Set::default(),
+            uninformed_clients: Map::default(),
             next_process_id: 0,
             event_count: 0,
             trace_digest: 0,
@@ -102,6 +109,10 @@ impl SimulatedNetwork {
         state.remove_process(index);
         state.next_process_id += 1;
         let id = state.next_process_id;
+        for client in state.uninformed_clients.remove(&index).unwrap_or_default() {
+            let from = Address { node: index, process_id: id };
+            state.schedule_event(from, client, Event::Reset, Duration::ZERO);
+        }
         let (inbox, clients) = Default::default();
         state.processes.insert(index, Process { id, inbox, wakeup: wakeup.clone(), clients });
         drop(state);
@@ -173,32 +184,52 @@ impl State {
     fn remove_process(&mut self, node: NodeIndex) {
         let Some(process) = self.processes.remove(&node) else { return };
         for client in process.clients {
-            self.transmit(Address { node, process_id: process.id }, client, Event::Reset);
+            if !self.transmit(Address { node, process_id: process.id }, client, Event::Reset) {
+                self.uninformed_clients.entry(node).or_default().push(client);
+            }
         }
     }
 
-    fn transmit(&mut self, from: Address, to: Address, event: Event) {
+    /// Returns false if `event` is lost.
+    fn transmit(&mut self, from: Address, to: Address, event: Event) -> bool {
         let conditions = self.conditions;
         if self.is_blocked(from.node, to.node)
             || self.random.random_bool(conditions.loss_probability)
         {
-            return;
+            self.notify_caller_of_loss(from, to, &event);
+            return false;
         }
-        let copy_count =
-            1 + usize::from(self.random.random_bool(conditions.duplication_probability));
-        for event in std::iter::repeat_n(event, copy_count) {
+        let is_duplicated = self.random.random_bool(conditions.duplication_probability);
+        for event in std::iter::repeat_n(event, 1 + usize::from(is_duplicated)) {
             let delay = self.random.random_range(conditions.min_delay..=conditions.max_delay);
-            self.event_count += 1;
-            let key = (Instant::now() + delay, self.event_count);
-            let body = if let Event::Packet(_, packet) = &event { &packet.body[..] } else { &[] };
-            let trace = (self.trace_digest, key.0 - self.created_at, from.node, to.node, body);
-            self.trace_digest = self.processes.hasher().hash_one(trace);
-            let Some(process) = self.find_process(to) else { return };
-            if process.inbox.first_key_value().is_none_or(|(first, _)| key < *first) {
-                process.wakeup.notify_one();
-            }
-            process.inbox.insert(key, (from, event));
+            self.schedule_event(from, to, event, delay);
         }
+        true
+    }
+
+    fn notify_caller_of_loss(&mut self, from: Address, to: Address, event: &Event) {
+        let Event::Packet(_, Packet { header: Header::Direct(message), .. }) = event else {
+            return;
+        };
+        let (caller, callee, call_id) = match *message {
+            Message::Request { call_id: Some(call_id), .. } => (from, to, call_id),
+            Message::Reply { call_id, .. } => (to, from, call_id),
+            Message::Request { .. } => return,
+        };
+        self.schedule_event(callee, caller, Event::LostCall(call_id), LOSS_NOTIFICATION_DELAY);
+    }
+
+    fn schedule_event(&mut self, from: Address, to: Address, event: Event, delay: Duration) {
+        self.event_count += 1;
+        let key = (Instant::now() + delay, self.event_count);
+        let body = if let Event::Packet(_, packet) = &event { &packet.body[..] } else { &[] };
+        let trace = (self.trace_digest, key.0 - self.created_at, from.node, to.node, body);
+        self.trace_digest = self.processes.hasher().hash_one(trace);
+        let Some(process) = self.find_process(to) else { return };
+        if process.inbox.first_key_value().is_none_or(|(first, _)| key < *first) {
+            process.wakeup.notify_one();
+        }
+        process.inbox.insert(key, (from, event));
     }
 }
 
@@ -265,6 +296,7 @@ impl Receiver {
                 Ok((remote, Event::Reset)) => {
                     self.core.handle_disconnection(remote.node, "connection refused or reset");
                 }
+                Ok((_, Event::LostCall(call_id))) => self.core.handle_lost_call(call_id),
                 Err(Some(arrival)) => {
                     let _ = tokio::time::timeout_at(arrival, self.wakeup.notified()).await;
                 }

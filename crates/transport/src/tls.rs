@@ -50,7 +50,7 @@ pub fn start_transport(
     let handshaker = Handshaker {
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
-        hello: Hello { index, address },
+        hello: Hello { index, address, process_nonce: rand::random() },
         protocol_version,
     };
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -106,6 +106,8 @@ struct Peer {
     address: String,
     /// Client connections, indexed by lane.
     connections: [Option<Arc<Connection>>; 3],
+    /// The process at the other end of `connections`.
+    process_nonce: Option<u64>,
     /// Logged once, although probes keep failing in the same way.
     last_refusal: String,
 }
@@ -141,6 +143,7 @@ impl Network for TlsNetwork {
 
     fn close_channels(&self, node: NodeIndex) {
         if let Some(peer) = self.0.peers.write().get_mut(&node) {
+            peer.process_nonce = None;
             peer.connections.iter_mut().filter_map(Option::take).for_each(|open| open.close());
         }
     }
@@ -183,7 +186,16 @@ impl TlsNetwork {
     ) -> io::Result<Stream> {
         // A new attempt is quicker than the kernel's backoff once a partition heals.
         let socket = timeout(2 * core.get_silence_timeout(), TcpStream::connect(address)).await??;
-        timeout(HANDSHAKE_TIMEOUT, self.0.handshaker.connect(socket, lane, node)).await?
+        let handshake = self.0.handshaker.connect(socket, lane, node);
+        let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        // A machine that lost power reset nothing, and its new process would answer pings while
+        // calls wait on connections to the old one.
+        let mut peers = self.0.peers.write();
+        let previous = peers.entry(node).or_default().process_nonce.replace(hello.process_nonce);
+        if previous.is_some_and(|nonce| nonce != hello.process_nonce) {
+            return Err(io::Error::other("the peer has restarted"));
+        }
+        Ok(stream)
     }
 
     async fn accept_connections(self, core: Arc<Core>, listener: TcpListener) {

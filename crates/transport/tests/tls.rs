@@ -96,6 +96,21 @@ async fn shutdown_fails_pending_calls() {
 }
 
 #[tokio::test]
+async fn restart_without_a_reset_fails_pending_calls() {
+    let credentials = Credentials::generate().unwrap();
+    let [client, old, new] =
+        [0, 1, 1].map(|index| start_node(index, &credentials, PROTOCOL_VERSION));
+    client.transport.set_addresses([(1, old.address.clone())]);
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+    old.tasks.pause();
+    client.transport.set_addresses([(1, new.address.clone())]);
+    let result = client.transport.call(1, create_echo(0), TIMEOUT).await;
+    assert!(matches!(result, Err(CallError::Unreachable { .. })), "{result:?}");
+    wait_until(|| client.transport.is_reachable(1)).await;
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
 async fn paused_peer_is_silent_until_it_resumes() {
     let (client, server) = start_pair();
     client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();

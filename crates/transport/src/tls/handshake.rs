@@ -29,6 +29,8 @@ pub(crate) struct Hello {
     pub index: NodeIndex,
     /// Where the sender listens, so that it can be called before it is a member.
     pub address: String,
+    /// Random, so that peers notice a restart.
+    pub process_nonce: u64,
 }
 
 pub(crate) struct Handshaker {
@@ -82,16 +84,17 @@ impl Handshaker {
         socket: TcpStream,
         lane: Lane,
         expected_index: NodeIndex,
-    ) -> io::Result<Stream> {
+    ) -> io::Result<(Stream, Hello)> {
         let mut socket = prepare_socket(socket, lane)?;
         socket.write_all(&[&MAGIC[..], &[lane as u8]].concat()).await?;
         let stream = self.connector.connect(get_peer_name(), socket).await;
         let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
-        let Hello { index, .. } = self.exchange_hello(&mut stream).await?;
+        let hello = self.exchange_hello(&mut stream).await?;
+        let index = hello.index;
         if index != expected_index {
             return Err(create_refusal(format!("the peer is node {index}, not {expected_index}")));
         }
-        Ok(stream)
+        Ok((stream, hello))
     }
 
     pub async fn accept(&self, socket: TcpStream, lane: Lane) -> io::Result<(Stream, Hello)> {
