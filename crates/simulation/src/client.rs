@@ -42,18 +42,19 @@ impl Client {
         request: impl Fn(Node) -> F,
     ) -> Result<T> {
         let deadline = Instant::now() + self.retry_timeout;
+        let mut error = "no node is ready".to_owned();
         loop {
-            let mut error = "the node is not ready".to_owned();
             if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
                 let (tasks, handling) = (node.tasks().clone(), request(node.clone()));
                 let reply = tasks.spawn_with_result(async move {
-                    node.control().is_ready().then_some(()).ok_or("the node is not ready")?;
-                    timeout(REQUEST_TIMEOUT, handling).await.map_err(describe_error)?
+                    node.control().is_ready().then_some(())?;
+                    timeout(REQUEST_TIMEOUT, handling).await.ok()
                 });
                 match timeout(REQUEST_TIMEOUT, reply).await {
-                    Ok(Some(Ok(value))) => return Ok(value),
-                    Ok(Some(Err(reason))) => error = reason,
-                    Ok(None) => error = "the node stopped".into(),
+                    Ok(Some(Some(Ok(value)))) => return Ok(value),
+                    Ok(Some(Some(Err(reason)))) => error = reason,
+                    // The node is not ready, or stopped.
+                    Ok(_) => {}
                     Err(_) => error = "the request timed out".into(),
                 }
             }

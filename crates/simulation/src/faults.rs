@@ -348,6 +348,15 @@ impl FaultInjector {
         self.damaged_nodes.retain(|index, _| !removed.contains(index));
     }
 
+    /// A node that is removed while it is down hands over nothing, which is one more failure.
+    pub fn count_undrained_removals(&self) -> usize {
+        let Some(witness) = self.cluster.find_most_current_node() else { return 0 };
+        let view = witness.control().subscribe_view().borrow().clone();
+        let removed = self.leaving_nodes.iter().filter(|index| view.find_member(**index).is_none());
+        let nodes = removed.filter_map(|index| self.cluster.find_node(*index));
+        nodes.filter(|node| node.store().get_usage().durable_count > 0).count()
+    }
+
     /// Destroys a minority at one instant, and heals the rest. Returns the number of nodes whose
     /// data is lost and not yet replaced.
     pub async fn lose_minority(&mut self) -> usize {

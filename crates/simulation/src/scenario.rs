@@ -49,7 +49,7 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     }
     let lost_at = Instant::now();
     let failure_count = injector.lose_minority().await;
-    let audit = Audit { cluster, lost_at, keeps_replicas: failure_count < REPLICA_COUNT };
+    let audit = Audit { cluster, lost_at, injector, failure_count };
     let workload = Workload::generate(random.draw_seed(), max_step_count, &mut random);
     if let Err((promise, description)) = audit.check_survivors(&mut auditor, workload).await {
         audit.cluster.checker.report_violation(promise, description);
@@ -96,13 +96,18 @@ fn start_clients(
 struct Audit {
     cluster: Arc<Cluster>,
     lost_at: Instant,
-    /// Whether at most two nodes failed, so that P1 covers the results returned before.
-    keeps_replicas: bool,
+    injector: FaultInjector,
+    failure_count: usize,
 }
 
 type AuditResult = Result<(), (Promise, String)>;
 
 impl Audit {
+    /// Whether at most two nodes failed, so that P1 covers the results returned before.
+    fn keeps_replicas(&self) -> bool {
+        self.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
+    }
+
     async fn check_survivors(&self, client: &mut Client, new_workload: Workload) -> AuditResult {
         let checker = &self.cluster.checker;
         // Before the jobs finish, since they could publish a lost result again.
@@ -122,7 +127,7 @@ impl Audit {
         let new_job = new_job
             .map_err(|error| (Promise::Completion, format!("a new job is refused: {error}")))?;
         self.check_completion(client, &new_job, true).await?;
-        for result in checker.list_returned_results().iter().filter(|_| self.keeps_replicas) {
+        for result in checker.list_returned_results().iter().filter(|_| self.keeps_replicas()) {
             check_download(client, result.tenant, result.handle).await?;
         }
         Ok(())
@@ -145,7 +150,7 @@ impl Audit {
         // A job that finished before the loss could be noticed has returned results, and P1 covers
         // them and its report only up to two failures.
         let finished_at = self.cluster.convert_timestamp(finished_at_ms);
-        if self.keeps_replicas || is_new || finished_at > self.lost_at + DETECTION_TIME {
+        if self.keeps_replicas() || is_new || finished_at > self.lost_at + DETECTION_TIME {
             for answer in client.wait_for_report(job).await.map_err(create_violation)?.outputs {
                 if let AnswerStatus::Ok(handle) = answer.status {
                     check_download(client, tenant, handle).await?;

@@ -20,6 +20,7 @@ const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 /// Computation records are written when this many have settled, or nothing else will.
 const RECORD_BATCH_SIZE: usize = 8192;
 const RECORD_DELAY: Duration = Duration::from_millis(500);
+const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
@@ -51,6 +52,7 @@ pub(crate) struct RunDriver {
     start_time: Instant,
     next_tick: Instant,
     next_replanning: Instant,
+    next_state_log: Instant,
     last_report: Instant,
     /// The number of faults that `progress` reflects.
     fault_count: u64,
@@ -71,13 +73,14 @@ impl RunDriver {
             progress,
             node: node.clone(),
             goal,
-            persistence: PersistenceQueue::default(),
+            persistence: PersistenceQueue::new(node.get_view()),
             id,
             sender,
             receiver,
             start_time: now,
             next_tick: now + MINIMUM_TICK,
             next_replanning: now,
+            next_state_log: now + STATE_LOG_INTERVAL,
             last_report: now,
             fault_count: 0,
             records: Vec::new(),
@@ -116,7 +119,10 @@ impl RunDriver {
                 && self.records.is_empty()
                 && self.record_write_count == 0
             {
-                return true;
+                if !self.reconfirm_outputs() {
+                    return true;
+                }
+                continue;
             }
             let receiving = self.receiver.recv_many(&mut events, 64);
             tokio::time::timeout_at(self.next_tick, receiving).await.ok();
@@ -194,6 +200,12 @@ impl RunDriver {
         self.apply_faults();
         self.progress.rebalance();
         self.progress.probe_workers();
+        self.note_lost_holders();
+        if now >= self.next_state_log {
+            self.next_state_log = now + STATE_LOG_INTERVAL;
+            let job = self.progress.context().job;
+            tracing::debug!(%job, "open steps:\n{}", self.progress.describe_open_steps(20).join("\n"));
+        }
         let is_small = self.progress.context().depth > 0
             && self.progress.graph().step_count() <= SMALL_RUN_STEP_COUNT;
         let node_count = self.node.view.borrow().members().len() as u32;

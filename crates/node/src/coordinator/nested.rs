@@ -142,10 +142,10 @@ impl Node {
         // The waiting step has no outcome after any abort, and only it can replace a lost input.
         let should_stop =
             |p: &mut Progress| p.find_abort().is_some() || !p.unlocated_objects().is_empty();
-        let (is_complete, _) = tokio::join!(biased; driver.drive(should_stop), linking);
-        if is_complete && request.context.executes_twice {
-            driver.progress.request_all_checks();
-            driver.drive(should_stop).await;
+        let (mut is_complete, _) = tokio::join!(biased; driver.drive(should_stop), linking);
+        while is_complete && request.context.executes_twice && driver.progress.request_all_checks()
+        {
+            is_complete = driver.drive(should_stop).await;
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;

@@ -4,9 +4,9 @@ use super::driver::{Event, RunDriver, RunGoal};
 use super::to_location;
 use crate::Node;
 use crate::rpc::{Persist, Persistence};
-use hashfold_model::{NodeIndex, StepIndex};
+use hashfold_model::{ClusterView, Member, NodeIndex, StepIndex};
 use hashfold_replication::PersistError;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
 const MAX_CALLS_PER_NODE: u32 = 2;
@@ -14,10 +14,24 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Copying large results takes long. The transport still notices a dead peer at once.
 const PERSIST_TIMEOUT: Duration = Duration::from_secs(1800);
 
-#[derive(Default)]
 pub(super) struct PersistenceQueue {
     waiting: BTreeMap<NodeIndex, Vec<StepIndex>>,
     call_counts: BTreeMap<NodeIndex, u32>,
+    /// The view as of the last tick.
+    view: Arc<ClusterView>,
+    /// A node has failed since the confirmation of the outputs began.
+    has_lost_holder: bool,
+}
+
+impl PersistenceQueue {
+    pub fn new(view: Arc<ClusterView>) -> Self {
+        Self {
+            waiting: BTreeMap::new(),
+            call_counts: BTreeMap::new(),
+            view,
+            has_lost_holder: false,
+        }
+    }
 }
 
 impl Node {
@@ -34,6 +48,31 @@ impl Node {
 }
 
 impl RunDriver {
+    pub(super) fn note_lost_holders(&mut self) {
+        let (queue, view) = (&mut self.persistence, self.node.get_view());
+        if view.version() != queue.view.version() {
+            let is_intact = |old: &Member| {
+                view.find_member(old.index)
+                    .is_some_and(|new| new.is_up && new.incarnation == old.incarnation)
+            };
+            queue.has_lost_holder |=
+                queue.view.members().iter().any(|old| old.is_up && !is_intact(old));
+            queue.view = view;
+        }
+    }
+
+    /// An output that became durable early in the run may have lost all its holders since. Returns
+    /// whether the outputs must be confirmed again.
+    pub(super) fn reconfirm_outputs(&mut self) -> bool {
+        self.note_lost_holders();
+        let is_due =
+            std::mem::take(&mut self.persistence.has_lost_holder) && self.goal == RunGoal::Return;
+        if is_due {
+            self.progress.reconfirm_outputs();
+        }
+        is_due
+    }
+
     pub(super) fn persist_outputs(&mut self) {
         for step in self.progress.take_unpersisted_outputs() {
             if self.goal == RunGoal::Return {

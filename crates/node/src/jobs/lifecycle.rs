@@ -96,11 +96,10 @@ impl Node {
         options: &JobOptions,
         observer: &mut ProgressObserver<'_>,
     ) {
-        let is_complete = driver.drive(|progress| observer.observe(progress)).await;
-        if is_complete && options.execute_twice {
-            driver.progress.request_all_checks();
-            driver.drive(|progress| observer.observe(progress)).await;
-        }
+        while driver.drive(|progress| observer.observe(progress)).await
+            && options.execute_twice
+            && driver.progress.request_all_checks()
+        {}
     }
 
     async fn finish_job(

@@ -97,7 +97,10 @@ impl Node {
             progress.request_check(step, CheckPurpose::Requested, &[]);
         }
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
-        driver.drive(|_| false).await;
+        while driver.drive(|_| false).await
+            && covers_ancestry
+            && driver.progress.request_all_checks()
+        {}
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
         let status = find_verification_error(&driver.progress, step).unwrap_or(answer.status);

@@ -55,7 +55,7 @@ pub(super) enum Ending {
 }
 
 /// Why a step ends here without an outcome.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) enum Stop {
     Aborted(String),
     Faulted,
@@ -132,6 +132,7 @@ impl Continuation {
 
 impl State {
     pub(super) fn stop_step(&mut self, ticket: Ticket, stop: Stop) {
+        tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
         let result = match stop {
             Stop::Missing(object) => return self.queue.report_missing_object(ticket, object),
             Stop::Aborted(message) => StepResult::Aborted(message),

@@ -48,7 +48,7 @@ pub enum CheckPurpose {
     Sampled,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 struct StepState {
     /// The value, once reported. Its holders are empty if they are unknown.
     value: Option<Placement>,
@@ -264,8 +264,10 @@ impl Progress {
 
     pub fn get_verdict(&self, step: StepIndex) -> Verdict<'_> {
         let state = &self.steps[step as usize];
+        // A published output outlives an error of an ancestor, unless that must be checked too.
+        let is_valid_alone = state.is_published && !state.is_lost && !self.context.executes_twice;
         match (state.cause, state.get_outcome()) {
-            (Some(cause), _) if cause == step || !state.is_published || state.is_lost => {
+            (Some(cause), _) if cause == step || !is_valid_alone => {
                 Verdict::Error { cause, error: &self.errors[&cause] }
             }
             (_, Some(outcome)) if state.is_settled => Verdict::Settled(outcome),
@@ -342,6 +344,21 @@ impl Progress {
     /// Each worker's totals over all its sessions.
     pub fn iterate_worker_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
         self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+    }
+
+    /// The states of up to `limit` steps that keep the run from finishing, for a debug log.
+    pub fn describe_open_steps(&self, limit: usize) -> Vec<String> {
+        let is_open = |step: &&StepIndex| {
+            let state = &self.steps[**step as usize];
+            state.worker.is_some()
+                || state.is_lost
+                || state.is_output && !self.is_output_complete(**step)
+        };
+        let describe = |step: &StepIndex| {
+            let (operation, edges) = (self.graph.get_operation(*step), self.graph.get_edges(*step));
+            format!("{step}: {operation:?} {edges:?} {:?}", self.steps[*step as usize])
+        };
+        self.topology.order().iter().filter(is_open).take(limit).map(describe).collect()
     }
 
     pub fn has_assigned_steps(&self) -> bool {

@@ -333,6 +333,19 @@ impl Progress {
         steps
     }
 
+    /// Queues every durable output again, after some of its holders may have failed.
+    pub fn reconfirm_outputs(&mut self) {
+        self.output_cursor = 0;
+        for step in &self.outputs {
+            let state = &mut self.steps[*step as usize];
+            if std::mem::take(&mut state.is_persisted) {
+                self.unpersisted_outputs.push(*step);
+                // A lost output is skipped there, and queued when it has been recomputed.
+                self.needs_replanning |= state.is_lost;
+            }
+        }
+    }
+
     /// `missing` is the object that could not be found, if any.
     pub fn handle_persistence(&mut self, step: StepIndex, missing: Option<Hash>) {
         match missing {
@@ -411,11 +424,15 @@ impl Progress {
         true
     }
 
-    /// Checks every demanded step. One whose outcome is unknown is executed first, as an input.
-    pub fn request_all_checks(&mut self) {
+    /// Checks every settled, demanded step that has no check yet, and returns whether there is one.
+    /// Checks may settle more steps, as their inputs, so call it until it returns false.
+    pub fn request_all_checks(&mut self) -> bool {
+        let mut is_requested = false;
         for step in self.topology.clone().order() {
-            self.request_check(*step, CheckPurpose::Requested, &[]);
+            is_requested |= !self.check_outcomes.contains_key(step)
+                && self.request_check(*step, CheckPurpose::Requested, &[]);
         }
+        is_requested
     }
 
     /// The applications that this run paid for, each chosen with probability `rate`.
