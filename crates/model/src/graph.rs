@@ -3,6 +3,7 @@
 use crate::{Argument, EncodingError, Hash, Limits, Operation, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 const FORMAT_VERSION: u8 = 1;
 /// Steps share operations, so a short description could otherwise demand hours of hashing.
@@ -138,11 +139,42 @@ impl Graph {
 
     /// The computation hash of every step.
     pub fn compute_hashes(&self) -> Vec<Hash> {
+        self.complete_hashes(std::iter::repeat_n(None, self.steps.len()))
+    }
+
+    /// Hashes the steps in `range` that name no step outside it, directly or indirectly. In depth-first
+    /// order that is nearly all of them, so ranges can be hashed in parallel.
+    pub fn compute_partial_hashes(&self, range: Range<StepIndex>) -> Vec<Option<Hash>> {
+        let mut hashes: Vec<Option<Hash>> = Vec::with_capacity(range.len());
+        let (mut buffer, mut arguments) = (Vec::new(), Vec::new());
+        for step in range.clone() {
+            let edges = self.get_edges(step);
+            let resolve = |edge: &Edge| {
+                let target = edge.get_target();
+                let hash = if edge.is_thunk() {
+                    hashes[target.checked_sub(range.start)? as usize]?
+                } else {
+                    self.objects[target as usize]
+                };
+                Some(edge.with_target(hash))
+            };
+            arguments.extend(edges.iter().map_while(resolve));
+            let (is_complete, arguments) = (arguments.len() == edges.len(), arguments.drain(..));
+            hashes.push(
+                is_complete.then(|| self.get_operation(step).compute_hash(arguments, &mut buffer)),
+            );
+        }
+        hashes
+    }
+
+    /// Fills in the hashes that `partial`, which has an item for each step, lacks.
+    pub fn complete_hashes(&self, partial: impl Iterator<Item = Option<Hash>>) -> Vec<Hash> {
         let mut hashes = Vec::with_capacity(self.steps.len());
         let mut buffer = Vec::new();
-        for step in 0..self.steps.len() as StepIndex {
+        for (step, known) in (0..).zip(partial) {
             let arguments = self.resolve_edges(self.get_edges(step), &hashes);
-            let hash = self.get_operation(step).compute_hash(arguments, &mut buffer);
+            let hash = known
+                .unwrap_or_else(|| self.get_operation(step).compute_hash(arguments, &mut buffer));
             hashes.push(hash);
         }
         hashes

@@ -3,6 +3,7 @@
 use super::JobError;
 use crate::Node;
 use bytes::Bytes;
+use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
 use hashfold_model::{Graph, Hash, Object, TenantId};
 use hashfold_replication::TransferMeter;
@@ -52,8 +53,21 @@ impl Node {
         graph.map(Arc::new).map_err(|error| JobError::InvalidGraph(error.to_string()))
     }
 
-    pub(super) fn hash_description(&self, graph: Arc<Graph>) -> Description {
-        let hashes = Arc::new(self.run_in_place(graph.step_count(), || graph.compute_hashes()));
+    pub(super) async fn hash_description(&self, graph: Arc<Graph>) -> Description {
+        const PART_COUNT: u32 = 16;
+        const MINIMUM_PART_SIZE: u32 = 4096;
+        let step_count = graph.step_count() as u32;
+        if step_count <= MINIMUM_PART_SIZE {
+            return Description { hashes: Arc::new(graph.compute_hashes()), graph };
+        }
+        let part_size = step_count.div_ceil(PART_COUNT).max(MINIMUM_PART_SIZE);
+        let hash_part = |start: u32| {
+            let (graph, range) = (graph.clone(), start..step_count.min(start + part_size));
+            self.tasks.run_blocking(move || graph.compute_partial_hashes(range))
+        };
+        let parts = join_all((0..step_count).step_by(part_size as usize).map(hash_part)).await;
+        let complete = || graph.complete_hashes(parts.into_iter().flatten());
+        let hashes = Arc::new(self.run_in_place(graph.step_count(), complete));
         Description { graph, hashes }
     }
 

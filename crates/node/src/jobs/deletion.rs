@@ -113,7 +113,7 @@ impl Node {
         let graph = self.load_job_graph(entry).await?;
         let mut is_kept = vec![entry.end.is_none(); graph.step_count()];
         if entry.end.is_some() {
-            let Description { hashes, .. } = self.hash_description(graph.clone());
+            let Description { hashes, .. } = self.hash_description(graph.clone()).await;
             let outputs = list_outputs(&graph);
             let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
             let publications = self.control.read_local_publications(entry.spec.tenant, &keys)?;

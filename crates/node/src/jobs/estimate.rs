@@ -18,7 +18,7 @@ impl Node {
         description: Bytes,
     ) -> Result<Estimate, JobError> {
         let Description { graph, hashes } =
-            self.hash_description(self.decode_description(&description)?);
+            self.hash_description(self.decode_description(&description)?).await;
         let records = self.replication.read_step_records(&hashes, Effort::Fast).await;
         let prices = self.load_mean_prices(tenant).await?;
         let mut answered = vec![true; graph.step_count()];

@@ -34,7 +34,7 @@ impl Node {
             return Err(JobError::NotFound);
         };
         let graph = self.load_description(tenant, origin.job).await?;
-        let Description { graph, hashes } = self.hash_description(graph);
+        let Description { graph, hashes } = self.hash_description(graph).await;
         let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
         Ok((graph, step as StepIndex))
     }
@@ -84,7 +84,7 @@ impl Node {
         let publication = self.control.lookup_publications(tenant, &[computation]).await?;
         let hashfold_control::Lookup::Found(outcome) = publication[0] else { return Ok(answer) };
 
-        let Description { graph, hashes } = self.hash_description(graph);
+        let Description { graph, hashes } = self.hash_description(graph).await;
         let step = graph.step_count() as StepIndex - 1;
         let options = JobOptions { execute_twice: covers_ancestry, ..JobOptions::default() };
         let context = self.create_context(tenant, job, &options);

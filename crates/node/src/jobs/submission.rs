@@ -162,7 +162,7 @@ impl Node {
         authorizes: bool,
     ) -> Result<RunDriver, JobError> {
         let RunContext { job, tenant, .. } = context;
-        let Description { hashes, .. } = self.hash_description(graph.clone());
+        let Description { hashes, .. } = self.hash_description(graph.clone()).await;
         tracing::debug!(%job, "hashed the steps");
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();

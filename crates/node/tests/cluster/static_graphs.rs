@@ -17,6 +17,17 @@ async fn second_run_executes_nothing_and_is_free() {
     assert_eq!((second.execution_count, second.memo_hit_count, second.price), (0, 341, 0));
 }
 
+#[test]
+fn hashing_in_ranges_gives_the_same_hashes() {
+    let mut lines = create_reduction(300, |index| format!("sum {index}"));
+    lines.push(json!({"name": "toolbox", "text": "module"}));
+    let graph = parse_graph(&lines);
+    let ranges = [0..1, 1..130, 130..131, 131..graph.step_count() as u32];
+    let partial = ranges.map(|range| graph.compute_partial_hashes(range)).concat();
+    assert!(partial.contains(&None) && partial.iter().flatten().count() > 300);
+    assert_eq!(graph.complete_hashes(partial.into_iter()), graph.compute_hashes());
+}
+
 #[tokio::test(start_paused = true)]
 async fn unchanged_intermediate_cuts_off_its_consumers() {
     let mut cluster = Cluster::start(5).await;
