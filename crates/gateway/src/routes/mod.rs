@@ -71,6 +71,14 @@ pub fn describe_api() -> openapi::OpenApi {
     for item in api.paths.paths.values_mut() {
         let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
         for operation in operations.into_iter().flatten() {
+            for response in operation.responses.responses.values_mut() {
+                // OpenAPI 3.1 requires a description.
+                if let openapi::RefOr::T(response) = response
+                    && response.description.is_empty()
+                {
+                    response.description = "Success".into();
+                }
+            }
             operation.responses.responses.insert("default".into(), error.clone().into());
         }
     }
@@ -94,4 +102,33 @@ async fn get_readiness(State(gateway): State<Gateway>) -> Result<&'static str> {
 async fn get_description() -> Json<&'static openapi::OpenApi> {
     static DESCRIPTION: LazyLock<openapi::OpenApi> = LazyLock::new(describe_api);
     Json(&DESCRIPTION)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    fn visit_values(value: &Value, visit: &mut impl FnMut(&Value)) {
+        visit(value);
+        let children = value.as_array().into_iter().flatten();
+        let children = children.chain(value.as_object().into_iter().flat_map(|map| map.values()));
+        children.for_each(|child| visit_values(child, visit));
+    }
+
+    #[test]
+    fn every_reference_resolves_and_every_response_is_described() {
+        let api = serde_json::to_value(super::describe_api()).unwrap();
+        let mut response_count = 0;
+        visit_values(&api, &mut |value| {
+            if let Some(reference) = value["$ref"].as_str() {
+                assert!(api.pointer(&reference[1..]).is_some(), "{reference}");
+            }
+            for response in value["responses"].as_object().into_iter().flat_map(|map| map.values())
+            {
+                assert!(response["description"].is_string(), "{response}");
+                response_count += 1;
+            }
+        });
+        assert!(response_count > 40);
+    }
 }
