@@ -14,6 +14,7 @@ mod control;
 mod driver;
 mod entry;
 mod error;
+mod hit_cache;
 mod join;
 mod log_file;
 mod lookup;

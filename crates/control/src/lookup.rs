@@ -22,6 +22,15 @@ pub enum Lookup {
     NotFound,
 }
 
+/// The indexes and the keys that are `NotFound` in `lookups`.
+fn list_misses(keys: &[Hash], lookups: &[Lookup]) -> (Vec<usize>, Vec<Hash>) {
+    keys.iter()
+        .copied()
+        .enumerate()
+        .filter(|(index, _)| lookups[*index] == Lookup::NotFound)
+        .unzip()
+}
+
 impl Control {
     /// Returns once this node has applied every entry that was committed before the call.
     pub async fn wait_for_read_barrier(&self) -> Result<(), ControlError> {
@@ -76,14 +85,15 @@ impl Control {
         }
         let applied_index = self.shared.state.borrow().position.index;
         let mut lookups = self.read_batch(tenant, keys).await?;
-        if !starts_with_barrier && lookups.contains(&Lookup::NotFound) {
-            let missed = keys.iter().zip(&lookups).filter(|(_, item)| **item == Lookup::NotFound);
-            let missed_keys: Vec<Hash> = missed.map(|(key, _)| *key).collect();
+        let (indexes, missed_keys) = list_misses(keys, &lookups);
+        if !starts_with_barrier && !missed_keys.is_empty() {
             self.wait_for_key_barrier(&missed_keys).await?;
             if self.shared.state.borrow().position.index != applied_index {
                 let retried = self.read_batch(tenant, &missed_keys).await?;
-                let misses = lookups.iter_mut().filter(|item| **item == Lookup::NotFound);
-                misses.zip(retried).for_each(|(miss, lookup)| *miss = lookup);
+                indexes
+                    .into_iter()
+                    .zip(retried)
+                    .for_each(|(index, lookup)| lookups[index] = lookup);
             }
         }
         if lookups.contains(&Lookup::Faulted) {
@@ -110,15 +120,21 @@ impl Control {
         tenant: TenantId,
         keys: &[Hash],
     ) -> Result<Vec<Lookup>, ControlError> {
-        let mut lookups = vec![Lookup::NotFound; keys.len()];
-        self.shared.table.read_table(|table| {
-            table.read_records(keys, |index, record| {
-                if let Value::Publication(publication) = record.value
-                    && publication.tenants.contains(&tenant)
+        let cache = &self.shared.table.hit_cache;
+        let mut lookups = self.shared.table.read_table(|table| {
+            let cached = keys.iter().map(|key| cache.find_outcome(key, tenant));
+            let mut lookups: Vec<_> =
+                cached.map(|hit| hit.map_or(Lookup::NotFound, Lookup::Found)).collect();
+            let (indexes, uncached_keys) = list_misses(keys, &lookups);
+            table.read_records(&uncached_keys, |offset, record| {
+                if let Value::Publication(Publication { outcome, tenants, .. }) = record.value
+                    && tenants.contains(&tenant)
                 {
-                    lookups[index] = Lookup::Found(publication.outcome);
+                    lookups[indexes[offset]] = Lookup::Found(outcome);
+                    cache.insert_outcome(uncached_keys[offset], tenant, outcome);
                 }
-            })
+            })?;
+            Ok(lookups)
         })?;
         let faults = self.shared.faults.borrow();
         if faults.count() > 0 {

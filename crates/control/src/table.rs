@@ -5,6 +5,7 @@
 //! start. It is then copied from a peer, while the node keeps its identity and its vote.
 
 use crate::ControlError;
+use crate::hit_cache::HitCache;
 use crate::record::{Record, Records, TABLE_NAME, Value, derive_marker_key};
 use hashfold_store::{Disk, Error, Result, Table, TableOptions, remove_files};
 use hashfold_transport::Tasks;
@@ -22,6 +23,7 @@ pub struct LocalTable {
     is_complete: AtomicBool,
     is_damaged: AtomicBool,
     on_damage: Arc<Notify>,
+    pub hit_cache: HitCache,
 }
 
 impl LocalTable {
@@ -29,7 +31,15 @@ impl LocalTable {
         let table = Table::open(disk.clone(), TABLE_NAME, TableOptions::default(), &tasks)?;
         let (is_complete, is_damaged) = (false.into(), table.has_lost_data().into());
         let table = RwLock::new(Some(table));
-        Ok(Self { disk, tasks, table, is_complete, is_damaged, on_damage })
+        Ok(Self {
+            disk,
+            tasks,
+            table,
+            is_complete,
+            is_damaged,
+            on_damage,
+            hit_cache: HitCache::new(),
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -83,6 +93,7 @@ impl LocalTable {
         let mut table = self.table.write();
         self.is_damaged.store(true, Ordering::SeqCst);
         *table = None;
+        self.hit_cache.clear();
         remove_files(&*self.disk, TABLE_NAME)?;
         let options = TableOptions::default();
         *table = Some(Table::open(self.disk.clone(), TABLE_NAME, options, &self.tasks)?);
