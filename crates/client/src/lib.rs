@@ -12,6 +12,7 @@ mod jobs;
 mod local_object;
 mod placement;
 mod staging;
+mod storage;
 mod upload;
 
 pub use administration::validate_tenant_name;

@@ -123,7 +123,9 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
         let names_victim = template.contains('{') || !body.is_empty();
         match &**template {
             "POST /v1/objects/missing" => assert_eq!(response.body, body),
-            "POST /v1/lookups" => assert_eq!(response.parse_json()[0]["status"], "not_found"),
+            "POST /v1/lookups" | "POST /v1/objects/delete" => {
+                assert_eq!(response.parse_json()[0]["status"], "not_found")
+            }
             // These answer 200 with the same content as for objects that nobody has stored.
             "PUT /v1/objects" | "POST /v1/objects/download" | "POST /v1/estimates" => {
                 assert!(!text.contains("true"), "{route}: {text}");

@@ -50,3 +50,28 @@ pub enum DownloadEntry {
     },
     NotFound,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StorageRecord {
+    /// The total size of the tenant's distinct blobs: uploads, results and job descriptions.
+    pub stored_bytes: u64,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DeletionState {
+    Deleted,
+    Kept,
+    NotFound,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeletionRecord {
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    pub status: DeletionState,
+    /// Why the object is kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}

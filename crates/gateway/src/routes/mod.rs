@@ -6,6 +6,7 @@ mod computations;
 mod downloads;
 mod faults;
 mod jobs;
+mod storage;
 mod uploads;
 
 use crate::Gateway;
@@ -39,6 +40,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .merge(uploads::create_routes())
         .merge(downloads::create_routes())
+        .merge(storage::create_routes())
         .merge(jobs::create_routes())
         .merge(computations::create_routes())
         .merge(faults::create_routes())

@@ -5,6 +5,7 @@ mod billing;
 mod jobs;
 mod objects;
 mod results;
+mod storage;
 
 use crate::{ExitStatus, arguments::GlobalOptions, output::Output, progress::ProgressDisplay};
 use administration::{TenantCommand, TokenCommand};
@@ -62,6 +63,16 @@ pub enum ClientCommand {
         #[arg(short, long, value_name = "PATH")]
         output: Option<PathBuf>,
     },
+    /// Delete uploads on which no returned result, unfinished job or tree depends
+    Delete {
+        #[arg(required = true, value_name = "HASH")]
+        hashes: Vec<Hash>,
+        /// Also delete what a tree contains
+        #[arg(short, long)]
+        recursive: bool,
+    },
+    /// Print how many bytes the tenant stores
+    Storage,
     /// Store a graph's files, and write the graph with their hashes
     Upload {
         graph: PathBuf,
@@ -167,6 +178,8 @@ impl Context {
             }
             Put { paths } => self.put_paths(&paths).await?,
             Get { hash, output } => self.get_object(hash, output.as_deref(), is_json).await?,
+            Delete { hashes, recursive } => return self.delete_objects(&hashes, recursive).await,
+            Storage => self.print_storage().await?,
             Upload { graph, output } => self.upload_graph(&graph, &output).await?,
             Faults => self.list_faults().await?,
             Estimate(graph) => self.estimate_graph(&graph).await?,

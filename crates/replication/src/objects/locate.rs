@@ -6,13 +6,13 @@ use crate::{LocateError, Location, state::State};
 use hashfold_model::{Hash, NodeList, TenantId};
 use std::sync::Arc;
 
-/// The recorded holders that are up or, if there are none, the nodes that repair would choose.
+/// The recorded holders that are up or, if there are none, those that are down.
 fn create_location(router: &Router, hash: Hash, record: &ObjectRecord) -> Location {
     let view = router.view();
     let mut holders: NodeList =
         record.placement.holders.iter().copied().filter(|node| view.is_up(*node)).collect();
     if holders.is_empty() {
-        holders = view.select_holders(record.placement.position);
+        holders = record.placement.holders.clone();
     }
     Location { handle: record.get_handle(hash), holders }
 }

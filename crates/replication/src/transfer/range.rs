@@ -26,7 +26,7 @@ type PendingChunk = Shared<oneshot::Receiver<Bytes>>;
 
 #[derive(Default)]
 pub struct RangeCache {
-    /// Least recently used first.
+    /// One entry for each sequential run, least recently used first.
     blobs: VecDeque<OpenBlob>,
     /// Oldest first.
     chunks: VecDeque<(Hash, u64, PendingChunk)>,
@@ -44,15 +44,26 @@ struct Source {
     chunk_hashes: ChunkHashes,
 }
 
+impl OpenBlob {
+    fn is_blob(&self, hash: &Hash) -> bool {
+        self.source.chunk_hashes.handle().hash == *hash
+    }
+}
+
 impl RangeCache {
-    fn take_blob(&mut self, hash: &Hash) -> Option<OpenBlob> {
-        let index =
-            self.blobs.iter().position(|blob| blob.source.chunk_hashes.handle().hash == *hash)?;
-        self.blobs.remove(index)
+    /// Returns a known source, and the start of the run that a read at `offset` continues or begins.
+    fn take_run(&mut self, hash: &Hash, offset: u64) -> Option<(Source, u64)> {
+        match self.blobs.iter().position(|blob| blob.is_blob(hash) && blob.run.end == offset) {
+            Some(index) => self.blobs.remove(index).map(|blob| (blob.source, blob.run.start)),
+            None => self
+                .blobs
+                .iter()
+                .rfind(|blob| blob.is_blob(hash))
+                .map(|blob| (blob.source.clone(), offset)),
+        }
     }
 
     fn insert_blob(&mut self, blob: OpenBlob) {
-        self.take_blob(&blob.source.chunk_hashes.handle().hash);
         if self.blobs.len() == MAX_OPEN_BLOB_COUNT {
             self.blobs.pop_front();
         }
@@ -106,12 +117,11 @@ impl State {
             return Ok(bytes);
         }
 
-        let open_blob = self.transfers.ranges.lock().take_blob(&hash);
-        if let Some(OpenBlob { source, run }) = open_blob {
-            let run_start = if run.end == range.start { run.start } else { range.start };
-            if let Some(bytes) = self.read_remote_range(source, run_start, &range, meter).await {
-                return Ok(bytes);
-            }
+        let run = self.transfers.ranges.lock().take_run(&hash, range.start);
+        if let Some((source, run_start)) = run
+            && let Some(bytes) = self.read_remote_range(source, run_start, &range, meter).await
+        {
+            return Ok(bytes);
         }
         let mut nodes: NodeList = blob.holders.clone();
         let mut stages = SearchStage::ALL.into_iter();
@@ -173,7 +183,6 @@ impl State {
         {
             let mut cache = self.transfers.ranges.lock();
             cache.insert_blob(OpenBlob { source: source.clone(), run: run_start..range.end });
-            cache.remove_chunks(&hash, run_start / CHUNK_BYTES..indexes.start);
         }
         let mut chunks = stream::iter(indexes.clone())
             .map(|index| {
@@ -189,7 +198,7 @@ impl State {
         for index in indexes.clone() {
             let Some(Ok(chunk)) = chunks.next().await else {
                 let mut cache = self.transfers.ranges.lock();
-                cache.take_blob(&hash);
+                cache.blobs.retain(|blob| !blob.is_blob(&hash));
                 cache.remove_chunks(&hash, 0..u64::MAX);
                 return None;
             };
@@ -201,7 +210,7 @@ impl State {
         self.transfers
             .ranges
             .lock()
-            .remove_chunks(&hash, run_start.div_ceil(CHUNK_BYTES)..consumed_end);
+            .remove_chunks(&hash, run_start.div_ceil(CHUNK_BYTES).max(indexes.start)..consumed_end);
         let copied_bytes = if parts.len() > 1 { (range.end - range.start) / 16 } else { 0 };
         Some(self.run_work(copied_bytes, |_| concatenate_parts(parts)).await)
     }

@@ -1,0 +1,70 @@
+//! `storage` and `delete`.
+
+mod common;
+
+use common::graph::GraphText;
+use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
+use serde_json::json;
+use std::{fs, path::Path};
+
+fn measure_directory(path: &Path) -> u64 {
+    // A node may remove a file while it is listed.
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.len()),
+    };
+    entries.map(measure_entry).sum()
+}
+
+#[test]
+fn deleting_a_directory_frees_its_space_and_keeps_the_input_of_a_result() {
+    let cluster = Cluster::start(5);
+    let workspace = &cluster.workspace;
+    workspace.write_file("tree/large", generate_bytes(20 << 20, 0));
+    (1..=200).for_each(|seed| {
+        workspace.write_file(&format!("tree/small/{seed}"), generate_bytes(100_000, seed))
+    });
+    workspace.write_file("tree/input", "input");
+    GraphText::new()
+        .add_line(json!({"name": "input", "file": "tree/input"}))
+        .add_step("length", "length", &["input"])
+        .write_file(workspace, "graph.jsonl");
+    cluster.expect_success(&["run", "graph.jsonl"]);
+    let get_stored_bytes =
+        || get_count(&cluster.expect_success(&["storage"]).get_last_record(), "stored_bytes");
+    let (initial_bytes, initial_disk_bytes) =
+        (get_stored_bytes(), measure_directory(&workspace.get_path("cluster")));
+    assert!(initial_disk_bytes > 0);
+    let tree =
+        get_text(&cluster.expect_success(&["put", "tree"]).get_last_record(), "hash").to_owned();
+    assert_eq!(get_stored_bytes(), initial_bytes + (20 << 20) + 200 * 100_000);
+
+    let large = hash_blob(workspace.read_file("tree/large"));
+    let refusal = cluster.run_command(&["delete", &large]).expect_status(2).get_last_record();
+    assert_eq!(
+        refusal,
+        json!({"hash": large, "status": "kept", "reason": format!("tree {tree} contains it")})
+    );
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    send_request(&endpoint, Some(&token), &format!("DELETE /v1/objects/{large}"), b"")
+        .expect_status(409);
+
+    let records = cluster.expect_success(&["delete", "--recursive", &tree]).parse_records();
+    let (deleted, kept): (Vec<_>, Vec<_>) =
+        records.iter().partition(|record| record["status"] == "deleted");
+    assert_eq!(
+        (deleted.len(), kept.len(), get_text(kept[0], "hash")),
+        (203, 1, &*hash_blob("input"))
+    );
+    assert_eq!(get_stored_bytes(), initial_bytes);
+    cluster.run_command(&["get", &large]).expect_status(2);
+    assert_eq!(cluster.expect_success(&["get", &hash_blob("input")]).stdout, b"input");
+    wait_until("the space is reclaimed", || {
+        measure_directory(&workspace.get_path("cluster")) < initial_disk_bytes + (70 << 20)
+    });
+
+    cluster.expect_success(&["put", "tree"]);
+    cluster.expect_success(&["get", &tree, "-o", "copy"]);
+    assert!(workspace.read_file("copy/large") == workspace.read_file("tree/large"));
+}
