@@ -45,6 +45,11 @@ fn create_ca_parameters() -> CertificateParams {
     parameters
 }
 
+/// P-256, because a handshake with rcgen's default, P-384, costs over ten times the CPU.
+fn generate_key() -> Result<KeyPair, CredentialsError> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(convert_error)
+}
+
 /// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions.
 fn create_provider() -> Arc<CryptoProvider> {
     #[expect(deprecated, reason = "only for its lack of post-quantum key exchange")]
@@ -57,7 +62,7 @@ fn create_provider() -> Arc<CryptoProvider> {
 impl Credentials {
     /// Creates the credentials of a new cluster.
     pub fn generate() -> Result<Self, CredentialsError> {
-        let key = KeyPair::generate().map_err(convert_error)?;
+        let key = generate_key()?;
         let certificate = create_ca_parameters().self_signed(&key).map_err(convert_error)?;
         Ok(Self { ca_certificate_pem: certificate.pem(), ca_key_pem: key.serialize_pem() })
     }
@@ -121,7 +126,7 @@ impl Credentials {
         parameters.distinguished_name.push(DnType::CommonName, "Hashfold node");
         parameters.extended_key_usages = usages;
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(convert_error)?;
+        let key = generate_key()?;
         let issuer = Issuer::new(create_ca_parameters(), ca_key);
         let certificate = parameters.signed_by(&key, &issuer).map_err(convert_error)?;
         Ok((certificate.into(), PrivateKeyDer::Pkcs8(key.serialize_der().into())))
