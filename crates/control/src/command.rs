@@ -70,7 +70,7 @@ pub enum Command {
     MarkDrained {
         node: NodeIndex,
     },
-    /// Drains `node`, and removes it once it is drained or down, and every accepted job's coverage
+    /// Drains `node`, and removes it once it is drained or long down, and every accepted job's coverage
     /// is valid without it.
     Remove {
         node: NodeIndex,

@@ -1,21 +1,16 @@
-//! Ranked elections, and the poll that a starting node completes before it takes part.
+//! Ranked elections.
 //!
 //! Random timers split the vote among a thousand voters. Here the voters after the lost leader
 //! campaign in order: one at first, then twice as many with each `campaign_spacing`.
-//!
-//! A starting node may have an old copy of its disk that no peer has exposed yet. So it votes only
-//! in terms after those of the peers that it polled, and only for a log as up to date as theirs.
 
 use super::Consensus;
-use super::message::{Body, RaftKind, RaftMessage};
-use super::quorum::Tally;
+use super::message::{RaftKind, RaftMessage};
+use super::poll::VoteRequirement;
 use super::raft_adapter::{create_message, decode_id};
-use crate::entry::Position;
-use hashfold_model::{DiskId, NodeIndex};
-use raft::StateRole;
+use crate::options::Timeouts;
+use hashfold_model::NodeIndex;
 use raft::eraftpb::MessageType;
 use rand::RngExt;
-use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -32,9 +27,6 @@ pub struct Election {
     attempt_count: u32,
     /// A pre-vote postpones a campaign once, so a candidate that cannot win blocks nobody.
     can_postpone: bool,
-    /// `None` until the first poll completes.
-    requirement: Option<VoteRequirement>,
-    poll: Option<Poll>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,23 +37,6 @@ enum Phase {
     Leaderless,
 }
 
-/// The highest term and position that a poll found.
-#[derive(Clone, Copy, Default)]
-struct VoteRequirement {
-    term: u64,
-    position: Position,
-}
-
-struct Poll {
-    id: u64,
-    retry_at: Instant,
-    attempt_count: u32,
-    replied: BTreeSet<DiskId>,
-    requirement: VoteRequirement,
-    /// Set once a majority has replied: the others have until then.
-    ends_at: Option<Instant>,
-}
-
 impl Election {
     pub fn new(now: Instant) -> Self {
         Self {
@@ -70,8 +45,6 @@ impl Election {
             deadline: now,
             attempt_count: 0,
             can_postpone: true,
-            requirement: None,
-            poll: None,
         }
     }
 
@@ -90,7 +63,7 @@ impl Consensus {
             self.election.deadline = self.now + self.timeouts.election;
         }
         if is_new_disk {
-            self.election.requirement = Some(VoteRequirement::default());
+            self.vote_requirement = Some(VoteRequirement::default());
         } else if self.is_small_cluster() {
             self.start_poll(self.now);
         } else {
@@ -99,15 +72,9 @@ impl Consensus {
         }
     }
 
-    pub(super) fn is_verified(&self) -> bool {
-        self.election.requirement.is_some()
-    }
-
     pub(super) fn get_election_deadline(&self) -> Option<Instant> {
-        let poll = self.election.poll.iter();
-        let deadlines = poll.flat_map(|poll| [Some(poll.retry_at), poll.ends_at]).flatten();
         let is_timed = self.is_verified() && self.leadership.is_none();
-        deadlines.chain(is_timed.then_some(self.election.deadline)).min()
+        is_timed.then_some(self.election.deadline)
     }
 
     /// The leader, unless it has timed out or disconnected.
@@ -141,7 +108,6 @@ impl Consensus {
     }
 
     pub(super) fn advance_election(&mut self) {
-        self.advance_poll();
         let Election { phase, deadline, .. } = self.election;
         if !self.is_verified() || self.leadership.is_some() || self.now < deadline {
             return;
@@ -172,9 +138,9 @@ impl Consensus {
             self.election.deadline = self.now + self.timeouts.campaign_spacing / 2;
         }
 
-        let required_position = self.election.requirement.unwrap_or_default().position;
+        let required_position = self.vote_requirement.unwrap_or_default().position;
         if self.get_last_position() < required_position {
-            if attempt_count >= REPOLL_ATTEMPT_COUNT && self.election.poll.is_none() {
+            if attempt_count >= REPOLL_ATTEMPT_COUNT && self.poll.is_none() {
                 self.start_poll(self.now);
             }
         } else if self.raft.promotable() {
@@ -184,7 +150,7 @@ impl Consensus {
 
     /// Whether a request for a vote may reach raft-rs.
     pub(super) fn permits_vote(&self, request: &RaftMessage) -> bool {
-        let Some(requirement) = self.election.requirement else { return false };
+        let Some(requirement) = self.vote_requirement else { return false };
         // Slightly less than the candidate's timeout, since the two timers started together.
         let loyalty = self.timeouts.election * 3 / 4;
         let has_leader = self.leadership.is_some()
@@ -200,99 +166,14 @@ impl Consensus {
         let delay = if kind == RaftKind::Vote {
             self.timeouts.election * self.election.attempt_count.clamp(1, 4)
         } else if std::mem::take(&mut self.election.can_postpone) {
-            self.timeouts.campaign_spacing * 2
+            // In a large cluster the candidate may first have to open many connections.
+            let Timeouts { campaign_spacing, election, .. } = self.timeouts;
+            if self.is_small_cluster() { campaign_spacing * 2 } else { election }
         } else {
             return;
         };
         let deadline = self.election.deadline;
         self.handle_leader_loss(delay);
         self.election.deadline = self.election.deadline.max(deadline);
-    }
-
-    fn start_poll(&mut self, start_at: Instant) {
-        self.election.poll = Some(Poll {
-            id: self.allocate_id(),
-            retry_at: start_at,
-            attempt_count: 0,
-            replied: BTreeSet::new(),
-            requirement: VoteRequirement::default(),
-            ends_at: None,
-        });
-        let query_id = self.election.poll.as_ref().map_or(0, |poll| poll.id);
-        self.handle_poll_reply(self.disk, query_id, 0, Position::default(), false);
-    }
-
-    /// A leader's reply suffices: its log has every committed entry.
-    pub(super) fn poll_leader(&mut self, leader: NodeIndex) {
-        if let Some(poll) = &self.election.poll {
-            let body = Body::Poll { query_id: poll.id, address: self.address.clone() };
-            self.send_message(leader, body);
-        }
-    }
-
-    pub(super) fn answer_poll(&mut self, to: NodeIndex, query_id: u64) {
-        // If the longest log were that of a node that never campaigns, nobody could be elected.
-        let can_campaign = self.raft.promotable() && !self.persistence.is_stalled(self.now);
-        let position = if can_campaign { self.get_last_position() } else { Position::default() };
-        let term = self.raft.term;
-        let is_leader = self.raft.state == StateRole::Leader;
-        self.send_message(to, Body::PollReply { query_id, term, position, is_leader });
-    }
-
-    pub(super) fn handle_poll_reply(
-        &mut self,
-        from: DiskId,
-        query_id: u64,
-        term: u64,
-        position: Position,
-        is_leader: bool,
-    ) {
-        let Some(poll) = self.election.poll.as_mut().filter(|poll| poll.id == query_id) else {
-            return;
-        };
-        poll.replied.insert(from);
-        poll.requirement.term = poll.requirement.term.max(term);
-        poll.requirement.position = poll.requirement.position.max(position);
-        let configuration = &self.configuration;
-        if is_leader && term >= self.raft.term {
-            self.complete_poll();
-            self.record_leader_contact(from.0);
-        } else if poll.replied.len() >= self.state.membership.members.len() {
-            poll.ends_at = Some(self.now);
-        } else if poll.ends_at.is_none()
-            && poll.replied.len() > configuration.voters.len() / 2
-            && Tally::from_disks(configuration, poll.replied.iter().copied())
-                .is_quorum(configuration)
-        {
-            poll.ends_at = Some(self.now + self.timeouts.election);
-        }
-    }
-
-    fn advance_poll(&mut self) {
-        let Some(poll) = &mut self.election.poll else { return };
-        if poll.ends_at.is_some_and(|ends_at| ends_at <= self.now) {
-            self.complete_poll();
-            if self.find_live_leader().is_none() {
-                self.handle_leader_loss(Duration::ZERO);
-            }
-        } else if poll.retry_at <= self.now {
-            let backoff = self.timeouts.campaign_spacing * (1 << poll.attempt_count.min(6));
-            poll.retry_at = self.now + backoff.min(self.timeouts.election);
-            poll.attempt_count += 1;
-            let replied: BTreeSet<_> = poll.replied.iter().map(|(node, _)| node).collect();
-            let members = self.state.membership.members.keys().chain(&self.seed_peers);
-            let targets: BTreeSet<_> = members.filter(|node| !replied.contains(node)).collect();
-            let body = Body::Poll { query_id: poll.id, address: self.address.clone() };
-            self.send_directly(targets.into_iter().copied().collect(), body);
-        }
-    }
-
-    fn complete_poll(&mut self) {
-        let requirement = self.election.poll.take().expect("a poll is running").requirement;
-        self.election.requirement = Some(requirement);
-        if requirement.term > self.raft.term {
-            self.raft.become_follower(requirement.term, raft::INVALID_ID);
-            self.update_role();
-        }
     }
 }

@@ -1,8 +1,10 @@
 //! The messages between nodes.
 
 use crate::entry::{Applicant, Entry, Position, Proposal};
+use crate::state::Membership;
 use hashfold_model::{DiskId, NodeIndex};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// What travels on one link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,13 +77,9 @@ pub enum Body {
     Poll {
         query_id: u64,
         address: String,
+        needs_membership: bool,
     },
-    PollReply {
-        query_id: u64,
-        term: u64,
-        position: Position,
-        is_leader: bool,
-    },
+    PollReply(PollReply),
     /// The sender saw this stamp from `disk`, and then a lower one from another process.
     CounterRegression {
         disk: DiskId,
@@ -92,6 +90,18 @@ pub enum Body {
         disk: DiskId,
         is_removed: bool,
     },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PollReply {
+    pub query_id: u64,
+    pub term: u64,
+    /// The end of the sender's log, if the sender can campaign.
+    pub position: Position,
+    pub commit: Position,
+    pub is_leader: bool,
+    pub membership_version: u64,
+    pub membership: Option<Arc<Membership>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

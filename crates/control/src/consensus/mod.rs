@@ -11,6 +11,7 @@ mod leader;
 mod lease;
 mod message;
 mod persistence;
+mod poll;
 mod proposer;
 mod quorum;
 mod raft_adapter;
@@ -110,6 +111,9 @@ pub struct Consensus {
     leadership: Option<leader::Leadership>,
     lease: lease::Lease,
     persistence: persistence::Persistence,
+    poll: Option<poll::Poll>,
+    /// `None` until the first poll completes.
+    vote_requirement: Option<poll::VoteRequirement>,
     proposer: proposer::Proposer,
     router: router::Router,
 }
@@ -168,6 +172,8 @@ impl Consensus {
             leadership: None,
             lease: lease::Lease::default(),
             persistence: persistence::Persistence::new(now, ballot, commit_index),
+            poll: None,
+            vote_requirement: None,
             proposer: proposer::Proposer::default(),
             router: router::Router::new(disk.0),
         };
@@ -210,6 +216,7 @@ impl Consensus {
         if std::mem::take(&mut self.may_commit) && self.leadership.is_some() {
             self.raft.maybe_commit();
         }
+        self.advance_poll();
         self.advance_election();
         self.forward_proposals();
         self.advance_barrier();
@@ -229,6 +236,7 @@ impl Consensus {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let deadlines = [
+            self.get_poll_deadline(),
             self.get_election_deadline(),
             self.get_round_deadline(),
             self.barrier.get_deadline(),
@@ -355,10 +363,15 @@ impl Consensus {
 
     fn handle_body(&mut self, from: DiskId, body: Body) {
         match body {
-            Body::Poll { query_id, .. } => self.answer_poll(from.0, query_id),
-            Body::PollReply { query_id, term, position, is_leader } => {
-                self.handle_poll_reply(from, query_id, term, position, is_leader);
+            Body::Poll { query_id, needs_membership, .. } => {
+                self.answer_poll(from.0, query_id, needs_membership);
+                if !self.state.membership.members.contains_key(&from.0)
+                    && !self.seed_peers.contains(&from.0)
+                {
+                    self.seed_peers.push(from.0);
+                }
             }
+            Body::PollReply(reply) => self.handle_poll_reply(from, reply),
             Body::CounterRegression { disk, stamp } => {
                 if disk == self.disk && stamps::indicates_rollback(stamp, self.stamp) {
                     self.termination = Some(Termination::StaleDisk);
@@ -369,7 +382,10 @@ impl Consensus {
                 self.termination = Some(reason);
             }
             Body::Retired { .. } => {}
-            Body::Heartbeat(_) if !self.is_verified() => self.poll_leader(from.0),
+            // The sender may have joined while this node was down, so no broadcast reaches it.
+            Body::Heartbeat(_) | Body::Raft(_) if !self.is_verified() => {
+                self.poll_peer(from.0, false)
+            }
             _ if !self.is_verified() => {}
 
             Body::Raft(message) => self.handle_raft_message(from, message),

@@ -34,8 +34,16 @@ impl State {
     }
 
     /// All pending changes of the voters, or else a part of them that is permitted now.
-    pub fn find_permitted_transition(&self) -> Option<Transition> {
-        let pending = self.membership.get_pending_transition();
+    /// A member that has not handed off its replicas is removed only if `is_lost` holds for it.
+    pub fn find_permitted_transition(
+        &self,
+        is_lost: impl Fn(NodeIndex) -> bool,
+    ) -> Option<Transition> {
+        let mut pending = self.membership.get_pending_transition();
+        pending.removed.retain(|node| {
+            let member = &self.membership.members[node];
+            member.is_drained || member.is_learner() || is_lost(*node)
+        });
         let mut swaps = pending.promoted.clone();
         swaps.retain(|index| self.membership.members[index].voting_incarnation.is_some());
         let candidates = [

@@ -143,3 +143,33 @@ async fn learner_with_the_longest_log_does_not_block_an_election() {
     cluster.restart_all_nodes().await;
     cluster.assert_published(0..0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_missed_a_change_of_the_voters_completes_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.crash_node(2);
+    for node in 3..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_settled().await;
+    cluster.publish_range(3, 0..1).await;
+    // Node 2 knows neither of its future peers, which find it by their own polls.
+    for node in [0, 1, 3, 4] {
+        cluster.crash_node(node);
+    }
+    for node in 2..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaving_node_is_removed_without_a_hand_off_only_after_a_long_silence() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.crash_node(4);
+    cluster.propose(0, Command::Remove { node: 4 }).await.unwrap();
+    let elapsed =
+        wait_until("node 4 is removed", || cluster.get_view(0).members().len() == 4).await;
+    assert!(elapsed > Duration::from_secs(10), "{elapsed:?}");
+}

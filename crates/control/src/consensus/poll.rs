@@ -1,0 +1,159 @@
+//! The poll that a starting node completes before it votes, acknowledges or answers.
+//!
+//! The node may have an old copy of its disk. A peer that knows so says it in place of a reply. In
+//! case none does, the node votes only in terms after those of the peers that it polled, and only
+//! for a log as up to date as theirs.
+
+use super::Consensus;
+use super::message::{Body, PollReply};
+use super::quorum::Tally;
+use crate::entry::Position;
+use crate::state::{Configuration, Membership};
+use hashfold_model::{DiskId, NodeIndex};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The highest term and position that a poll found.
+#[derive(Clone, Copy, Default)]
+pub struct VoteRequirement {
+    pub term: u64,
+    pub position: Position,
+}
+
+pub struct Poll {
+    id: u64,
+    retry_at: Instant,
+    attempt_count: u32,
+    replied: BTreeSet<DiskId>,
+    requirement: VoteRequirement,
+    /// The newest that is known. The stored one may name voters that no longer exist.
+    membership: Arc<Membership>,
+    configuration: Configuration,
+    /// The highest membership version in a reply, and its sender.
+    newest_peer: (u64, NodeIndex),
+    /// Set once a majority has replied: the others have until then.
+    ends_at: Option<Instant>,
+}
+
+impl Poll {
+    fn has_quorum(&self) -> bool {
+        let (configuration, replied) = (&self.configuration, self.replied.iter().copied());
+        replied.len() > configuration.voters.len() / 2
+            && Tally::from_disks(configuration, replied).is_quorum(configuration)
+    }
+}
+
+impl Consensus {
+    pub(super) fn is_verified(&self) -> bool {
+        self.vote_requirement.is_some()
+    }
+
+    pub(super) fn get_poll_deadline(&self) -> Option<Instant> {
+        let poll = self.poll.as_ref()?;
+        poll.ends_at.into_iter().chain([poll.retry_at]).min()
+    }
+
+    pub(super) fn start_poll(&mut self, start_at: Instant) {
+        let query_id = self.allocate_id();
+        self.poll = Some(Poll {
+            id: query_id,
+            retry_at: start_at,
+            attempt_count: 0,
+            replied: BTreeSet::new(),
+            requirement: VoteRequirement::default(),
+            membership: self.state.membership.clone(),
+            configuration: self.configuration.clone(),
+            newest_peer: (0, 0),
+            ends_at: None,
+        });
+        self.handle_poll_reply(self.disk, PollReply { query_id, ..PollReply::default() });
+    }
+
+    pub(super) fn poll_peer(&mut self, node: NodeIndex, needs_membership: bool) {
+        if let Some(poll) = &self.poll {
+            let (query_id, address) = (poll.id, self.address.clone());
+            self.send_message(node, Body::Poll { query_id, address, needs_membership });
+        }
+    }
+
+    pub(super) fn answer_poll(&mut self, to: NodeIndex, query_id: u64, needs_membership: bool) {
+        // If the longest log were that of a node that never campaigns, nobody could be elected.
+        let can_campaign = self.raft.promotable() && !self.persistence.is_stalled(self.now);
+        let reply = PollReply {
+            query_id,
+            term: self.raft.term,
+            position: if can_campaign { self.get_last_position() } else { Position::default() },
+            commit: self.get_commit_position(),
+            is_leader: self.leadership.is_some(),
+            membership_version: self.state.membership.version,
+            membership: needs_membership.then(|| self.state.membership.clone()),
+        };
+        self.send_message(to, Body::PollReply(reply));
+    }
+
+    pub(super) fn handle_poll_reply(&mut self, from: DiskId, reply: PollReply) {
+        let Some(poll) = self.poll.as_mut().filter(|poll| poll.id == reply.query_id) else {
+            return;
+        };
+        poll.replied.insert(from);
+        poll.requirement.term = poll.requirement.term.max(reply.term);
+        poll.requirement.position = poll.requirement.position.max(reply.position);
+        if reply.membership_version >= poll.newest_peer.0 {
+            poll.newest_peer = (reply.membership_version, from.0);
+        }
+        if let Some(newer) = reply.membership.filter(|new| new.version > poll.membership.version) {
+            let unknown = newer
+                .members
+                .iter()
+                .filter(|(node, _)| !poll.membership.members.contains_key(node));
+            self.address_updates
+                .extend(unknown.map(|(node, member)| (*node, member.descriptor.address.clone())));
+            poll.configuration = newer.get_configuration();
+            poll.membership = newer;
+        }
+        if reply.is_leader && reply.term >= self.raft.term {
+            // The leader's log has every committed entry.
+            self.complete_poll();
+            self.record_leader_contact(from.0);
+        } else if poll.replied.len() >= poll.membership.members.len() {
+            poll.ends_at = Some(self.now);
+        } else if poll.ends_at.is_none() && poll.has_quorum() {
+            poll.ends_at = Some(self.now + self.timeouts.election);
+        }
+        self.handle_commit(reply.commit);
+    }
+
+    pub(super) fn advance_poll(&mut self) {
+        let Some(poll) = &mut self.poll else { return };
+        if poll.ends_at.is_some_and(|ends_at| ends_at <= self.now) {
+            self.complete_poll();
+            if self.find_live_leader().is_none() {
+                self.handle_leader_loss(Duration::ZERO);
+            }
+        } else if poll.retry_at <= self.now {
+            let backoff = self.timeouts.campaign_spacing * (1 << poll.attempt_count.min(6));
+            poll.retry_at = self.now + backoff.min(self.timeouts.election);
+            poll.attempt_count += 1;
+            let replied: BTreeSet<_> = poll.replied.iter().map(|(node, _)| node).collect();
+            let members = poll.membership.members.keys().chain(&self.seed_peers);
+            let targets: BTreeSet<_> = members.filter(|node| !replied.contains(node)).collect();
+            let targets = targets.into_iter().copied().collect();
+            let (query_id, address) = (poll.id, self.address.clone());
+            let (version, newest_peer) = poll.newest_peer;
+            if poll.ends_at.is_none() && version > poll.membership.version {
+                self.poll_peer(newest_peer, true);
+            }
+            self.send_directly(targets, Body::Poll { query_id, address, needs_membership: false });
+        }
+    }
+
+    fn complete_poll(&mut self) {
+        let requirement = self.poll.take().expect("a poll is running").requirement;
+        self.vote_requirement = Some(requirement);
+        if requirement.term > self.raft.term {
+            self.step_down(requirement.term);
+        }
+    }
+}
