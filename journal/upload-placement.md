@@ -1,0 +1,30 @@
+# Placing uploads
+
+**Problem.** A step runs where its inputs are. If each input has its own holders, most of a step's bytes must move, and more so as the cluster grows.
+
+**Design.** The client orders files by their first consuming step, in depth-first order from the outputs, and cuts them into about 16 runs a node. A run has one placement key. A step's inputs are split only if they exceed one node's share, as those of a wide reduce do. Each run goes to the least loaded node.
+
+**Locality.** 500 steps of 12 inputs of 32 KiB, on 16 nodes, one run each:
+
+| inputs stored by | `transferred_bytes` / input bytes |
+| --- | --- |
+| `put`, in shuffled order | 1.10 |
+| `run` with `file` lines | 0.04 |
+
+**Balance.** Choosing only the first holder is not enough, because the other two follow from the ring. The client therefore tries several of the node's positions, and takes the one whose holders have the least load. The fullest node's replicas over the mean, for 24,000 inputs:
+
+| positions tried | 5 nodes | 8 nodes | 50 nodes |
+| --- | --- | --- | --- |
+| 1 | 1.10 | 1.32 | 1.25 |
+| 8 | 1.02 | 1.00 | 1.05 |
+
+**Reading each file twice.** The client hashes first, to send only what the tenant lacks, and reads the file again to send it. The node checks the declared hash, so a file that changes in between is refused. The first pass is cheap when the file is cached. Single runs on 5 local nodes, on a loaded machine with one disk:
+
+| input | `put` | repeated `put` | `get` | client memory of `put` |
+| --- | --- | --- | --- | --- |
+| 50 MiB file | 0.29 s | 0.05 s | 0.07 s | 33 MB |
+| 512 MiB file | 1.41 s | 0.08 s | 0.42 s | 37 MB |
+| 20,000 files of 1,000 bytes | 0.58 s | 0.11 s | 0.31 s | 145 MB |
+| 200,000 files of 1,000 bytes | 1.97 s | 0.75 s | 2.51 s | 347 MB |
+
+**A wrong first version.** An object counted as stored if its record named one live holder. A repeated `put` after two failures was then acknowledged with a single copy, and the next failure could lose it. `put` now confirms three copies. `run` does not, because it would wait for that copying, and the job's acceptance protects its inputs.
