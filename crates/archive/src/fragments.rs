@@ -24,6 +24,8 @@ pub struct FragmentStore {
     pub table: Table,
     /// Separate from the node's objects, so that replication does not copy fragments.
     pub objects: ObjectStore,
+    /// Held for reading from the write of a record until its fragment is stored.
+    insertions: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl FragmentStore {
@@ -31,7 +33,11 @@ impl FragmentStore {
         let name = "fragments".into();
         let options = ObjectStoreOptions { name, memory_cache_bytes: 0, ..Default::default() };
         let objects = ObjectStore::open(disk.clone(), options, tasks)?;
-        Ok(Self { table: open_table(disk, "fragment_records", tasks)?, objects })
+        Ok(Self {
+            table: open_table(disk, "fragment_records", tasks)?,
+            objects,
+            insertions: Arc::default(),
+        })
     }
 
     pub fn find_record(&self, pack: &Hash) -> Result<Option<FragmentRecord>> {
@@ -52,6 +58,7 @@ impl FragmentStore {
         let Some(Fragment { layout, index, .. }) = Fragment::parse(object.bytes()) else {
             return Ok(false);
         };
+        let _insertion = self.insertions.read().await;
         self.table.update_batch(&[layout.pack], |_, value| {
             let old_time_ms =
                 decode_record(value).map_or(0, |old: FragmentRecord| old.renewed_at_ms);
@@ -60,6 +67,15 @@ impl FragmentStore {
         })?;
         tokio::try_join!(biased; self.objects.insert_durable(vec![(object, 0)]), self.table.sync())?;
         Ok(true)
+    }
+
+    /// Whether a recorded fragment is absent, and not merely still being written.
+    pub async fn is_lost(&self, record: &FragmentRecord) -> bool {
+        if self.objects.is_durable(&record.hash) {
+            return false;
+        }
+        drop(self.insertions.write().await);
+        !self.objects.is_durable(&record.hash)
     }
 
     /// Blocks.

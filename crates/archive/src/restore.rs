@@ -110,6 +110,9 @@ impl State {
         for result in results {
             restored_hashes.extend(result?);
         }
+        if !restored_hashes.is_empty() {
+            tracing::info!(object_count = restored_hashes.len(), "restored objects from packs");
+        }
         let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
     }

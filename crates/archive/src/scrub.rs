@@ -53,14 +53,13 @@ impl State {
         }
         let mut result = Ok(());
         for (pack, record) in records {
-            let objects = self.fragments.objects.clone();
-            let is_intact = if reads_fragments {
+            if reads_fragments {
                 sleep(VERIFICATION_DELAY).await;
-                self.tasks.run_blocking(move || objects.verify_object(&record.hash)).await?
-            } else {
-                objects.is_durable(&record.hash)
-            };
-            if !is_intact && record.renewed_at_ms >= self.control.get_pack_horizon_ms() {
+                let objects = self.fragments.objects.clone();
+                self.tasks.run_blocking(move || objects.verify_object(&record.hash)).await?;
+            }
+            let is_expired = record.renewed_at_ms < self.control.get_pack_horizon_ms();
+            if !is_expired && self.fragments.is_lost(&record).await {
                 result = self.rebuild_fragment(pack, record).await.and(result);
             }
         }

@@ -38,7 +38,7 @@ fn write_gated_graph(cluster: &Cluster, gate_command: &str) -> usize {
 #[test]
 fn an_accepted_job_finishes_after_three_of_seven_nodes_are_destroyed() {
     let cluster = Cluster::start(7);
-    let total_size = write_gated_graph(&cluster, "spin 3000000000 echo");
+    let total_size = write_gated_graph(&cluster, "spin 10000000000 echo");
     // The node that takes a submission coordinates the job, and the first node leads.
     let submission = cluster.run_on_node(3, &["submit", "graph.jsonl"]).expect_status(0);
     let destroyed_nodes = [0, 3, 5];
