@@ -198,7 +198,9 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         None => {}
     }
     if let Some(index) = progress.unlocated_objects().first() {
-        return Err(Stop::Missing(progress.graph().objects()[*index as usize]));
+        let input = progress.graph().objects()[*index as usize];
+        // If the input is a tree, the job must restore the entry that is missing.
+        return Err(Stop::Missing(progress.take_missing_objects().pop_first().unwrap_or(input)));
     }
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
     for step in progress.outputs() {

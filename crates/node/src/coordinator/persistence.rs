@@ -63,7 +63,7 @@ impl RunDriver {
 
     /// An output that became durable early in the run may have lost all its holders since. Returns
     /// whether the outputs must be confirmed again.
-    pub(super) fn reconfirm_outputs(&mut self) -> bool {
+    pub fn reconfirm_outputs(&mut self) -> bool {
         self.note_lost_holders();
         let is_due =
             std::mem::take(&mut self.persistence.has_lost_holder) && self.goal == RunGoal::Return;

@@ -119,6 +119,11 @@ impl Node {
             if driver.apply_faults() != last_fault_count {
                 continue;
             }
+            if driver.reconfirm_outputs() {
+                driver.drive(|progress| observer.observe(progress)).await;
+                driver.flush_records().await;
+                continue;
+            }
             let progress = &mut driver.progress;
             observer.publish_status(progress);
             let report = build_report(progress, live, observer.options);

@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::planner::Planner;
 use crate::{MissingInput, ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, Operation, StepIndex};
+use hashfold_model::{NodeIndex, Operation, Set, StepIndex};
 use std::time::Duration;
 
 /// How long a worker that failed a call receives no steps, if there are others.
@@ -90,7 +90,10 @@ impl Progress {
         let mut is_intermediate = false;
         let is_recomputation = self.steps[step as usize].is_lost;
         let mut is_explained = false;
-        for (value, tried_holders) in missing.inputs {
+        // The repetition of an input would find it lost, and take that for the explanation.
+        let mut seen_values = Set::default();
+        let inputs = missing.inputs.into_iter().filter(|(value, _)| seen_values.insert(*value));
+        for (value, tried_holders) in inputs {
             match value {
                 ValueId::Object(index) => {
                     let Some(hash) = self.graph.objects().get(index as usize) else { continue };
