@@ -99,7 +99,7 @@ pub fn compile_artifact(
     runtime: &Runtime,
     options: &SandboxOptions,
 ) -> wasmtime::Result<Vec<u8>> {
-    let artifact = rayon::ThreadPoolBuilder::new()
+    rayon::ThreadPoolBuilder::new()
         .num_threads(options.compiler_thread_count.max(1))
         .stack_size(COMPILER_STACK_BYTES)
         .thread_name(|_| "compiler".into())
@@ -107,16 +107,5 @@ pub fn compile_artifact(
         .build_scoped(
             |thread| thread.run(),
             |pool| pool.install(|| runtime.engine.precompile_module(instrumented)),
-        )?;
-    release_free_memory();
-    artifact
-}
-
-/// The compiler's peak is many times an idle node's footprint, and glibc would keep it.
-fn release_free_memory() {
-    // SAFETY: `malloc_trim` has no precondition.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0)
-    };
+        )?
 }

@@ -87,7 +87,11 @@ impl Node {
                 let limit = Limit::AwaitDepth(MAX_AWAIT_DEPTH.into());
                 return Err(Stop::Aborted(limit.to_string()));
             }
-            let evaluation = run.cancellation.run_until_cancelled(node.evaluate_thunks(request));
+            let evaluation = run.cancellation.run_until_cancelled(async {
+                let key = (run.context.job, request.context.depth, request.thunks.clone());
+                let _registration = node.worker.evaluations.register_or_wait(key).await;
+                node.evaluate_thunks(request).await
+            });
             let evaluated = evaluation.await.ok_or(Stop::Unable)??;
             run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);
             Ok(evaluated)

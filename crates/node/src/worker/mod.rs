@@ -6,6 +6,7 @@ mod effects;
 mod execution;
 mod host;
 mod recording;
+mod single_flight;
 mod slots;
 mod tree_cache;
 
@@ -68,6 +69,7 @@ pub(crate) struct Worker {
     slot_became_idle: Notify,
     served_code: compilation::ServedCode,
     trees: tree_cache::TreeCache,
+    evaluations: single_flight::RunningEvaluations,
 }
 
 impl Worker {
@@ -97,6 +99,7 @@ impl Worker {
             slot_became_idle: Notify::new(),
             served_code: Default::default(),
             trees: Default::default(),
+            evaluations: Default::default(),
         }
     }
 }

@@ -1,61 +1,9 @@
 //! One node compiles a large module, and the others fetch its code.
 
 use crate::harness::{Cluster, create_reduction};
-use hashfold_model::{Abort, CodeCache, Engine, Execution, Handle, Hash, Host, Request};
-use hashfold_sandbox::{NanCanonicalization, Sandbox, SandboxOptions};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use tempfile::TempDir;
-
-/// A sandbox with its own cache directory, which records how it prepared a module.
-struct RecordingEngine {
-    sandbox: Sandbox,
-    has_compiled: AtomicBool,
-    has_executed: AtomicBool,
-    _directory: TempDir,
-}
-
-impl RecordingEngine {
-    fn new(nan_canonicalization: NanCanonicalization) -> Arc<Self> {
-        let directory = tempfile::tempdir().unwrap();
-        let cache_directory = Some(directory.path().into());
-        let options =
-            SandboxOptions { cache_directory, nan_canonicalization, ..Default::default() };
-        let (sandbox, (has_compiled, has_executed)) =
-            (Sandbox::new(options).unwrap(), Default::default());
-        Arc::new(Self { sandbox, has_compiled, has_executed, _directory: directory })
-    }
-}
-
-impl Engine for RecordingEngine {
-    fn is_prepared(&self, module: &Hash) -> bool {
-        self.sandbox.is_prepared(module)
-    }
-
-    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
-        let key = self.sandbox.compute_code_key(module).unwrap();
-        self.has_compiled.fetch_or(!self.sandbox.contains_code(&key), Relaxed);
-        self.sandbox.prepare(module, host)
-    }
-
-    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
-        assert!(self.is_prepared(&request.arguments[0].to_argument().get_target()));
-        self.has_executed.store(true, Relaxed);
-        self.sandbox.execute(request, host)
-    }
-
-    fn cancel(&self, cancellation_group: u64) {
-        self.sandbox.cancel(cancellation_group);
-    }
-
-    fn get_description(&self) -> String {
-        self.sandbox.get_description()
-    }
-
-    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
-        Some(&self.sandbox)
-    }
-}
+use crate::recording_engine::RecordingEngine;
+use hashfold_sandbox::NanCanonicalization;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Runs a job on every node, and returns which nodes compiled its module.
 async fn find_compiling_nodes(configurations: &[NanCanonicalization]) -> Vec<bool> {
@@ -70,7 +18,7 @@ async fn find_compiling_nodes(configurations: &[NanCanonicalization]) -> Vec<boo
     let mut lines = create_reduction(4000, |index| format!("sum {index}"));
     lines.push(cluster.upload_blob("toolbox", module, 0).await);
     cluster.run_checked(&lines).await;
-    assert!(engines.iter().all(|engine| engine.has_executed.load(Relaxed)));
+    assert!(engines.iter().all(|engine| !engine.commands.lock().unwrap().is_empty()));
     engines.iter().map(|engine| engine.has_compiled.load(Relaxed)).collect()
 }
 

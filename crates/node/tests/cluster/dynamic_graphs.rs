@@ -1,6 +1,7 @@
 //! Tail calls, collections and awaits. In the simulation no instance is kept, so every await replays.
 
 use crate::harness::{Cluster, create_step, get_error};
+use crate::recording_engine::RecordingEngine;
 use serde_json::json;
 
 #[tokio::test(start_paused = true)]
@@ -63,4 +64,19 @@ async fn endless_awaiting_fails_on_a_named_limit() {
     let report =
         cluster.run_lines(&[module, create_step("step", "recursion", "await-cycle", &[])]).await;
     assert!(get_error(&report, 0).contains("await_depth"), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunk_that_many_steps_await_is_executed_once_on_a_node() {
+    let engine = RecordingEngine::new(Default::default());
+    let mut cluster = Cluster::start_with_engines(vec![engine.clone()]).await;
+    let lines = [
+        cluster.upload_module("recursion").await,
+        create_step("gate", "recursion", "square 7", &[]),
+        json!({"name": "step", "procedure": "recursion", "args": ["await-waiters", "500"],
+               "thunks": {"gate": "gate"}}),
+    ];
+    cluster.run_checked(&lines).await;
+    let commands = engine.commands.lock().unwrap();
+    assert_eq!(commands.iter().filter(|command| *command == "square 7").count(), 1);
 }

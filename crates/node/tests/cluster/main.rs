@@ -5,4 +5,5 @@ mod deletion;
 mod dynamic_graphs;
 mod failures;
 mod harness;
+mod recording_engine;
 mod static_graphs;

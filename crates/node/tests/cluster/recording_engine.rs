@@ -1,0 +1,58 @@
+//! An engine for one node, whose work a test can inspect.
+
+use hashfold_model::{Abort, CodeCache, Engine, Execution, Handle, Hash, Host, Request};
+use hashfold_sandbox::{NanCanonicalization, Sandbox, SandboxOptions};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use tempfile::TempDir;
+
+/// A sandbox with its own cache directory, which records what it compiles and executes.
+pub struct RecordingEngine {
+    sandbox: Sandbox,
+    pub has_compiled: AtomicBool,
+    /// The `args` of every execution, joined by spaces.
+    pub commands: Mutex<Vec<String>>,
+    _directory: TempDir,
+}
+
+impl RecordingEngine {
+    pub fn new(nan_canonicalization: NanCanonicalization) -> Arc<Self> {
+        let directory = tempfile::tempdir().unwrap();
+        let cache_directory = Some(directory.path().into());
+        let options =
+            SandboxOptions { cache_directory, nan_canonicalization, ..Default::default() };
+        let (sandbox, (has_compiled, commands)) =
+            (Sandbox::new(options).unwrap(), Default::default());
+        Arc::new(Self { sandbox, has_compiled, commands, _directory: directory })
+    }
+}
+
+impl Engine for RecordingEngine {
+    fn is_prepared(&self, module: &Hash) -> bool {
+        self.sandbox.is_prepared(module)
+    }
+
+    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
+        let key = self.sandbox.compute_code_key(module).unwrap();
+        self.has_compiled.fetch_or(!self.sandbox.contains_code(&key), Relaxed);
+        self.sandbox.prepare(module, host)
+    }
+
+    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        assert!(self.is_prepared(&request.arguments[0].to_argument().get_target()));
+        self.commands.lock().unwrap().push(request.application.args.join(" "));
+        self.sandbox.execute(request, host)
+    }
+
+    fn cancel(&self, cancellation_group: u64) {
+        self.sandbox.cancel(cancellation_group);
+    }
+
+    fn get_description(&self) -> String {
+        self.sandbox.get_description()
+    }
+
+    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
+        Some(&self.sandbox)
+    }
+}
