@@ -61,7 +61,7 @@ fn deleting_a_directory_frees_its_space_and_keeps_the_input_of_a_result() {
     cluster.run_command(&["get", &large]).expect_status(2);
     assert_eq!(cluster.expect_success(&["get", &hash_blob("input")]).stdout, b"input");
     wait_until("the space is reclaimed", || {
-        measure_directory(&workspace.get_path("cluster")) < initial_disk_bytes + (70 << 20)
+        measure_directory(&workspace.get_path("cluster")) < initial_disk_bytes + (10 << 20)
     });
 
     cluster.expect_success(&["put", "tree"]);

@@ -163,6 +163,20 @@ async fn removal_reclaims_space() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_reclaims_the_active_segment_of_a_full_disk() {
+    let process = Process::new(0);
+    let store =
+        ObjectStore::open(process.share_disk(), Default::default(), &process.tasks).unwrap();
+    let objects = generate_objects(0, 2000, 0);
+    insert_all_durable(&store, &objects).await.unwrap();
+    let full_bytes = process.disk.get_used_bytes();
+    process.disk.set_capacity(Some(full_bytes));
+    store.remove_objects(&objects.iter().map(get_hash).collect::<Vec<_>>()).unwrap();
+    run_background_work().await;
+    assert!(process.disk.get_used_bytes() < full_bytes / 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_cache_is_bounded_keeps_pinned_and_used_objects_and_survives_a_restart() {
     let mut process = Process::new(0);
     let limit_bytes = 200 << 10;

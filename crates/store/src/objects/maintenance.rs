@@ -13,6 +13,8 @@ const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(20);
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the memory of a compaction, and the time for which it delays a commit.
 const MOVE_BATCH_BYTES: u64 = 2 << 20;
+/// A smaller active segment is not worth replacing.
+const MIN_ACTIVE_COMPACTION_BYTES: u64 = 2 << 20;
 
 enum EvictionUnit {
     Segment { number: u64, length: u64 },
@@ -49,7 +51,7 @@ impl Shared {
     pub(super) fn retry_if_full(&self, write: impl Fn() -> Result<()>) -> Result<()> {
         match write() {
             Err(Error::DiskFull { .. }) => {
-                self.cache_segments.seal_active_segment();
+                self.cache_segments.seal_active_segment_if(|_| true);
                 self.evict_to(self.get_usage().disk_cache_bytes / 2)?;
                 write()
             }
@@ -57,11 +59,14 @@ impl Shared {
         }
     }
 
-    /// Rewrites the sealed segments that are less than half live, emptiest first.
+    /// Rewrites the segments that are less than half live, emptiest first.
     fn compact_durable_segments(&self) -> Result<()> {
         let segments = &self.durable_segments;
+        segments.seal_active_segment_if(|summary| {
+            summary.is_mostly_dead() && summary.indexed_length >= MIN_ACTIVE_COMPACTION_BYTES
+        });
         let mut candidates = segments.list_sealed_segments();
-        candidates.retain(|(_, summary, _)| 2 * summary.live_bytes < summary.indexed_length.max(1));
+        candidates.retain(|(_, summary, _)| summary.is_mostly_dead());
         candidates.sort_by_key(|(_, summary, _)| summary.live_bytes);
         for (segment, ..) in candidates {
             if self.shutdown.is_requested() {

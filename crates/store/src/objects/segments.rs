@@ -3,7 +3,8 @@
 //! The segments are the authority. A durable object enters the index only after its segment is
 //! synced, and the index is synced later, so a commit is one `fdatasync`. The index also holds
 //! each segment's [`Summary`]; an open replays the records beyond its `indexed_length`, and
-//! rebuilds a damaged index. A segment is deleted only after an index sync.
+//! rebuilds a damaged index. Deleting a segment needs no index sync, and so no free space: after
+//! a crash, entries that point into it read as absent, and moved records are replayed.
 
 use super::Retention;
 use super::cache::Cache;
@@ -27,6 +28,12 @@ pub struct Summary {
     pub indexed_length: u64,
     pub live_bytes: u64,
     pub live_count: u64,
+}
+
+impl Summary {
+    pub fn is_mostly_dead(&self) -> bool {
+        2 * self.live_bytes < self.indexed_length.max(1)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -198,8 +205,11 @@ impl SegmentSet {
         sealed.map(|(number, s)| (*number, s.summary, s.last_access.load(Relaxed))).collect()
     }
 
-    pub fn seal_active_segment(&self) {
-        *self.appender.lock() = None;
+    pub fn seal_active_segment_if(&self, predicate: impl Fn(&Summary) -> bool) {
+        let is_match = |appender: &mut Appender| {
+            self.segments.read().get(&appender.segment).is_some_and(|s| predicate(&s.summary))
+        };
+        self.appender.lock().take_if(is_match);
     }
 
     /// Counts as an access to the object's segment.
@@ -401,10 +411,6 @@ impl SegmentSet {
 
     /// Deletes a sealed segment whose live records have been moved or removed.
     pub fn delete_segment(&self, segment: u64) -> Result<()> {
-        // Cached objects may be lost, and evicting them must work on a full disk.
-        if self.is_durable {
-            self.index.sync_blocking()?;
-        }
         self.disk.remove_file(&self.format_file_name(segment))?;
         self.segments.write().remove(&segment);
         self.files.remove(&segment);
