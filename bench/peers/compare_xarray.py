@@ -9,6 +9,7 @@ area-weighted mean. A time covers opening the files, building the graph and rece
 import argparse
 import json
 import math
+import os
 import tempfile
 import time
 from collections.abc import Callable
@@ -24,7 +25,7 @@ from dask_peer import start_cluster
 
 GRID_SHAPE = (360, 720)
 # The measured size of one compressed month.
-FILE_SIZE_BYTES = 18.5e6
+FILE_SIZE_BYTES = 17.2e6
 APPENDED_SHARE = 0.02
 DASK_CONFIGURATION = {"distributed.worker.profile.enabled": False, "logging.distributed": "error"}
 
@@ -76,6 +77,7 @@ def compare_systems(paths: list[Path], old_count: int, directory: Path, repeat_c
                 Path(cluster_directory, "cluster"), node_count=4, slot_count=4
             ) as cluster,
         ):
+            os.environ["XDG_CACHE_HOME"] = cluster_directory
             start_time = time.perf_counter()
             cluster.put_paths(paths[:old_count])
             times["hashfold_upload"] = time.perf_counter() - start_time

@@ -49,7 +49,7 @@ class StepOptions(TypedDict, total=False):
 def get_file_version(path: StrPath) -> str:
     """A string that changes when the file does."""
     status = os.stat(path)
-    return f"{status.st_ino}:{status.st_size}:{status.st_mtime_ns}"
+    return f"{status.st_ino}:{status.st_size}:{status.st_mtime_ns}:{status.st_ctime_ns}"
 
 
 class Graph:

@@ -1,5 +1,4 @@
 from collections.abc import Iterator
-from pathlib import Path
 
 import hashfold
 import pytest
@@ -11,8 +10,10 @@ def cluster() -> Iterator[hashfold.Client]:
         yield client
 
 
-@pytest.fixture(autouse=True)
-def isolate_environment(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
-    for name in ("HASHFOLD_CLUSTER", "HASHFOLD_ENDPOINT", "HASHFOLD_TOKEN"):
-        monkeypatch.delenv(name, raising=False)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+@pytest.fixture(scope="session", autouse=True)
+def isolate_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        for name in ("HASHFOLD_CLUSTER", "HASHFOLD_ENDPOINT", "HASHFOLD_TOKEN"):
+            patch.delenv(name, raising=False)
+        patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+        yield

@@ -227,6 +227,24 @@ def test_file_that_changed_after_opening_is_an_error(tmp_path: Path) -> None:
         dataset.compute()
 
 
+@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_64BIT"])
+def test_metadata_is_cached_until_the_file_changes(
+    tmp_path: Path, file_format: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for expected in (create_dataset(3), create_dataset(4, calendar="noleap")):
+        expected.to_netcdf(tmp_path / "data.nc", format=file_format)
+        xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+    assert hashfold.open_dataset(tmp_path / "data.nc", decode_times=False).time.dtype.kind == "i"
+    monkeypatch.delattr("hashfold.arrays.dataset.open_netcdf")
+    xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+
+
+def test_unusable_cache_is_skipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    create_dataset(3).to_netcdf(tmp_path / "data.nc")
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "data.nc"))
+    assert hashfold.open_dataset(tmp_path / "data.nc").tas.shape == (3, 6, 20)
+
+
 def test_wrong_paths_are_errors(tmp_path: Path) -> None:
     (tmp_path / "table.csv").write_text("a,b")
     with pytest.raises(hashfold.UnsupportedFormatError, match=r"table\.csv starts with"):

@@ -46,6 +46,9 @@ impl ElementType {
 
     /// Fills `values` with consecutive little-endian elements from the start of `bytes`.
     pub fn decode_run(self, bytes: &[u8], values: &mut [f64]) {
+        let done_count =
+            if self == Self::Float32 { simd::promote_floats(bytes, values) } else { 0 };
+        let (bytes, values) = (&bytes[done_count * size_of::<f32>()..], &mut values[done_count..]);
         with_storage_type!(self, Storage => {
             let elements = &bytes.as_chunks().0[..values.len()];
             for (value, element) in values.iter_mut().zip(elements) {
@@ -81,7 +84,9 @@ impl ElementType {
 
     /// Converts like `numpy.ndarray.astype`. Integers truncate and wrap, and NaN becomes 0.
     pub fn cast_values(self, sources: &[f64], values: &mut [f64]) -> Result<()> {
-        let pairs = values.iter_mut().zip(sources);
+        let done_count =
+            if self == Self::Float32 { simd::round_floats(sources, values) } else { 0 };
+        let pairs = values.iter_mut().zip(sources).skip(done_count);
         match self {
             Self::Float64 => pairs.for_each(|(value, source)| *value = *source),
             Self::Float32 => pairs.for_each(|(value, source)| *value = f64::from(*source as f32)),
@@ -120,4 +125,49 @@ fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {
         bail!("the integer {value} is too large: magnitudes must be below 2^53");
     }
     Ok(())
+}
+
+/// `f32` conversions, which the compiler does not vectorize well. Each function handles whole groups
+/// from the start of `values`, and returns how many values that is.
+#[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
+mod simd {
+    use crate::operators::GROUP_LENGTH;
+    use std::arch::wasm32::*;
+
+    fn store_pair(pair: &mut [f64; 2], floats: v128) {
+        let doubles = f64x2_promote_low_f32x4(floats);
+        *pair = [f64x2_extract_lane::<0>(doubles), f64x2_extract_lane::<1>(doubles)];
+    }
+
+    pub fn promote_floats(bytes: &[u8], values: &mut [f64]) -> usize {
+        let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
+        let sources = &bytes.as_chunks::<{ 4 * GROUP_LENGTH }>().0[..groups.len()];
+        for (group, source) in groups.iter_mut().zip(sources) {
+            for (pair, word) in group.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
+                store_pair(pair, u64x2(u64::from_le_bytes(*word), 0));
+            }
+        }
+        groups.len() * GROUP_LENGTH
+    }
+
+    pub fn round_floats(sources: &[f64], values: &mut [f64]) -> usize {
+        let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
+        for (group, source) in groups.iter_mut().zip(sources.as_chunks::<GROUP_LENGTH>().0) {
+            for (pair, &[x, y]) in group.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
+                store_pair(pair, f32x4_demote_f64x2_zero(f64x2(x, y)));
+            }
+        }
+        groups.len() * GROUP_LENGTH
+    }
+}
+
+#[cfg(not(all(target_arch = "wasm32", target_feature = "simd128")))]
+mod simd {
+    pub fn promote_floats(_bytes: &[u8], _values: &mut [f64]) -> usize {
+        0
+    }
+
+    pub fn round_floats(_sources: &[f64], _values: &mut [f64]) -> usize {
+        0
+    }
 }

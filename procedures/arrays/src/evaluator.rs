@@ -1,5 +1,6 @@
 //! Evaluates an expression one short row at a time, so that its intermediates stay in the cache.
 
+use crate::operators::GROUP_LENGTH;
 use crate::program::{Expression, Instruction, Output, Register};
 use crate::reader::{Reader, Row};
 use crate::reducers::{Accumulator, Destination};
@@ -141,6 +142,7 @@ impl<'a> Evaluator<'a> {
                 element_type.cast_values(&self.slots[*operand].values[..row.length], values)?;
             }
             Instruction::Apply(operator, operands) => {
+                let padded_length = row.length.next_multiple_of(GROUP_LENGTH);
                 let mut rows = [&[][..]; 3];
                 ensure!(
                     operands.len() <= rows.len(),
@@ -149,9 +151,9 @@ impl<'a> Evaluator<'a> {
                 );
                 operands.iter().try_for_each(|&operand| self.compute_register(operand, row))?;
                 for (operand_row, &operand) in rows.iter_mut().zip(operands) {
-                    *operand_row = &self.slots[operand].values[..row.length];
+                    *operand_row = &self.slots[operand].values[..padded_length];
                 }
-                operator.apply_to_row(&rows[..operands.len()], values)?;
+                operator.apply_to_row(&rows[..operands.len()], &mut buffer[..padded_length])?;
             }
             Instruction::Choose(selector, choices) => {
                 self.compute_register(*selector, row)?;

@@ -5,6 +5,7 @@
 
 use anyhow::{Result, bail};
 use serde::Deserialize;
+use wide::f64x4;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -56,14 +57,32 @@ pub enum Operator {
     Where,
 }
 
+/// Rows are padded to a multiple of this, since the WebAssembly back end does not unroll loops.
+pub const GROUP_LENGTH: usize = 16;
+
 #[inline(always)]
-fn map_unary(values: &mut [f64], operand: &[f64], function: impl Fn(f64) -> f64) {
-    values.iter_mut().zip(operand).for_each(|(value, x)| *value = function(*x));
+fn map_groups<const N: usize>(
+    values: &mut [f64],
+    operands: [&[f64]; N],
+    function: impl Fn([f64; N]) -> f64,
+) {
+    let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
+    let operands = operands.map(|operand| &operand.as_chunks::<GROUP_LENGTH>().0[..groups.len()]);
+    for (index, group) in groups.iter_mut().enumerate() {
+        for (lane, value) in group.iter_mut().enumerate() {
+            *value = function(operands.map(|operand| operand[index][lane]));
+        }
+    }
 }
 
 #[inline(always)]
-fn map_binary(values: &mut [f64], [left, right]: [&[f64]; 2], function: impl Fn(f64, f64) -> f64) {
-    values.iter_mut().zip(left).zip(right).for_each(|((value, x), y)| *value = function(*x, *y));
+fn map_unary(values: &mut [f64], operand: &[f64], function: impl Fn(f64) -> f64) {
+    map_groups(values, [operand], |[x]| function(x));
+}
+
+#[inline(always)]
+fn map_binary(values: &mut [f64], operands: [&[f64]; 2], function: impl Fn(f64, f64) -> f64) {
+    map_groups(values, operands, |[x, y]| function(x, y));
 }
 
 #[inline(always)]
@@ -85,22 +104,33 @@ fn divide_with_remainder(dividend: f64, divisor: f64) -> (f64, f64) {
     }
 }
 
+fn apply_where(operands: [&[f64]; 3], values: &mut [f64]) {
+    let [conditions, left, right] = operands.map(|row| row.as_chunks::<GROUP_LENGTH>().0);
+    let groups = values.as_chunks_mut::<GROUP_LENGTH>().0.iter_mut();
+    for (((group, conditions), left), right) in groups.zip(conditions).zip(left).zip(right) {
+        for (index, quad) in group.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+            let [condition, x, y] = [conditions, left, right]
+                .map(|operand| f64x4::from_array(operand.as_chunks().0[index]));
+            *quad = condition.simd_eq(f64x4::ZERO).select(y, x).to_array();
+        }
+    }
+}
+
 impl Operator {
+    /// The rows' length is a multiple of [`GROUP_LENGTH`].
     pub fn apply_to_row(self, operands: &[&[f64]], values: &mut [f64]) -> Result<()> {
         match (self, operands) {
             (_, &[operand]) => self.apply_unary(operand, values),
             (_, &[left, right]) => self.apply_binary([left, right], values),
             (Self::Where, &[conditions, left, right]) => {
-                let operands = conditions.iter().zip(left).zip(right);
-                for (value, ((&condition, &x), &y)) in values.iter_mut().zip(operands) {
-                    *value = if condition != 0.0 { x } else { y };
-                }
+                apply_where([conditions, left, right], values);
                 Ok(())
             }
             _ => bail!("{self:?} does not take {} operands", operands.len()),
         }
     }
 
+    #[inline(never)]
     fn apply_unary(self, operand: &[f64], values: &mut [f64]) -> Result<()> {
         match self {
             Self::Absolute => map_unary(values, operand, f64::abs),
@@ -130,6 +160,7 @@ impl Operator {
         Ok(())
     }
 
+    #[inline(never)]
     fn apply_binary(self, operands: [&[f64]; 2], values: &mut [f64]) -> Result<()> {
         macro_rules! map_predicate {
             (|$x:ident, $y:ident| $condition:expr) => {

@@ -74,6 +74,7 @@ impl Accumulator {
     }
 
     /// `destination` locates the row among the results, and `sample` among a result's samples.
+    #[inline(never)]
     pub fn add_row(&mut self, destination: Destination, sample: Destination, row: &[f64]) {
         match self {
             Self::Copy(values) => destination.update_elements(values, row, |_, value| value),

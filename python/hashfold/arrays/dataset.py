@@ -6,10 +6,16 @@ byte ranges.
 """
 
 import contextlib
+import functools
+import importlib.metadata
+import io
 import os
+import pickle
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager
 from glob import has_magic
-from typing import Any
+from pathlib import Path
+from typing import Any, cast
 
 import fsspec
 import h5netcdf
@@ -19,11 +25,13 @@ import xarray as xr
 import zarr
 from fsspec import AbstractFileSystem
 
+from hashfold import _native
 from hashfold.arrays.array import LazyArray, convert_to_lazy
+from hashfold.arrays.cache import FileCache, open_cache
 from hashfold.arrays.expressions import Source, is_supported_dtype
 from hashfold.arrays.netcdf import ClassicHeader, index_hdf5_variable
 from hashfold.arrays.remote import describe_file
-from hashfold.arrays.storage import StoredArray
+from hashfold.arrays.storage import StoredArray, StoredFile
 from hashfold.arrays.zarr_store import index_zarr_array
 from hashfold.errors import UnsupportedFormatError
 from hashfold.graph import StrPath
@@ -73,9 +81,9 @@ def decode_values(raw: LazyArray, variable: xr.Variable) -> LazyArray:
 
 @contextlib.contextmanager
 def open_netcdf(
-    file_system: AbstractFileSystem, path: str, options: dict[str, Any]
+    file_system: AbstractFileSystem, file: StoredFile, options: dict[str, Any]
 ) -> Iterator[tuple[xr.Dataset, VariableReader]]:
-    file = describe_file(file_system, path)
+    path = file.path
     with file_system.open(path) as stream:
         signature = stream.read(4)
         stream.seek(0)
@@ -132,9 +140,10 @@ def open_zarr(
         yield dataset, read_variable
 
 
-def open_file(file_system: AbstractFileSystem, path: str, options: dict[str, Any]) -> xr.Dataset:
-    open_format = open_zarr if file_system.isdir(path) else open_netcdf
-    with open_format(file_system, path, options) as (dataset, read_variable):
+def convert_dataset(
+    path: str, opened: AbstractContextManager[tuple[xr.Dataset, VariableReader]]
+) -> xr.Dataset:
+    with opened as (dataset, read_variable):
         variables = {}
         for name, variable in dataset.variables.items():
             if name in dataset.coords or not is_supported_dtype(variable.dtype):
@@ -152,6 +161,48 @@ def open_file(file_system: AbstractFileSystem, path: str, options: dict[str, Any
             variables[name] = xr.Variable(variable.dims, values, variable.attrs)
         coordinates = {name: variables.pop(name) for name in dataset.coords}
         return xr.Dataset(variables, coordinates, dataset.attrs)
+
+
+class DatasetPickler(pickle.Pickler):
+    """Leaves out the file, whose file system may hold credentials."""
+
+    def persistent_id(self, value: Any) -> bool | None:
+        return isinstance(value, StoredFile) or None
+
+
+class DatasetUnpickler(pickle.Unpickler):
+    def __init__(self, contents: bytes, file: StoredFile) -> None:
+        super().__init__(io.BytesIO(contents))
+        self._file = file
+
+    def persistent_load(self, _id: Any) -> StoredFile:
+        return self._file
+
+
+def open_file(
+    file_system: AbstractFileSystem, path: str, options: dict[str, Any], cache: FileCache
+) -> xr.Dataset:
+    """Opening a NetCDF-4 file takes about 15 ms, and loading its cached dataset about 0.5 ms."""
+    if file_system.isdir(path):
+        return convert_dataset(path, open_zarr(file_system, path, options))
+    file = describe_file(file_system, path)
+    if contents := cache.find_value(file):
+        return cast(xr.Dataset, DatasetUnpickler(contents, file).load())
+    dataset = convert_dataset(path, open_netcdf(file_system, file, options))
+    stream = io.BytesIO()
+    DatasetPickler(stream).dump(dataset)
+    cache.store_value(file, stream.getvalue())
+    return dataset
+
+
+@functools.cache
+def describe_libraries() -> str:
+    """Identifies the code that a cached dataset depends on, including edits to this package."""
+    versions = [
+        importlib.metadata.version(name) for name in ("cftime", "numpy", "pandas", "xarray")
+    ]
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    return " ".join([*versions, _native.hash_blob(sources)])
 
 
 def expand_paths(
@@ -188,10 +239,12 @@ def open_dataset(
     xr.set_options(**dict.fromkeys(DISABLED_OPTIONS, False))
     patterns = [paths] if isinstance(paths, str | os.PathLike) else paths
     datasets = []
-    for file_system, path in expand_paths(patterns, storage_options or {}):
-        dataset = open_file(file_system, path, decoding_options)
-        dataset = rechunk_dataset(dataset, chunks) if chunks else dataset
-        datasets.append(preprocess(dataset) if preprocess else dataset)
+    topic = f"{describe_libraries()} {_native.hash_blob(pickle.dumps(decoding_options))}"
+    with open_cache(topic) as cache:
+        for file_system, path in expand_paths(patterns, storage_options or {}):
+            dataset = open_file(file_system, path, decoding_options, cache)
+            dataset = rechunk_dataset(dataset, chunks) if chunks else dataset
+            datasets.append(preprocess(dataset) if preprocess else dataset)
     if not datasets:
         raise FileNotFoundError("paths is empty")
     options: dict[str, Any] = {

@@ -4,7 +4,7 @@ from hashfold import _native
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "9bd938a28829f8f6a5bdbff3dd0413dfb2b8da04d75b9d2b41e7d5c769573604"
+KERNELS_HASH = "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259"
 
 _pinned_hash = KERNELS_HASH
 

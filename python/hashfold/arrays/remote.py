@@ -1,16 +1,14 @@
 """Finds files through fsspec, and copies those of an object store into the cluster."""
 
 import os
-import sqlite3
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import closing
-from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem
 
+from hashfold.arrays.cache import open_cache
 from hashfold.arrays.storage import StoredFile
 from hashfold.client import Client, get_default_client
 from hashfold.errors import InvalidInputError
@@ -39,24 +37,6 @@ def describe_file(
         return StoredFile(path, os.path.getsize(path), get_file_version(path))
     details = details or file_system.info(path)
     return StoredFile(path, details["size"], get_remote_version(details), file_system)
-
-
-def open_hash_cache() -> sqlite3.Connection:
-    """A table of the hashes of remote objects, so that the next night downloads only new ones."""
-    directory = Path(os.getenv("XDG_CACHE_HOME") or Path.home() / ".cache", "hashfold")
-    directory.mkdir(parents=True, exist_ok=True)
-    cache = sqlite3.connect(directory / "remote-hashes-1.sqlite")
-    cache.execute(
-        "CREATE TABLE IF NOT EXISTS hashes (url TEXT PRIMARY KEY, version TEXT, hash TEXT)"
-    )
-    return cache
-
-
-def get_cache_key(file: StoredFile) -> str:
-    assert file.file_system is not None
-    options = file.file_system.storage_options
-    endpoint = options.get("endpoint_url") or options.get("client_kwargs", {}).get("endpoint_url")
-    return f"{endpoint or ''} {file.file_system.unstrip_protocol(file.path)}"
 
 
 def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]]:
@@ -94,18 +74,12 @@ def upload_remote_files(
     if not files:
         return {}
     client = client or get_default_client()
-    with closing(open_hash_cache()) as cache:
-        query = "SELECT hash FROM hashes WHERE url = ? AND version = ?"
-        hashes = {
-            file: row[0]
-            for file in files
-            for row in cache.execute(query, (get_cache_key(file), file.version))
-        }
+    with open_cache("hash") as cache:
+        hashes = {file: value.decode() for file in files if (value := cache.find_value(file))}
         missing_hashes = client.find_missing_objects(hashes.values())
         pending = [file for file in files if file not in hashes or hashes[file] in missing_hashes]
         for batch in split_into_batches(pending):
-            hashes.update(zip(batch, copy_batch(batch, client), strict=True))
-            with cache:
-                rows = [(get_cache_key(file), file.version, hashes[file]) for file in batch]
-                cache.executemany("INSERT OR REPLACE INTO hashes VALUES (?, ?, ?)", rows)
+            for file, hash in zip(batch, copy_batch(batch, client), strict=True):
+                hashes[file] = hash
+                cache.store_value(file, hash.encode())
     return hashes

@@ -1,5 +1,6 @@
 """Where an array's chunks are stored, and how they are encoded."""
 
+import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -85,9 +86,12 @@ def describe_raw_array(
     if record_size is not None and record_size != strides[0]:
         strides[0], chunk_shape[0] = record_size, 1
 
-    def find_chunk(coordinates: Coordinates) -> Chunk:
-        terms = zip(coordinates, chunk_shape, strides, strict=True)
-        start = offset + sum(index * length * stride for index, length, stride in terms)
-        return Chunk(file, start, math.prod(chunk_shape) * dtype.itemsize)
-
+    chunk_strides = [length * stride for length, stride in zip(chunk_shape, strides, strict=True)]
+    first_chunk = Chunk(file, offset, math.prod(chunk_shape) * dtype.itemsize)
+    find_chunk = functools.partial(find_raw_chunk, first_chunk, chunk_strides)
     return StoredArray(shape, tuple(chunk_shape), Encoding(dtype), find_chunk)
+
+
+def find_raw_chunk(first_chunk: Chunk, chunk_strides: list[int], coordinates: Coordinates) -> Chunk:
+    distance = sum(index * stride for index, stride in zip(coordinates, chunk_strides, strict=True))
+    return first_chunk._replace(offset=first_chunk.offset + distance)
