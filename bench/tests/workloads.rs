@@ -1,0 +1,97 @@
+//! Runs every workload at a small size on real nodes. The driver itself checks each result.
+
+use serde_json::Value;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const BENCH: &str = env!("CARGO_BIN_EXE_hashfold-bench");
+const SMALL_AUDIT: &str = "audit --steps 1000 --data-size 4MB --reference-size 64KiB";
+
+fn find_hashfold() -> PathBuf {
+    let path = Path::new(BENCH).with_file_name("hashfold");
+    assert!(path.exists(), "{} is missing; run `cargo test --workspace`", path.display());
+    path
+}
+
+/// Returns the printed records.
+fn run_bench(arguments: &str) -> Vec<Value> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BENCH);
+    command.args(arguments.split(' ')).args(["--json", "--nodes", "5", "--slots", "1"]);
+    command.arg("--hashfold").arg(find_hashfold()).arg("--work-directory").arg(directory.path());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0, "{arguments} left files");
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+fn get_count(records: &[Value], name: &str, key: &str) -> u64 {
+    let record = records.iter().find(|record| record["name"] == name);
+    record.and_then(|record| record[key].as_u64()).unwrap_or_else(|| panic!("{records:?}"))
+}
+
+/// A cluster that outlives single runs of the benchmark.
+struct ExistingCluster(tempfile::TempDir);
+
+impl ExistingCluster {
+    fn start() -> Self {
+        let cluster = Self(tempfile::tempdir().unwrap());
+        assert!(cluster.run_command(&["up", "--nodes", "5", "--slots", "1"]));
+        cluster
+    }
+
+    fn run_command(&self, arguments: &[&str]) -> bool {
+        let mut command = Command::new(find_hashfold());
+        command.arg("cluster").args(arguments).arg("--cluster").arg(self.0.path().join("cluster"));
+        command.output().is_ok_and(|output| output.status.success())
+    }
+
+    fn run_bench(&self, arguments: &str) -> Vec<Value> {
+        run_bench(&format!("{arguments} --cluster {}/cluster", self.0.path().display()))
+    }
+}
+
+impl Drop for ExistingCluster {
+    fn drop(&mut self) {
+        self.run_command(&["down"]);
+    }
+}
+
+#[test]
+fn every_shape_matches_the_native_evaluation() {
+    let cluster = ExistingCluster::start();
+    for (arguments, execution_count) in [
+        ("statistics --steps 400", 402),
+        ("statistics --steps 400 --input-size 1KiB --batch-size 100KiB", 402),
+        ("chain --steps 50", 50),
+        ("reduce --inputs 40", 1),
+        ("reduce --inputs 40 --fan-in 8", 7),
+        ("broadcast --steps 20 --input-size 3MiB", 20),
+        ("all-to-all --splits 10 --merges 5", 15),
+    ] {
+        let records = cluster.run_bench(arguments);
+        assert_eq!(get_count(&records, "cold", "execution_count"), execution_count, "{arguments}");
+    }
+    assert_eq!(cluster.run_bench("latency --samples 5")[0]["sample_count"], 5);
+}
+
+#[test]
+fn the_audit_survives_a_restart_and_faults() {
+    let records = run_bench(&format!("{SMALL_AUDIT} --work 3 --restart --kill 1 --pause 1"));
+    assert_eq!(get_count(&records, "cold", "execution_count"), 999);
+    // Five changed snapshots in five series: 4 steps each, 2 for each series, and the sum.
+    assert_eq!(get_count(&records, "next night", "execution_count"), 31);
+    assert_eq!(get_count(&records, "with faults", "checked_output_count"), 11);
+}
+
+#[test]
+fn the_driver_runs_what_shards_uploaded() {
+    let cluster = ExistingCluster::start();
+    let workload = format!("{SMALL_AUDIT} --manifests {}/manifests", cluster.0.path().display());
+    for index in [2, 1, 0] {
+        assert!(cluster.run_bench(&format!("{workload} --shard {index}/3")).is_empty());
+    }
+    let records = cluster.run_bench(&format!("{workload} --repeats 2"));
+    assert_eq!(get_count(&records, "new salt", "execution_count"), 999);
+    assert_eq!(get_count(&records, "next night", "checked_output_count"), 11);
+}
