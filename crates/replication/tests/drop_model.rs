@@ -5,7 +5,7 @@
 
 use stateright::{Checker, Model, Property};
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 const REPLICA_COUNT: u32 = 3;
 
 /// What a node does with a confirmation request while its own copy is marked for a drop.
@@ -38,7 +38,7 @@ enum Action {
 }
 
 impl Model for Rule {
-    type State = [Node; NODE_COUNT];
+    type State = [Node; CLUSTER_SIZE];
     type Action = Action;
 
     fn init_states(&self) -> Vec<Self::State> {
@@ -58,7 +58,7 @@ impl Model for Rule {
                 actions.push(Action::Drop(index));
             } else {
                 actions.extend(
-                    (0..NODE_COUNT)
+                    (0..CLUSTER_SIZE)
                         .filter(|other| *other != index)
                         .map(|other| Action::Confirm(index, other)),
                 );

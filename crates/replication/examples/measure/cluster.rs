@@ -48,7 +48,7 @@ fn run_in_namespace<T: Send>(
 ) -> Result<T> {
     let enter_and_work = || {
         if uses_namespaces {
-            let path = format!("/run/netns/node{index}");
+            let path = format!("/run/netns/host-{index}");
             let namespace = File::open(&path).with_context(|| format!("cannot open {path}"))?;
             // SAFETY: the descriptor is open, and the call affects only this thread.
             let status = unsafe { libc::setns(namespace.as_raw_fd(), libc::CLONE_NEWNET) };

@@ -2,7 +2,7 @@
 
 mod cluster;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::{Parser, Subcommand};
 use cluster::Node;
@@ -216,7 +216,7 @@ async fn measure_large_blob(
 
     let blob = location.clone();
     let read_ranges =
-        readers.first().context("the scenario needs 4 nodes")?.run(async move |node| {
+        readers.first().context("the scenario needs 5 nodes")?.run(async move |node| {
             for (index, expected) in (0..).zip(bytes.chunks(MEBIBYTE)) {
                 let length = MEBIBYTE as u64;
                 ensure!(
@@ -257,8 +257,9 @@ async fn measure_large_blob(
     let sent_bytes =
         nodes.iter().zip(earlier_sent_bytes).map(|(node, earlier)| get_sent_bytes(node) - earlier);
     let copy_count = sent_bytes.max().unwrap_or(0) as f64 / handle.size as f64;
+    let [.., second_last, last] = durations[..] else { bail!("the scenario needs 5 nodes") };
     println!(
-        "a node sent at most {copy_count:.2} copies; the readers finished after {durations:.2?}"
+        "a node sent at most {copy_count:.2} copies; the last two readers took {second_last:.2?} and {last:.2?}"
     );
     Ok(())
 }

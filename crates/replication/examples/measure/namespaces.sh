@@ -1,10 +1,10 @@
 #!/bin/bash
-# Runs COMMAND with NODE_COUNT network namespaces /run/netns/nodeINDEX, at 10.77.0.(INDEX + 1).
+# Runs COMMAND with CLUSTER_SIZE network namespaces /run/netns/host-INDEX, at 10.77.0.(INDEX + 1).
 # Each link is capped at MBIT_PER_SECOND both ways, and that of SLOW_NODE at a tenth of it.
 # Everything is created inside private network and mount namespaces, and ends with COMMAND.
 set -euo pipefail
 if (($# < 3)); then
-  echo "usage: [SLOW_NODE=INDEX] $0 NODE_COUNT MBIT_PER_SECOND COMMAND..." >&2
+  echo "usage: [SLOW_NODE=INDEX] $0 CLUSTER_SIZE MBIT_PER_SECOND COMMAND..." >&2
   exit 2
 fi
 if [[ -z ${HASHFOLD_IS_UNSHARED:-} ]]; then
@@ -16,7 +16,7 @@ shift 2
 mount -t tmpfs tmpfs /run
 ip link add name switch up type bridge
 for ((index = 0; index < node_count; index++)); do
-  node=node$index link_rate=$rate
+  node=host-$index link_rate=$rate
   [[ $index == "${SLOW_NODE:-}" ]] && link_rate=$((rate / 10))
   ip netns add "$node"
   ip link add name "$node" up master switch type veth peer name eth0 netns "$node"

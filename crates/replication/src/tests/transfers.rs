@@ -171,3 +171,33 @@ async fn a_sequential_reader_gets_read_ahead_and_survives_its_source() {
     assert!(meter.get_byte_count() <= 32 << 20, "{}", meter.get_byte_count());
     assert!(cluster.get_node(0).store.find_handle(&blob.handle().hash).is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_bypasses_a_slow_forwarder() {
+    const SLOW: NodeIndex = 2;
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 60 << 20));
+    cluster.get_node(0).store.insert_cached(blob.clone());
+    let fetches = cluster.nodes[1..].iter().map(async |node| {
+        let locations = vec![create_location(&blob, &[0])];
+        let results = node.replication.fetch_objects(locations, &TransferMeter::default()).await;
+        assert_eq!(results, [Ok(())]);
+        Instant::now()
+    });
+    // The node runs for 2 ms in every 400, which is too often to be called silent.
+    let throttle_forwarder = async {
+        loop {
+            sleep(Duration::from_millis(2)).await;
+            cluster.get_node(SLOW).tasks.pause();
+            sleep(Duration::from_millis(398)).await;
+            cluster.get_node(SLOW).tasks.resume();
+        }
+    };
+    let finish_times = tokio::select! {
+        biased;
+        finish_times = join_all(fetches) => finish_times,
+        () = throttle_forwarder => unreachable!(),
+    };
+    assert!(finish_times[2..].iter().all(|time| *time < finish_times[1]), "{finish_times:?}");
+    assert!(cluster.get_replication(SLOW).get_health().sent_bytes < 30 << 20);
+    cluster.assert_fetchable(4, &blob).await;
+}

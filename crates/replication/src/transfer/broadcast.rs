@@ -7,11 +7,15 @@
 use hashfold_model::{Hash, Map, NodeIndex, NodeList};
 use hashfold_store::CHUNK_BYTES;
 use smallvec::{SmallVec, smallvec};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const MAX_CHILD_COUNT: u8 = 3;
 /// The ancestors that a reader can fall back on before it returns to the source.
 const MAX_ANCESTOR_COUNT: usize = 4;
 const TREES_PER_GENERATION: usize = 4096;
+/// The readers in an older tree may have evicted the object.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(300);
 
 struct Vertex {
     node: NodeIndex,
@@ -28,8 +32,9 @@ type Tree = SmallVec<[Vertex; 2]>;
 /// The trees of the objects that this node served most recently.
 #[derive(Default)]
 pub struct BroadcastTrees {
-    current: Map<Hash, Tree>,
-    previous: Map<Hash, Tree>,
+    /// Each tree with the time of its last request.
+    current: Map<Hash, (Tree, Instant)>,
+    previous: Map<Hash, (Tree, Instant)>,
 }
 
 impl BroadcastTrees {
@@ -44,10 +49,15 @@ impl BroadcastTrees {
         if self.current.len() >= TREES_PER_GENERATION {
             self.previous = std::mem::take(&mut self.current);
         }
-        let tree = self.current.entry(hash).or_insert_with(|| {
+        let now = Instant::now();
+        let (tree, requested_at) = self.current.entry(hash).or_insert_with(|| {
             let source = Vertex { node: NodeIndex::MAX, parent: 0, child_count: 0, delay: 0 };
-            self.previous.remove(&hash).unwrap_or_else(|| smallvec![source])
+            self.previous.remove(&hash).unwrap_or_else(|| (smallvec![source], now))
         });
+        if now - std::mem::replace(requested_at, now) > MAX_IDLE_DURATION {
+            tree.truncate(1);
+            tree[0].child_count = 0;
+        }
         let known_index = tree.iter().position(|vertex| vertex.node == reader);
         let mut index = known_index.unwrap_or_else(|| {
             let sibling_delay = (size_bytes.div_ceil(CHUNK_BYTES) / 2).min(1 << 20) as u32;

@@ -13,8 +13,8 @@ use tokio::time::timeout;
 /// A redirect costs about as much as sending a shorter object.
 const MIN_BROADCAST_BYTES: u64 = 32 << 10;
 const MAX_REPLY_BYTES: u64 = 4 << 20;
-/// Longer than an ancestor needs to replace its own failed parent.
-const FORWARDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than an ancestor needs to replace a silent parent, also in a large cluster.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_read_objects);
