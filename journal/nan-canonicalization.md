@@ -30,6 +30,10 @@ inlining, and took 490 microseconds instead of 84.
 
 - 30,000 generated programs gave the same memory and fuel as Cranelift's pass: all on Cranelift, and
   on Winch and wasmi where they support the program. Without canonicalization 29,790 differ.
+- On aarch64 under qemu-user, the golden corpus gave the same hashes and fuel on Cranelift (all
+  three configurations) and wasmi. So did 300 generated programs against the reference, and the
+  float scripts passed. Winch falls back to Cranelift there, since it has no atomic loads on
+  aarch64. No real aarch64 hardware was used.
 - Seven deliberate bugs were put into the two rewrites. Six failed a test. The seventh, treating
   parameters as canonical, passed, because generated programs had no parameters. They do now, and
   it fails.

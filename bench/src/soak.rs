@@ -61,8 +61,8 @@ struct Soak<'a> {
 
 pub fn run_soak(cluster: &ClusterOptions, options: &SoakOptions, seed: u64) -> Result<()> {
     let cluster_options = ClusterOptions { nodes: COMPILERS.len() as u32, ..cluster.clone() };
-    // Each step leaves a record of about 100 bytes, and a cached result.
-    let cluster = Cluster::open(&cluster_options, 100 * options.step_count, 0)?;
+    // The nodes store about 900 bytes for each step, and `open` multiplies this figure by four.
+    let cluster = Cluster::open(&cluster_options, 250 * options.step_count, 0)?;
     ensure!(cluster.is_temporary(), "soak reconfigures nodes, so it needs a temporary cluster");
     fs::write(cluster.get_work_directory().join("stress.wasm"), STRESS_MODULE)?;
     fs::write(cluster.get_work_directory().join("toolbox.wasm"), TOOLBOX_MODULE)?;

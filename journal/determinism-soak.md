@@ -1,0 +1,27 @@
+# The determinism soak
+
+## Problem
+
+A leak of one execution in a million is invisible to unit tests. `hashfold-bench soak` executes 10
+million steps of `procedures/stress` twice each, on four nodes with different compiler
+configurations: Cranelift, Cranelift without optional CPU features, Winch, and Cranelift with its own
+NaN pass. All ran on 8 shared cores of one x86-64 machine, so it does not compare processors.
+
+Only one step in 1,000 is an output: a checksum that a fault in any of its inputs fails. A corrupting
+node logs each corrupted hash, because correct answers alone would not show an unreported
+corruption of the second execution.
+
+## Runs
+
+| run | result |
+| --- | --- |
+| first | Stopped after 2.8 million steps, without a disagreement: a job of 50,050 steps reported 50,092 executions. |
+| second, same seed, after the fix | 10,000,000 steps twice in 554 s, 190 pauses, no disagreement. Then 355 corrupted executions in 3,000 steps: all reported, and the other outputs correct. |
+
+The first run's logs were not kept, so its cause is inferred from the code. A new coordinator that
+restores a step's record before its demands' values are known charged it under the computation hash,
+and again under the resolved key when a worker reported it. A unit test reproduced the double
+charge; `Ledger::rename_key` fixes it.
+
+With the default memory cache (an eighth of the machine), a node had grown to 1.1 GB after 2.6
+million steps. With a 128 MiB cache, in the second run, nodes stayed between 530 and 670 MB.
