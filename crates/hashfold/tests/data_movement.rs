@@ -64,9 +64,9 @@ fn byte_ranges_do_not_move_their_blob() {
 /// As in <https://github.com/ray-project/ray/issues/2945>.
 #[test]
 fn a_broadcast_reaches_each_node_once_and_overloads_none() {
-    const NODE_COUNT: usize = 16;
+    const CLUSTER_SIZE: usize = 16;
     const BLOB_BYTES: u64 = 32 << 20;
-    let cluster = Cluster::start_with(NODE_COUNT, &["--slots", "1"], &[]);
+    let cluster = Cluster::start_with(CLUSTER_SIZE, &["--slots", "1"], &[]);
     cluster.workspace.write_file("reference", generate_bytes(BLOB_BYTES as usize, 0));
     let mut graph = GraphText::new();
     graph.add_line(json!({"name": "reference", "file": "reference"}));
@@ -78,7 +78,7 @@ fn a_broadcast_reaches_each_node_once_and_overloads_none() {
     assert_eq!(records.pop().unwrap()["execution_count"], 500);
     assert!(records.iter().all(|record| record["result"] == records[0]["result"]));
     let token = cluster.get_client_options().token;
-    for index in 0..NODE_COUNT {
+    for index in 0..CLUSTER_SIZE {
         let status =
             send_request(&cluster.get_node(index).endpoint, Some(&token), "GET /v1/cluster", b"");
         let health = &status.expect_status(200).parse_json()["health"];
