@@ -24,6 +24,7 @@ const KELVIN_PER_UNIT: f64 = 0.01;
 /// Dropping it stops the cluster and removes its directory.
 struct Workspace {
     directory: TempDir,
+    is_json: bool,
 }
 
 impl Workspace {
@@ -37,10 +38,15 @@ impl Workspace {
         Ok(command)
     }
 
+    fn print_text(&self, text: &str) {
+        if self.is_json { eprintln!("{text}") } else { println!("{text}") }
+    }
+
     /// Prints the command line, and lets the command write to this process's streams.
     fn show_command(&self, comment: &str, arguments: &[&str]) -> Result<()> {
-        println!("\n# {comment}\n$ hashfold {}", arguments.join(" "));
-        let status = self.create_command(arguments)?.status()?;
+        self.print_text(&format!("\n# {comment}\n$ hashfold {}", arguments.join(" ")));
+        let status =
+            self.create_command(arguments)?.args(self.is_json.then_some("--json")).status()?;
         ensure!(status.success(), "`hashfold {}` ended with {status}", arguments[0]);
         Ok(())
     }
@@ -62,18 +68,18 @@ impl Drop for Workspace {
     }
 }
 
-pub fn run_demo() -> Result<ExitStatus> {
+pub fn run_demo(is_json: bool) -> Result<ExitStatus> {
     // Ctrl-C then ends only the running command, whose failure drops the workspace.
     signal_hook::flag::register(signal_hook::consts::SIGINT, Arc::default())?;
     let directory = tempfile::Builder::new().prefix("hashfold-demo-").tempdir()?;
     write_audit(directory.path())?;
-    println!(
+    let workspace = Workspace { directory, is_json };
+    workspace.print_text(&format!(
         "Generated {YEAR_COUNT} years of packed temperatures for {} scenarios, and a graph that \
          decodes and\nregrids them, and computes climatologies, anomalies and trends.",
         SCENARIOS.len()
-    );
+    ));
 
-    let workspace = Workspace { directory };
     workspace
         .show_command("Start five nodes.", &["cluster", "up", "--nodes", "5", "--slots", "2"])?;
     workspace
@@ -81,7 +87,7 @@ pub fn run_demo() -> Result<ExitStatus> {
     for (scenario, _) in SCENARIOS {
         let path = workspace.directory.path().join(format!("results/trend-{scenario}"));
         let warming = 10.0 * compute_mean_slope(&fs::read(path)?);
-        println!("Scenario {scenario} warms by {warming:.2} K a decade.");
+        workspace.print_text(&format!("Scenario {scenario} warms by {warming:.2} K a decade."));
     }
     workspace.show_command("Run it again: every step is memoized.", &["run", "audit.jsonl"])?;
     let computation = workspace.find_computation("trend-high")?;

@@ -37,7 +37,7 @@ pub fn run_cli(arguments: impl IntoIterator<Item = OsString>) -> u8 {
 fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<ExitStatus> {
     global.apply_environment();
     match command {
-        Command::Demo => demo::run_demo(),
+        Command::Demo => demo::run_demo(global.json),
         Command::Client(command) => client_commands::run_client_command(&global, command),
         Command::Cluster(command) => cluster_command::run_cluster_command(&global, command),
         Command::Node(arguments) => node_command::run_node(*arguments),
