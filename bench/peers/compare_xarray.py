@@ -63,7 +63,7 @@ def time_audit(
 def compare_systems(paths: list[Path], old_count: int, directory: Path, repeat_count: int) -> None:
     baseline_end = str(1949 + max(1, old_count // 36))
     # One thread for each process, because the HDF5 library has a global lock.
-    start_cluster(DASK_CONFIGURATION, workload.NODE_COUNT * workload.SLOT_COUNT, 1)
+    start_cluster(DASK_CONFIGURATION, workload.CLUSTER_SIZE * workload.SLOT_COUNT, 1)
     time_audit(open_with_dask, paths[:24], "1950")
     for _ in range(repeat_count):
         times: dict[str, float] = {}
@@ -108,7 +108,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.work_directory) as directory:
         months = range(math.ceil(old_count * (1 + APPENDED_SHARE)))
         paths = [Path(directory, f"tas_{month:05}.nc") for month in months]
-        with ProcessPoolExecutor(workload.NODE_COUNT * workload.SLOT_COUNT) as pool:
+        with ProcessPoolExecutor(workload.CLUSTER_SIZE * workload.SLOT_COUNT) as pool:
             list(pool.map(write_month, paths, months))
         size_bytes = sum(path.stat().st_size for path in paths[:old_count])
         print(json.dumps({"file_count": old_count, "size_bytes": size_bytes}), flush=True)

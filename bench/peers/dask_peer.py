@@ -48,7 +48,7 @@ def start_cluster(configuration: dict[str, Any], worker_count: int, thread_count
     start_process("distributed.cli.dask_scheduler", "--port=8786")
     for index in range(worker_count):
         options = [f"--nthreads={thread_count}", "--no-nanny", "--memory-limit=0"]
-        start_process("distributed.cli.dask_worker", f"--name=node{index}", *options)
+        start_process("distributed.cli.dask_worker", f"--name=worker-{index}", *options)
     client = Client(scheduler_file=scheduler_file, direct_to_workers=True, timeout=60)
     client.wait_for_workers(worker_count)
     client.run_on_scheduler(lambda: gc.disable())
@@ -57,22 +57,22 @@ def start_cluster(configuration: dict[str, Any], worker_count: int, thread_count
 
 
 def select_worker(index: int) -> list[str]:
-    return [f"node{index % workload.NODE_COUNT}"]
+    return [f"worker-{index % workload.CLUSTER_SIZE}"]
 
 
 class DaskPeer:
     def __init__(self, forces_locality: bool) -> None:
         locality = LOCALITY_CONFIGURATION if forces_locality else {}
         self.client = start_cluster(
-            CONFIGURATION | locality, workload.NODE_COUNT, workload.SLOT_COUNT
+            CONFIGURATION | locality, workload.CLUSTER_SIZE, workload.SLOT_COUNT
         )
         self.graph: dict[Any, Task] = {}
         self.task_numbers = itertools.count()
 
     def submit_round_robin(self, function: Function, calls: Sequence[tuple[Any, ...]]) -> list[Any]:
         futures: list[Any] = [None] * len(calls)
-        for node in range(min(workload.NODE_COUNT, len(calls))):
-            share = slice(node, None, workload.NODE_COUNT)
+        for node in range(min(workload.CLUSTER_SIZE, len(calls))):
+            share = slice(node, None, workload.CLUSTER_SIZE)
             columns = zip(*calls[share], strict=True)
             futures[share] = self.client.map(
                 function, *columns, workers=select_worker(node), pure=False

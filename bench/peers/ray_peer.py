@@ -43,7 +43,7 @@ class RayPeer:
         head = cluster.add_node(
             no_monitor=True, _system_config=SYSTEM_CONFIGURATION, **NODE_OPTIONS
         )
-        others = [cluster.add_node(**NODE_OPTIONS) for _ in range(workload.NODE_COUNT - 1)]
+        others = [cluster.add_node(**NODE_OPTIONS) for _ in range(workload.CLUSTER_SIZE - 1)]
         self.strategies = [
             NodeAffinitySchedulingStrategy(node.node_id, soft=False) for node in [head, *others]
         ]
@@ -77,7 +77,7 @@ class RayPeer:
 
     def store_everywhere(self, value: Any) -> Any:
         reference = ray.put(value)
-        self.map_on_all_nodes(workload.read_element, reference, workload.NODE_COUNT)
+        self.map_on_all_nodes(workload.read_element, reference, workload.CLUSTER_SIZE)
         return reference
 
     def bind_function(self, function: Function) -> Any:

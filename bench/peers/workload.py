@@ -11,7 +11,7 @@ Item = TypeVar("Item")
 Field = NDArray[np.float32]
 Summary = NDArray[np.float64]
 
-NODE_COUNT = 8
+CLUSTER_SIZE = 8
 SLOT_COUNT = 2
 BAND_COUNT = 32
 BAND_LENGTH = 512
