@@ -42,6 +42,10 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     let configuration = arguments.resolve()?;
     start_logging(configuration.log_format)?;
     raise_file_limit();
+    #[cfg(target_os = "linux")]
+    if configuration.slot_count <= 1 || configuration.memory_cache_bytes < 256 << 20 {
+        disable_huge_pages();
+    }
     // Executions have their own threads. These move, hash and encrypt their data.
     let worker_count = configuration.slot_count.max(2).min(get_core_count());
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -84,6 +88,14 @@ pub fn raise_file_limit() {
     limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Transparent huge pages double the memory of an idle node, which a small node cannot afford.
+#[cfg(target_os = "linux")]
+fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
     }
 }
 
