@@ -23,6 +23,8 @@ pub struct RunContext {
     /// 0 for a job's description, and one more for each enclosing await.
     pub depth: u32,
     pub executes_twice: bool,
+    /// An enclosing step found recorded values missing, so a hit counts only with its bytes.
+    pub distrusts_records: bool,
     /// The number of thunks that one node may evaluate at run time for the job.
     pub thunk_limit: u64,
     /// Nodes that cache the descriptions of lazy arguments.

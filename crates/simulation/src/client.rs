@@ -139,6 +139,19 @@ impl Client {
             .await
     }
 
+    /// Must leave everything that a publication or an unfinished job reaches.
+    async fn delete_inputs(&mut self, job: &Job) -> Result<()> {
+        let hashes: Vec<_> = job.workload.inputs.iter().map(|input| input.handle().hash).collect();
+        tracing::info!(job = %job.id, "deleting inputs");
+        self.call(|node| {
+            let (tenant, hashes) = (job.tenant, hashes.clone());
+            async move {
+                node.delete_uploads(tenant, hashes, true).await.map(drop).map_err(describe_error)
+            }
+        })
+        .await
+    }
+
     pub async fn lookup_results(&mut self, tenant: TenantId, keys: Vec<Hash>) -> Result<()> {
         let (started_at, answers) = self
             .call(|node| {
@@ -218,6 +231,7 @@ impl Client {
                 let computation = choose_step(&mut self.random, &job);
                 self.query_step(job.tenant, computation, Query::Evaluate).await
             }
+            (10, Some(job), _) => self.delete_inputs(&job).await,
             _ => {
                 let shape_seed = self.random.choose_item(shape_seeds).expect("there are shapes");
                 let workload = Workload::generate(shape_seed, max_step_count, &mut self.random);

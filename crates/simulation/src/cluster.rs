@@ -132,12 +132,12 @@ impl Cluster {
     fn create_options(&self, index: NodeIndex) -> NodeOptions {
         let (settings, mut random) = (&self.settings, self.random.lock());
         let descriptor = NodeDescriptor {
-            address: format!("node{index}:1"),
-            endpoint: format!("http://node{index}:2"),
+            address: format!("host-{index}:1"),
+            endpoint: format!("http://host-{index}:2"),
             slot_count: 1 + index % 3,
             failure_domain: String::new(),
         };
-        let peers = (0..settings.founder_count).map(|peer| (peer, format!("node{peer}:1")));
+        let peers = (0..settings.founder_count).map(|peer| (peer, format!("host-{peer}:1")));
         let bootstrap = Bootstrap { tenant_name: "first".into(), admin_token_hash: hash_token("") };
         let mut control =
             ControlOptions::new(descriptor, peers.collect(), Some(bootstrap), random.draw_seed());

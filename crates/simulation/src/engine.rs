@@ -1,7 +1,7 @@
 //! An engine that interprets a few fixed procedures, so that a run compiles no WebAssembly.
 //!
-//! A procedure's arguments are its name, the size of its output and its fuel. It hashes every
-//! byte of every input, so a wrong input yields a wrong result.
+//! A procedure's arguments are its name, the size of its output, its fuel and a nesting depth. It
+//! hashes every byte of every input, so a wrong input yields a wrong result.
 
 use crate::checker::Checker;
 use crate::random::Random;
@@ -18,9 +18,9 @@ pub const CONSTANT: &str = "constant";
 /// Returns a tree with the entries `0` and `1`.
 pub const SPLIT: &str = "split";
 pub const FAIL: &str = "fail";
-/// Returns a `COMBINE` thunk over its inputs.
+/// Returns a thunk over its inputs, which may demand another.
 pub const TAIL_CALL: &str = "tail_call";
-/// Awaits two `COMBINE` thunks over its inputs, and combines their values.
+/// Awaits two thunks over its inputs and its lazy arguments, and combines their values.
 pub const AWAIT: &str = "await";
 
 pub struct FakeEngine {
@@ -50,12 +50,24 @@ fn store_object(host: &mut dyn Host, object: Object) -> Result<Handle, Abort> {
     host.store_object(object).map(|()| handle)
 }
 
-/// Stores a `COMBINE` thunk over the same arguments.
-fn store_child(request: &Request, suffix: &str, host: &mut dyn Host) -> Result<Hash, Abort> {
+/// Stores a thunk over the same arguments, and `demand` in place of the last one. It is a `COMBINE`
+/// unless the nesting depth allows another level of the same procedure.
+fn store_child(
+    request: &Request,
+    suffix: &str,
+    demand: Option<Hash>,
+    host: &mut dyn Host,
+) -> Result<Hash, Abort> {
     let mut application = request.application.clone();
-    application.args[0] = COMBINE.into();
+    match parse_argument(&application, 3) {
+        0 => application.args[0] = COMBINE.into(),
+        depth => application.args[3] = (depth - 1).to_string(),
+    }
     application.salt += suffix;
-    let arguments: Vec<Argument> = request.arguments.iter().map(Value::to_argument).collect();
+    let mut arguments: Vec<Argument> = request.arguments.iter().map(Value::to_argument).collect();
+    if let Some(demand) = demand {
+        *arguments.last_mut().expect("a procedure has an input") = Argument::Strict(demand);
+    }
     let thunk = Thunk { operation: Operation::Apply(application), arguments };
     Ok(store_object(host, Object::from_thunk(&thunk))?.hash)
 }
@@ -109,16 +121,24 @@ impl FakeEngine {
         let output = match application.args[0].as_str() {
             FAIL => return Ok(Completion::Outcome(Outcome::Failure(Failure::Exit(7)))),
             TAIL_CALL => {
-                return Ok(Completion::TailCall {
-                    thunk: store_child(request, "t", host)?,
-                    references,
-                });
+                let has_demand = parse_argument(application, 1).is_multiple_of(2);
+                let demand =
+                    has_demand.then(|| store_child(request, "d", None, host)).transpose()?;
+                let thunk = store_child(request, "t", demand, host)?;
+                return Ok(Completion::TailCall { thunk, references });
             }
             AWAIT => {
-                let thunks = [store_child(request, "a", host)?, store_child(request, "b", host)?];
-                for outcome in host.await_thunks(&thunks, &references)? {
-                    let value = outcome.get_value().expect("COMBINE does not fail");
-                    self.read_input(&value, &mut digest, host)?;
+                let mut thunks = vec![store_child(request, "a", None, host)?];
+                thunks.push(store_child(request, "b", None, host)?);
+                thunks.extend(request.arguments.iter().filter_map(|value| match value {
+                    Value::Thunk(thunk) => Some(*thunk),
+                    _ => None,
+                }));
+                for batch in thunks.chunks(2) {
+                    let outcomes = host.await_thunks(batch, &references)?;
+                    for value in outcomes.iter().filter_map(Outcome::get_value) {
+                        self.read_input(&value, &mut digest, host)?;
+                    }
                 }
                 create_output(&mut digest)
             }

@@ -357,8 +357,23 @@ impl FaultInjector {
         nodes.filter(|node| node.store().get_usage().durable_count > 0).count()
     }
 
-    /// Destroys a minority at one instant, and heals the rest. Returns the number of nodes whose
-    /// data is lost and not yet replaced.
+    /// Blocks one direction or both of all the links of a node, which keeps running.
+    fn cut_off_node(&mut self, index: NodeIndex) {
+        let (is_deaf, is_mute) =
+            self.random.choose_value([(true, false), (false, true), (true, true)]);
+        tracing::info!(index, is_deaf, is_mute, "cutting off a node");
+        for other in self.cluster.list_machines() {
+            if is_deaf {
+                self.cluster.network.block_link(other, index);
+            }
+            if is_mute {
+                self.cluster.network.block_link(index, other);
+            }
+        }
+    }
+
+    /// Destroys or cuts off a minority at one instant, and heals the rest. Returns the number of
+    /// nodes whose data is lost and not yet replaced.
     pub async fn lose_minority(&mut self) -> usize {
         let voters = self.cluster.find_most_current_node().map(|node| node.control().get_voters());
         let is_restored = |index: NodeIndex, damage: Damage| {
@@ -385,12 +400,19 @@ impl FaultInjector {
 
         let kind = self.draw_stop_kind();
         self.cluster.network.heal();
-        self.cluster.network.set_conditions(Conditions::default());
+        let max_delay = self.random.draw_duration(16);
+        self.cluster.network.set_conditions(Conditions { max_delay, ..Conditions::default() });
         if self.random.draw_bool(0.3) {
             self.cluster.stop_nodes(&self.cluster.list_machines(), StopKind::PowerLoss).await;
         }
-        self.cluster.destroy_machines(&lost, kind).await;
+        let is_destroyed = self.random.draw_bool(0.75);
+        if is_destroyed {
+            self.cluster.destroy_machines(&lost, kind).await;
+        }
         self.heal_machines().await;
+        if !is_destroyed {
+            lost.iter().for_each(|index| self.cut_off_node(*index));
+        }
         failed.len()
     }
 }

@@ -99,15 +99,22 @@ impl Generator {
         let mut edges = vec![Argument::Object(module)];
         for _ in 0..self.random.draw_count(1..4) {
             let source = self.choose_source();
-            edges.push(if self.random.draw_bool(0.05) {
-                source.to_reference()
-            } else {
-                source.edge
+            edges.push(match (source.edge, self.random.draw_count(0..20)) {
+                (_, 0) => source.to_reference(),
+                (Argument::Strict(step), 1..6) if procedure == AWAIT => Argument::Lazy(step),
+                (edge, _) => edge,
             });
         }
+        let depth = self.random.choose_value([0, 0, 0, 1]);
         let fuel = 1_000_000 * self.random.draw_magnitude(self.max_fuel_ms);
         let application = Application {
-            args: vec![procedure.into(), self.draw_size().to_string(), fuel.to_string()],
+            args: [
+                procedure.into(),
+                self.draw_size().to_string(),
+                fuel.to_string(),
+                depth.to_string(),
+            ]
+            .into(),
             paths: (1..edges.len()).map(|index| format!("/in/{index}")).collect(),
             salt: self.random.draw_seed().to_string(),
             ..Application::default()
@@ -143,7 +150,7 @@ impl Workload {
     pub fn generate(shape_seed: u64, max_step_count: u64, variation: &mut Random) -> Self {
         let mut random = Random::new(shape_seed);
         let step_count = random.draw_magnitude(max_step_count);
-        let module = generate_blob(b"module", 300);
+        let module = generate_blob(&shape_seed.to_le_bytes(), 300);
         let mut generator = Generator {
             large_blob_probability: if random.draw_bool(0.03) {
                 1.0 / step_count as f64

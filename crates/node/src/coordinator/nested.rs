@@ -23,8 +23,6 @@ pub(crate) struct NestedRequest {
     /// The objects that the waiting step knows.
     pub placements: Map<Hash, Placement>,
     pub limits: Limits,
-    /// Recorded values were found missing, so everything is executed again.
-    pub ignores_records: bool,
     pub meter: TransferMeter,
 }
 
@@ -128,7 +126,7 @@ impl Node {
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
             self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
-        let loading = self.load_records(&mut progress, |_| !request.ignores_records);
+        let loading = self.load_records(&mut progress, |_| !request.context.distrusts_records);
         let (placements, ()) = tokio::join!(biased; self.place_objects(&graph, &request), loading);
         (0..).zip(placements?).for_each(|(index, placement)| progress.set_object(index, placement));
 

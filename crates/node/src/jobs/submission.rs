@@ -148,6 +148,7 @@ impl Node {
             tenant,
             depth: 0,
             executes_twice: options.execute_twice,
+            distrusts_records: false,
             thunk_limit: THUNK_LIMIT,
             thunk_holders: [self.index][..].into(),
         }

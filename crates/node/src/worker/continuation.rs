@@ -69,12 +69,18 @@ impl Node {
         thunk_holders.insert(0, self.index);
         let handles = (continuation.placements.values().map(|placement| placement.handle))
             .chain(task.values.iter().filter_map(Value::get_handle));
+        let distrusts_records = run.context.distrusts_records
+            || task.mode == ExecutionMode::Recompute { is_deep: true };
         let request = NestedRequest {
-            context: RunContext { depth: run.context.depth + 1, thunk_holders, ..run.context },
+            context: RunContext {
+                depth: run.context.depth + 1,
+                thunk_holders,
+                distrusts_records,
+                ..run.context
+            },
             parent_key: continuation.key,
             placements: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
             limits: task.limits,
-            ignores_records: task.mode == ExecutionMode::Recompute { is_deep: true },
             meter: run.meter.clone(),
             thunks,
         };
@@ -158,7 +164,7 @@ impl Node {
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        match records.pop().flatten().and_then(|record| self.find_usable_evidence(&record)) {
+        match self.find_usable_evidence(task, records.pop().flatten()).await {
             Some(evidence) => Resumption::Known(evidence.outcome, [evidence.node][..].into()),
             None => Resumption::Execute,
         }

@@ -7,7 +7,7 @@ use crate::Node;
 use crate::coordinator::to_location;
 use crate::rpc::Deliver;
 use hashfold_model::{Abort, Evidence, Hash, Kind, NodeIndex, Outcome, StepRecord};
-use hashfold_replication::Effort;
+use hashfold_replication::{Effort, Location};
 use hashfold_scheduler::{Delivery, Effects, Fetch, KnownValue, RunId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -37,20 +37,32 @@ impl Node {
     }
 
     /// The recorded outcome, unless its bytes are probably lost and must be computed anyway.
-    pub(super) fn find_usable_evidence(&self, record: &StepRecord) -> Option<Evidence> {
-        record.get_sole_evidence().filter(|evidence| {
-            matches!(evidence.outcome, Outcome::Failure(_))
-                || self.is_reachable(&self.view.borrow(), evidence.node)
-        })
+    pub(super) async fn find_usable_evidence(
+        &self,
+        task: &Task,
+        record: Option<StepRecord>,
+    ) -> Option<Evidence> {
+        let evidence = record?.get_sole_evidence()?;
+        let Outcome::Value(handle) = evidence.outcome else { return Some(evidence) };
+        self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
+        if task.run.context.distrusts_records {
+            let location = Location { handle, holders: [evidence.node][..].into() };
+            self.replication.fetch_closures(vec![location], &task.run.meter).await.pop()?.ok()?;
+        }
+        Some(evidence)
     }
 
     async fn look_up_steps(self, tasks: Vec<Task>) {
         let continuations: Vec<Continuation> = tasks.iter().map(Continuation::new).collect();
         let keys: Vec<Hash> = continuations.iter().map(|continuation| continuation.key).collect();
         let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+        let mut hits = Vec::with_capacity(tasks.len());
+        for (task, record) in tasks.iter().zip(records) {
+            hits.push(self.find_usable_evidence(task, record).await);
+        }
         self.update_worker(|state| {
-            for ((task, continuation), record) in tasks.iter().zip(continuations).zip(records) {
-                match record.and_then(|record| self.find_usable_evidence(&record)) {
+            for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {
+                match hit {
                     Some(Evidence { outcome, node }) => {
                         let source = (node, [node][..].into());
                         let completed =

@@ -477,6 +477,7 @@ mod tests {
             tenant: TenantId(0),
             depth: 0,
             executes_twice: false,
+            distrusts_records: false,
             thunk_limit: 0,
             thunk_holders: NodeList::new(),
         };
