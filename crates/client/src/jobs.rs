@@ -3,7 +3,7 @@
 use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
 use crate::api::{
     Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobReport, JobState, JobStatus,
-    JobUsage,
+    JobUsage, Timeline,
 };
 use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
 use crate::{Client, Progress, Result};
@@ -94,6 +94,11 @@ impl Client {
 
     pub async fn get_job_status(&self, job: JobId) -> Result<JobStatus> {
         self.get_json(&format!("/v1/jobs/{job}")).await
+    }
+
+    /// Where the job's slot time went, so far or in total.
+    pub async fn get_job_timeline(&self, job: JobId) -> Result<Timeline> {
+        self.get_json(&format!("/v1/jobs/{job}/timeline")).await
     }
 
     /// Returns the final status, which is not `cancelled` if the job had already finished.

@@ -2,9 +2,11 @@
 
 use crate::Gateway;
 use crate::error::{ApiError, Result};
+use crate::metrics::RequestTimer;
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
-use axum::{middleware::Next, response::Response};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use hashfold_client::api::ErrorCode;
 use hashfold_control::{Principal, Role};
 use hashfold_model::TenantId;
@@ -43,6 +45,11 @@ impl Caller {
         require_permission(self.role == Role::Admin, "an admin token")
     }
 
+    /// Any role suffices, so that a monitoring system need not hold an operator's token.
+    pub fn require_monitor(self) -> Result<()> {
+        require_permission(self.tenant == OPERATOR_TENANT, "a token of the cluster's first tenant")
+    }
+
     pub fn require_operator(self) -> Result<()> {
         require_permission(self.is_operator(), "an admin token of the cluster's first tenant")
     }
@@ -67,9 +74,12 @@ impl FromRequestParts<Gateway> for Caller {
     }
 }
 
-fn find_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+fn find_token(headers: &HeaderMap) -> Result<&str> {
+    let value = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let token = value.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    token
+        .map(|(_, token)| token.trim())
+        .ok_or_else(|| create_token_error("the header \"Authorization: Bearer TOKEN\" is missing"))
 }
 
 pub fn require_readiness(gateway: &Gateway) -> Result<()> {
@@ -79,9 +89,7 @@ pub fn require_readiness(gateway: &Gateway) -> Result<()> {
 }
 
 async fn identify_caller(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
-    let token = find_token(headers).ok_or_else(|| {
-        create_token_error("the header \"Authorization: Bearer TOKEN\" is missing")
-    })?;
+    let token = find_token(headers)?;
     // I5: a node that has not caught up may know neither the token nor its revocation.
     require_readiness(gateway)?;
     let control = gateway.node.control();
@@ -91,6 +99,15 @@ async fn identify_caller(gateway: &Gateway, headers: &HeaderMap) -> Result<Calle
         control.wait_for_read_barrier().await?;
         principal = control.authenticate(token);
     }
+    convert_principal(principal)
+}
+
+/// Consults only this node's state, which may be stale. Use it only for the node's own counters.
+pub fn identify_caller_locally(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
+    convert_principal(gateway.node.control().authenticate(find_token(headers)?))
+}
+
+fn convert_principal(principal: Option<Principal>) -> Result<Caller> {
     principal.map(Caller::from).ok_or_else(|| create_token_error("the token is unknown or revoked"))
 }
 
@@ -98,9 +115,16 @@ pub async fn authenticate_request(
     State(gateway): State<Gateway>,
     request: Request,
     next: Next,
-) -> Result<Response> {
+) -> Response {
+    let timer = RequestTimer::start(&request);
     let mut request = crate::body::drain_when_dropped(request);
-    let caller = identify_caller(&gateway, request.headers()).await?;
-    request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    let response = match identify_caller(&gateway, request.headers()).await {
+        Ok(caller) => {
+            request.extensions_mut().insert(caller);
+            next.run(request).await
+        }
+        Err(error) => error.into_response(),
+    };
+    gateway.metrics.record_request(timer, response.status());
+    response
 }

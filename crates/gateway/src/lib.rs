@@ -6,9 +6,12 @@
 
 mod authentication;
 mod body;
+mod dashboard;
 mod error;
 mod extract;
+mod health_survey;
 mod limits;
+mod metrics;
 mod routes;
 mod synchronization;
 
@@ -27,19 +30,25 @@ struct GatewayState {
     write_limiter: RateLimiter,
     /// Parsing a large graph file uses every core, and a multiple of its size in memory.
     parser_permits: Arc<tokio::sync::Semaphore>,
+    health_survey: health_survey::HealthSurvey,
+    metrics: metrics::Metrics,
 }
 
 type Gateway = Arc<GatewayState>;
 
 pub fn create_router(node: Node, options: GatewayOptions) -> axum::Router {
     synchronization::register_handler(&node);
-    routes::create_router(Arc::new(GatewayState {
+    let gateway = Arc::new(GatewayState {
         node,
         buffer_budget: BufferBudget::new(options.buffer_budget_bytes),
         write_limiter: RateLimiter::new(options.max_submissions_per_second),
         parser_permits: Arc::new(tokio::sync::Semaphore::new(1)),
+        health_survey: Default::default(),
+        metrics: Default::default(),
         options,
-    }))
+    });
+    health_survey::register_handler(&gateway);
+    routes::create_router(gateway)
 }
 
 impl GatewayState {

@@ -16,6 +16,7 @@ pub use jobs::{
     NodeTotals, ProcedureUsage, Timeline, TimelineSample, extract_ancestry,
 };
 pub use options::NodeOptions;
+pub use worker::WorkerLoad;
 
 use hashfold_archive::{Archive, ArchiveOptions};
 use hashfold_control::{Command, Control, ControlError};

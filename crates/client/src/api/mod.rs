@@ -4,9 +4,11 @@ mod administration;
 pub mod binary;
 mod error;
 mod jobs;
+mod monitoring;
 mod objects;
 
 pub use administration::*;
 pub use error::*;
 pub use jobs::*;
+pub use monitoring::*;
 pub use objects::*;

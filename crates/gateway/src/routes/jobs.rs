@@ -29,7 +29,6 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(submit_job, list_jobs))
         .routes(routes!(get_job_status))
         .routes(routes!(get_job_report))
-        .routes(routes!(get_job_timeline))
         .routes(routes!(cancel_job))
 }
 
@@ -289,19 +288,6 @@ async fn get_job_status(
 ) -> Result<Json<JobStatus>> {
     let status = gateway.node.get_job_status(caller.tenant, job).await;
     Ok(Json(convert_status(status.map_err(convert_error(job))?)))
-}
-
-/// Get where a job's slot time went, over time and by node
-#[utoipa::path(
-    get, path = "/v1/jobs/{job}/timeline", params(("job" = String, Path)),
-    responses((status = 200, body = Object))
-)]
-async fn get_job_timeline(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    Path(job): Path<JobId>,
-) -> Result<Json<node::Timeline>> {
-    Ok(Json(gateway.node.get_job_timeline(caller.tenant, job).await.map_err(convert_error(job))?))
 }
 
 /// Stop a job, and get its final status

@@ -6,6 +6,7 @@ mod computations;
 mod downloads;
 mod faults;
 mod jobs;
+mod monitoring;
 mod storage;
 mod uploads;
 
@@ -34,6 +35,7 @@ fn create_public_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(get_health))
         .routes(routes!(get_readiness))
         .routes(routes!(get_description))
+        .merge(monitoring::create_local_routes())
 }
 
 fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
@@ -45,6 +47,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
         .merge(computations::create_routes())
         .merge(faults::create_routes())
         .merge(billing::create_routes())
+        .merge(monitoring::create_routes())
         .merge(administration::create_routes())
 }
 
@@ -54,6 +57,7 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         Router::from(create_authenticated_routes()).route_layer(authentication);
     Router::from(create_public_routes())
         .merge(authenticated_routes)
+        .merge(crate::dashboard::create_routes())
         .fallback(async |method: Method, uri: Uri| {
             let message = format!("no route {method} {:.200}; see /v1/openapi.json", uri.path());
             ApiError::new(ErrorCode::NotFound, message)

@@ -6,6 +6,7 @@ mod jobs;
 mod objects;
 mod results;
 mod storage;
+mod timeline;
 
 use crate::{ExitStatus, arguments::GlobalOptions, output::Output, progress::ProgressDisplay};
 use administration::{TenantCommand, TokenCommand};
@@ -38,8 +39,15 @@ pub enum ClientCommand {
         #[arg(long, value_name = "DIR")]
         output_directory: Option<PathBuf>,
     },
-    /// Print a job's state and counters
+    /// Print a job's state, counters and time breakdown
     Status { job: JobId },
+    /// Write a job's timeline as a trace that Perfetto opens
+    Trace {
+        job: JobId,
+        /// The file to write [default: standard output]
+        #[arg(short, long, value_name = "PATH")]
+        output: Option<PathBuf>,
+    },
     /// Stop a job
     Cancel { job: JobId },
     /// List the tenant's jobs, newest first
@@ -170,7 +178,8 @@ impl Context {
                 return self.print_answer(computation, result);
             }
             Submit(submission) => self.submit_job(&submission).await?,
-            Status { job } => self.output.write_status(&self.client.get_job_status(job).await?)?,
+            Status { job } => self.print_status(job).await?,
+            Trace { job, output } => self.write_trace(job, output.as_deref()).await?,
             Cancel { job } => self.output.write_status(&self.client.cancel_job(job).await?)?,
             Jobs { limit, skip } => {
                 let jobs = self.client.list_jobs(skip, limit).await?;

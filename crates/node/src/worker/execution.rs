@@ -260,6 +260,8 @@ impl Node {
     pub(super) fn conclude_attempt(&self, state: &mut State, task: Task, attempt: Attempt) {
         let Attempt { continuation, ending, is_local, executing, waiting } = attempt;
         state.queue.add_execution_time(&task, executing, waiting);
+        state.execution_count += 1;
+        state.executing_time += executing;
         match ending {
             Ending::Outcome { outcome, diagnostic } => {
                 let holders = match outcome {

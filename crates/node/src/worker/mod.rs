@@ -56,6 +56,18 @@ struct State {
     /// Blocked threads that can continue. They take slots before new steps do.
     resuming_count: u32,
     is_closed: bool,
+    execution_count: u64,
+    executing_time: Duration,
+}
+
+/// A node's current load, and its totals since it started.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkerLoad {
+    pub slot_count: u32,
+    pub busy_slot_count: u32,
+    pub runnable_step_count: u64,
+    pub execution_count: u64,
+    pub executing_time: Duration,
 }
 
 pub(crate) struct Worker {
@@ -90,6 +102,8 @@ impl Worker {
                 blocked_count: 0,
                 resuming_count: 0,
                 is_closed: false,
+                execution_count: 0,
+                executing_time: Duration::ZERO,
             }),
             step_available: Condvar::new(),
             slot_available: Condvar::new(),
@@ -114,6 +128,17 @@ impl State {
 }
 
 impl Node {
+    pub fn get_worker_load(&self) -> WorkerLoad {
+        let state = self.worker.state.lock();
+        WorkerLoad {
+            slot_count: self.options.slot_count,
+            busy_slot_count: state.busy_slot_count,
+            runnable_step_count: state.queue.count_runnable_steps() as u64,
+            execution_count: state.execution_count,
+            executing_time: state.executing_time,
+        }
+    }
+
     pub(crate) fn start_worker(&self) -> std::io::Result<()> {
         self.register(|node, _, request: Assign| async move { node.handle_assignment(request) });
         self.register(|node, _, Deliver { run, mut values }| async move {

@@ -1,0 +1,76 @@
+//! Bodies of the routes that show where time goes and how nodes fare.
+
+use hashfold_model::NodeIndex;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Slot time, summed over slots. Time that other jobs used counts as idle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SlotTime {
+    pub executing_us: u64,
+    /// A slot was unused while a step waited for data.
+    pub waiting_us: u64,
+    pub idle_us: u64,
+}
+
+impl SlotTime {
+    /// The rest of `capacity_us` is idle.
+    pub fn new(executing_us: u64, waiting_us: u64, capacity_us: u64) -> Self {
+        let idle_us = capacity_us.saturating_sub(executing_us + waiting_us);
+        Self { executing_us, waiting_us, idle_us }
+    }
+}
+
+/// Where a job's slot time went since its current coordinator started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Timeline {
+    pub slot_count: u64,
+    /// From the arrival of the graph until the first assignment.
+    pub planning_us: u64,
+    /// 0 if the coordinator has not reported yet.
+    pub duration_us: u64,
+    #[serde(flatten)]
+    pub totals: SlotTime,
+    /// Consecutive, and at most 128.
+    pub intervals: Vec<TimelineInterval>,
+    pub nodes: Vec<NodeTotals>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TimelineInterval {
+    pub start_us: u64,
+    pub end_us: u64,
+    #[serde(flatten)]
+    pub time: SlotTime,
+    /// The total at `end_us`.
+    pub finished_step_count: u64,
+}
+
+/// One node's part of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeTotals {
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    pub slot_count: u32,
+    pub execution_count: u64,
+    #[serde(flatten)]
+    pub time: SlotTime,
+    pub transferred_bytes: u64,
+}
+
+/// What a node reports about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeHealth {
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    pub is_ready: bool,
+    pub busy_slot_count: u32,
+    pub runnable_step_count: u64,
+    pub durable_bytes: u64,
+    /// Each holder of an object counts it.
+    pub under_replicated_object_count: u64,
+    pub under_replicated_record_segment_count: u64,
+    pub pending_repair_count: u64,
+    /// Since the node started.
+    pub corrupt_copy_count: u64,
+}

@@ -1,0 +1,196 @@
+//! Prometheus metrics. No label names a tenant, job or peer, so their number is bounded.
+
+use axum::extract::{MatchedPath, Request};
+use axum::http::StatusCode;
+use hashfold_node::Node;
+use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::{counter::ConstCounter, family::Family, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use tokio::time::Instant;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    method: &'static str,
+    /// The route's template, without its parameters' values.
+    route: String,
+    status: u16,
+}
+
+pub struct RequestTimer {
+    labels: RequestLabels,
+    start: Instant,
+}
+
+impl RequestTimer {
+    pub fn start(request: &Request) -> Self {
+        let mut methods = ["GET", "POST", "PUT", "DELETE"].into_iter();
+        let method = methods.find(|method| request.method() == method).unwrap_or("other");
+        let route = request.extensions().get().map_or("", MatchedPath::as_str).into();
+        Self { labels: RequestLabels { method, route, status: 0 }, start: Instant::now() }
+    }
+}
+
+pub struct Metrics {
+    request_durations: Family<RequestLabels, Histogram, fn() -> Histogram>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        // From 0.25 ms to 66 s.
+        let create_histogram = || Histogram::new(exponential_buckets(0.00025, 4.0, 10));
+        Self { request_durations: Family::new_with_constructor(create_histogram) }
+    }
+}
+
+impl Metrics {
+    pub fn record_request(&self, RequestTimer { labels, start }: RequestTimer, status: StatusCode) {
+        let labels = RequestLabels { status: status.as_u16(), ..labels };
+        self.request_durations.get_or_create(&labels).observe(start.elapsed().as_secs_f64());
+    }
+
+    /// Reads the node's counters now, so that they cost nothing between scrapes.
+    pub fn encode_text(&self, node: &Node) -> String {
+        let mut registry = Registry::with_prefix("hashfold");
+        let help = "Time until the response's headers, including long polls";
+        registry.register("http_request_duration_seconds", help, self.request_durations.clone());
+        register_control_metrics(&mut registry, node);
+        register_worker_metrics(&mut registry, node);
+        register_storage_metrics(&mut registry, node);
+        register_traffic_metrics(&mut registry, node);
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("writing to a string succeeds");
+        output
+    }
+}
+
+/// A name, its help text and its value.
+type Sample = (&'static str, &'static str, u64);
+
+fn register_gauges(registry: &mut Registry, samples: &[Sample]) {
+    for &(name, help, value) in samples {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+fn register_counters(registry: &mut Registry, samples: &[Sample]) {
+    for &(name, help, value) in samples {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_control_metrics(registry: &mut Registry, node: &Node) {
+    let (control, local_index) = (node.control(), node.transport().get_local_index());
+    let (status, view) = (control.get_status(), control.subscribe_view().borrow().clone());
+    let members = view.members();
+    let up_count = members.iter().filter(|member| member.is_up).count();
+    let suspect_count = members.iter().filter(|member| member.is_suspect).count();
+    let fault_count = control.subscribe_faults().borrow().entries().len();
+    let jobs = control.list_unfinished_jobs();
+    let pending_count = jobs.iter().filter(|job| job.coverage.is_none()).count();
+    register_gauges(
+        registry,
+        &[
+            ("ready", "Whether this node serves clients", status.is_ready.into()),
+            ("leader", "Whether this node leads", (status.leader == Some(local_index)).into()),
+            ("control_term", "The Raft term", status.term),
+            ("control_commit_index", "The last committed log entry", status.commit_index),
+            ("control_applied_index", "The last applied log entry", status.applied_index),
+            ("cluster_nodes", "The cluster's members", members.len() as u64),
+            ("cluster_nodes_up", "Members that are not marked down", up_count as u64),
+            ("cluster_nodes_suspect", "Members that contradicted two others", suspect_count as u64),
+            ("cluster_determinism_faults", "Faulted steps", fault_count as u64),
+            ("cluster_unfinished_jobs", "Pending and running jobs", jobs.len() as u64),
+            ("cluster_pending_jobs", "Jobs that are not yet accepted", pending_count as u64),
+        ],
+    );
+    let tenants = control.list_tenants();
+    let add_totals =
+        |get_value: fn(&hashfold_control::Tenant) -> u64| tenants.iter().map(get_value).sum();
+    register_counters(
+        registry,
+        &[
+            ("cluster_jobs", "Jobs of all tenants", add_totals(|tenant| tenant.job_count)),
+            (
+                "cluster_memo_hits",
+                "Of finished jobs",
+                add_totals(|tenant| tenant.totals.memo_hit_count),
+            ),
+            (
+                "cluster_credits",
+                "The price of finished jobs",
+                add_totals(|tenant| tenant.totals.price),
+            ),
+        ],
+    );
+}
+
+fn register_worker_metrics(registry: &mut Registry, node: &Node) {
+    let load = node.get_worker_load();
+    register_gauges(
+        registry,
+        &[
+            ("slots", "Execution slots", load.slot_count.into()),
+            ("slots_busy", "Slots that execute a step", load.busy_slot_count.into()),
+            ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),
+        ],
+    );
+    register_counters(
+        registry,
+        &[("executions", "Steps run, repetitions included", load.execution_count)],
+    );
+    let seconds = ConstCounter::new(load.executing_time.as_secs_f64());
+    registry.register("executing_seconds", "Slot time of finished executions", seconds);
+}
+
+fn register_storage_metrics(registry: &mut Registry, node: &Node) {
+    let (usage, health) = (node.store().get_usage(), node.replication().get_health());
+    register_gauges(
+        registry,
+        &[
+            ("durable_objects", "Replicas on this node", usage.durable_count),
+            ("durable_bytes", "The size of the replicas", usage.durable_bytes),
+            ("fragment_bytes", "The size of pack fragments", node.archive().get_fragment_bytes()),
+            ("memory_cache_bytes", "Objects cached in memory", usage.memory_cache_bytes),
+            ("disk_cache_bytes", "Objects cached on disk", usage.disk_cache_bytes),
+            (
+                "under_replicated_objects",
+                "Replicas whose other holder is lost",
+                health.under_replicated_object_count,
+            ),
+            (
+                "under_replicated_record_segments",
+                "Record segments whose other holder is lost",
+                health.under_replicated_record_segment_count,
+            ),
+            ("misplaced_objects", "Replicas that belong elsewhere", health.misplaced_object_count),
+            ("pending_repairs", "Changed nodes still to compare with", health.pending_repair_count),
+        ],
+    );
+    register_counters(
+        registry,
+        &[
+            ("corrupt_copies", "Copies that failed verification", health.corrupt_copy_count),
+            ("repair_bytes", "Bytes copied by repair", health.repair_bytes),
+            ("object_sent_bytes", "Object bytes that peers fetched", health.sent_bytes),
+            ("object_received_bytes", "Object bytes fetched from peers", health.received_bytes),
+        ],
+    );
+}
+
+fn register_traffic_metrics(registry: &mut Registry, node: &Node) {
+    let traffic = node.transport().get_traffic_counts();
+    register_counters(
+        registry,
+        &[
+            ("peer_sent_bytes", "All bytes sent to peers", traffic.sent_bytes),
+            ("peer_received_bytes", "All bytes received from peers", traffic.received_bytes),
+            ("peer_sent_messages", "Messages sent to peers", traffic.sent_message_count),
+            (
+                "peer_received_messages",
+                "Messages received from peers",
+                traffic.received_message_count,
+            ),
+        ],
+    );
+}
