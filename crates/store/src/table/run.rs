@@ -130,7 +130,7 @@ impl Run {
         handle_damage: DamageHandler,
     ) -> Result<usize> {
         let prefix = key.get_prefix();
-        let mut high = self.prefixes.partition_point(|first| *first <= prefix);
+        let mut high = count_prefixes_through(&self.prefixes, prefix);
         if high == 0 || self.prefixes[high - 1] < prefix {
             return Ok(high.saturating_sub(1));
         }
@@ -283,5 +283,37 @@ impl RunWriter {
         self.run.prefixes.shrink_to_fit();
         self.run.offsets.shrink_to_fit();
         Ok(self.run)
+    }
+}
+
+/// The number of `prefixes` that are at most `prefix`. Keys are usually uniform, so the search
+/// widens from the expected index, and touches a few adjacent cache lines instead of twenty.
+fn count_prefixes_through(prefixes: &[u64], prefix: u64) -> usize {
+    let expected = ((u128::from(prefix) * prefixes.len() as u128) >> 64) as usize;
+    let mut radius = 16;
+    loop {
+        let (start, end) = (expected.saturating_sub(radius), prefixes.len().min(expected + radius));
+        if (start == 0 || prefixes[start] <= prefix)
+            && prefixes.get(end).is_none_or(|next| *next > prefix)
+        {
+            return start + prefixes[start..end].partition_point(|first| *first <= prefix);
+        }
+        radius *= 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn widening_search_agrees_with_binary_search() {
+        for (length, shift) in [(0, 0), (1, 0), (5000, 0), (5000, 3), (5000, 56)] {
+            let derive_prefix = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift;
+            let mut prefixes: Vec<u64> = (0..length).map(derive_prefix).collect();
+            prefixes.sort_unstable();
+            for prefix in (0..6000).map(derive_prefix).chain([u64::MAX]) {
+                let expected = prefixes.partition_point(|first| *first <= prefix);
+                assert_eq!(super::count_prefixes_through(&prefixes, prefix), expected);
+            }
+        }
     }
 }
