@@ -113,7 +113,7 @@ impl Control {
     }
 
     pub async fn wait_until_ready(&self) {
-        let _ = self.shared.lease.subscribe().wait_for(|lease| lease.is_valid()).await;
+        drop(self.shared.lease.subscribe().wait_for(|lease| lease.is_valid()).await);
     }
 
     /// Returns once `command` is committed and applied on this node, retrying across elections.

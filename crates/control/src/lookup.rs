@@ -178,6 +178,6 @@ impl Control {
         let mut lease = self.shared.lease.subscribe();
         let propagation = lease.wait_for(|lease| lease.propagated_index >= log_index);
         let deadline = changed_at + self.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
-        let _ = timeout_at(deadline, propagation).await;
+        drop(timeout_at(deadline, propagation).await);
     }
 }
