@@ -2,6 +2,7 @@
 
 mod administration;
 pub mod api;
+mod audit;
 mod client;
 mod cluster_directory;
 mod connection;

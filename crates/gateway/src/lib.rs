@@ -18,12 +18,14 @@ mod synchronization;
 pub use limits::GatewayOptions;
 pub use routes::describe_api;
 
+use hashfold_audit::Signer;
 use hashfold_node::Node;
 use limits::{BufferBudget, RateLimiter};
 use std::sync::Arc;
 
 struct GatewayState {
     node: Node,
+    signer: Signer,
     options: GatewayOptions,
     buffer_budget: BufferBudget,
     /// Limits the requests that append to the control log, which every node stores.
@@ -36,10 +38,11 @@ struct GatewayState {
 
 type Gateway = Arc<GatewayState>;
 
-pub fn create_router(node: Node, options: GatewayOptions) -> axum::Router {
+pub fn create_router(node: Node, signer: Signer, options: GatewayOptions) -> axum::Router {
     synchronization::register_handler(&node);
     let gateway = Arc::new(GatewayState {
         node,
+        signer,
         buffer_budget: BufferBudget::new(options.buffer_budget_bytes),
         write_limiter: RateLimiter::new(options.max_submissions_per_second),
         parser_permits: Arc::new(tokio::sync::Semaphore::new(1)),

@@ -3,6 +3,7 @@
 use crate::client_commands::ClientCommand;
 use crate::cluster_command::ClusterCommand;
 use crate::node_command::NodeArguments;
+use crate::replay_command::ReplayArguments;
 use crate::{ExitStatus, output::Output};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use std::{io::Write, path::PathBuf};
@@ -72,6 +73,8 @@ pub enum Command {
     Client(ClientCommand),
     /// Print every step's computation hash, without a cluster
     Hash { graph: PathBuf },
+    /// Execute an exported bundle and check its result, without a cluster
+    Replay(ReplayArguments),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }

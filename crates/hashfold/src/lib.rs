@@ -10,6 +10,7 @@ mod graph_source;
 mod node_command;
 mod output;
 mod progress;
+mod replay_command;
 
 use arguments::{Arguments, Command};
 use clap::Parser;
@@ -42,6 +43,7 @@ fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<E
         Command::Cluster(command) => cluster_command::run_cluster_command(&global, command),
         Command::Node(arguments) => node_command::run_node(*arguments),
         Command::Hash { graph } => graph_source::print_hashes(&graph, global.json),
+        Command::Replay(arguments) => replay_command::run_replay(arguments, global.json),
         Command::Completions { shell } => arguments::print_completions(shell),
     }
 }

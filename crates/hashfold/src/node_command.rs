@@ -13,6 +13,7 @@ use crate::ExitStatus;
 use crate::arguments::read_variable;
 use anyhow::{Context, Result};
 use configuration::{Compiler, Configuration, LogFormat, format_address};
+use hashfold_audit::Signer;
 use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
 use hashfold_model::Engine;
@@ -164,6 +165,10 @@ async fn serve(configuration: &Configuration) -> Result<()> {
         ca_certificate_pem: directory.read_file(CredentialsDirectory::CA_CERTIFICATE)?,
         ca_key_pem: directory.read_file(CredentialsDirectory::CA_KEY)?,
     };
+    // Line endings may differ between the nodes' copies of the key.
+    let signer = Signer::from_secret(
+        String::from_iter(credentials.ca_key_pem.split_whitespace()).as_bytes(),
+    );
     create_private_directory(data_directory)?;
     let disk = RealDisk::open(data_directory.join("store"))?;
     identity::claim_data_directory(data_directory, *index, &credentials.ca_certificate_pem)?;
@@ -194,7 +199,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
     tasks.spawn(log_readiness(node.clone()));
 
-    let router = hashfold_gateway::create_router(node, Default::default());
+    let router = hashfold_gateway::create_router(node, signer, Default::default());
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let shutdown = async move { drop(stop_receiver.await) };
     let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));

@@ -75,6 +75,7 @@ impl Victim {
         let token_id = hash_blob(&self.token);
         let parameters = [
             ("{job}", &*self.job),
+            ("{other_job}", &self.job),
             ("{hash}", &self.input),
             ("{computation}", &self.computation),
             ("{id}", &token_id),
@@ -123,6 +124,7 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
         let names_victim = template.contains('{') || !body.is_empty();
         match &**template {
             "POST /v1/objects/missing" => assert_eq!(response.body, body),
+            "GET /v1/objects/{hash}/uses" => assert_eq!(response.parse_json()["uses"], json!([])),
             "POST /v1/lookups" | "POST /v1/objects/delete" => {
                 assert_eq!(response.parse_json()[0]["status"], "not_found")
             }

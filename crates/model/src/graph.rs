@@ -3,7 +3,7 @@
 use crate::{Argument, EncodingError, Hash, Limits, Operation, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 const FORMAT_VERSION: u8 = 1;
 /// Steps share operations, so a short description could otherwise demand hours of hashing.
@@ -96,6 +96,21 @@ impl Graph {
 
     pub fn labels(&self) -> &[Label] {
         &self.labels
+    }
+
+    /// The same steps, with `outputs` as the only outputs. Each is the output of one label.
+    ///
+    /// # Panics
+    /// If an output is not a step.
+    pub fn with_outputs(mut self, outputs: &[StepIndex]) -> Self {
+        assert!(outputs.iter().all(|step| (*step as usize) < self.step_count()));
+        let mut unlabelled: BTreeSet<StepIndex> = outputs.iter().copied().collect();
+        for label in &mut self.labels {
+            label.is_output = unlabelled.remove(&label.step);
+        }
+        let create_label = |step| Label { name: String::new(), step, is_output: true };
+        self.labels.extend(unlabelled.into_iter().map(create_label));
+        self
     }
 
     pub fn get_operation_index(&self, step: StepIndex) -> u32 {

@@ -1,6 +1,7 @@
 //! The bodies and parameters of the HTTP API, shared by the client and the gateway.
 
 mod administration;
+mod audit;
 pub mod binary;
 mod error;
 mod jobs;
@@ -8,6 +9,7 @@ mod monitoring;
 mod objects;
 
 pub use administration::*;
+pub use audit::*;
 pub use error::*;
 pub use jobs::*;
 pub use monitoring::*;

@@ -7,6 +7,8 @@ mod downloads;
 mod faults;
 mod jobs;
 mod monitoring;
+mod provenance;
+mod receipts;
 mod storage;
 mod uploads;
 
@@ -45,6 +47,8 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
         .merge(storage::create_routes())
         .merge(jobs::create_routes())
         .merge(computations::create_routes())
+        .merge(receipts::create_routes())
+        .merge(provenance::create_routes())
         .merge(faults::create_routes())
         .merge(billing::create_routes())
         .merge(monitoring::create_routes())

@@ -1,6 +1,7 @@
 //! The commands that talk to a cluster.
 
 mod administration;
+mod audit;
 mod billing;
 mod jobs;
 mod objects;
@@ -10,6 +11,7 @@ mod timeline;
 
 use crate::{ExitStatus, arguments::GlobalOptions, output::Output, progress::ProgressDisplay};
 use administration::{TenantCommand, TokenCommand};
+use audit::AuditCommand;
 use clap::Subcommand;
 use hashfold_client::Client;
 use hashfold_model::{Hash, JobId};
@@ -103,6 +105,8 @@ pub enum ClientCommand {
         #[arg(long)]
         ancestry: bool,
     },
+    #[command(flatten)]
+    Audit(AuditCommand),
     /// List determinism faults with their evidence and affected outputs
     Faults,
     /// Show which steps are already answered, and what the rest would cost
@@ -177,6 +181,7 @@ impl Context {
                 let result = self.client.verify_step(computation, ancestry).await;
                 return self.print_answer(computation, result);
             }
+            Audit(command) => return self.run_audit_command(command).await,
             Submit(submission) => self.submit_job(&submission).await?,
             Status { job } => self.print_status(job).await?,
             Trace { job, output } => self.write_trace(job, output.as_deref()).await?,

@@ -60,14 +60,44 @@ impl Node {
         let (graph, step) = self.describe_step(tenant, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
+        let (mut answers, job) = self.run_free_job(tenant, &ancestry).await?;
+        Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
+    }
+
+    /// `graph` has at least one output, and so has the result.
+    async fn run_free_job(
+        &self,
+        tenant: TenantId,
+        graph: &Graph,
+    ) -> Result<(Vec<Answer>, JobId), JobError> {
         let seed = [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()];
         let job =
             JobId(*Kind::Blob.hash_bytes(seed.as_flattened()).0.first_chunk().expect("32 bytes"));
         let options = JobOptions { is_free: true, ..JobOptions::default() };
-        self.submit_job(tenant, job, ancestry.encode().into(), options).await?;
-        let answer = self.wait_for_report(tenant, job).await?.outputs.pop();
-        let cancelled = || JobError::Unavailable(format!("job {job} was cancelled"));
-        Ok((Answer { name: None, ..answer.ok_or_else(cancelled)? }, ancestry, job))
+        self.submit_job(tenant, job, graph.encode().into(), options).await?;
+        match self.wait_for_report(tenant, job).await?.outputs {
+            answers if answers.is_empty() => {
+                Err(JobError::Unavailable(format!("job {job} was cancelled")))
+            }
+            answers => Ok((answers, job)),
+        }
+    }
+
+    /// Returns an answer for each of `steps`, in any order, and publishes those that are not yet.
+    /// `graph` is the tenant's, and `hashes` are its computation hashes.
+    pub async fn publish_steps(
+        &self,
+        tenant: TenantId,
+        graph: Graph,
+        steps: &[StepIndex],
+        hashes: &[Hash],
+    ) -> Result<Vec<Answer>, JobError> {
+        let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
+        let answers = self.lookup_results(tenant, &keys).await?;
+        if answers.iter().all(|answer| answer.status != AnswerStatus::NotFound) {
+            return Ok(answers);
+        }
+        Ok(self.run_free_job(tenant, &graph.with_outputs(steps)).await?.0)
     }
 
     /// Executes the step, or every step that it depends on too, again on other nodes.

@@ -1,0 +1,17 @@
+//! What a regulator uses: signed receipts, bundles, offline replay and provenance.
+//!
+//! Nothing here contacts a cluster. `docs/auditing.md` specifies the formats.
+
+mod bundle;
+mod differences;
+mod envelope;
+mod provenance;
+mod receipt;
+mod replay;
+
+pub use bundle::{Bundle, BundleError, BundleWriter, Manifest, list_contents};
+pub use differences::{Difference, find_first_differences};
+pub use envelope::{Envelope, PublicKey, SignatureError, Signer};
+pub use provenance::{Provenance, Source, StoredObjects};
+pub use receipt::{Receipt, ReceiptArgument};
+pub use replay::{Replay, ReplayError, replay_bundle};

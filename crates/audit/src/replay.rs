@@ -1,0 +1,104 @@
+//! Executes a bundle's step again, and compares the result with its receipt.
+
+use crate::receipt::resolve_thunk;
+use crate::{Bundle, PublicKey, Receipt, SignatureError};
+use hashfold_evaluator::{Cause, EvaluationError, Evaluator, EvaluatorOptions, Objects};
+use hashfold_model::{Abort, Engine, Handle, Hash, Map, Object, Thunk};
+use std::sync::Arc;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    #[error("the receipt is invalid: {0}")]
+    Signature(#[from] SignatureError),
+    #[error("the receipt is signed by key {found}, expected {expected}")]
+    WrongKey { found: PublicKey, expected: PublicKey },
+    #[error("the receipt's arguments do not fit computation {0}")]
+    InconsistentReceipt(Hash),
+    #[error("the bundle lacks object {0}")]
+    MissingObject(Hash),
+    /// An exceeded limit or a failure of this machine, which says nothing about the receipt.
+    #[error("the replay did not finish: {0}")]
+    Aborted(Box<EvaluationError>),
+    #[error("the receipt states result {expected}, but the replay gave {found}")]
+    Mismatch { expected: Hash, found: String },
+}
+
+/// A replay that reproduced the receipt's result.
+#[derive(Debug)]
+pub struct Replay {
+    pub receipt: Receipt,
+    pub signing_key: PublicKey,
+    pub execution_count: u64,
+}
+
+/// Without `expected_key`, the signature shows only that the receipt is intact, not who issued it.
+pub fn replay_bundle(
+    Bundle { manifest, objects }: Bundle,
+    expected_key: Option<PublicKey>,
+    engine: Arc<dyn Engine>,
+) -> Result<Replay, ReplayError> {
+    let (receipt, signing_key) = Receipt::from_envelope(&manifest.receipt)?;
+    if let Some(expected) = expected_key.filter(|expected| *expected != signing_key) {
+        return Err(ReplayError::WrongKey { found: signing_key, expected });
+    }
+    let mut store = Objects::default();
+    objects.into_iter().for_each(|object| _ = store.insert_object(object));
+    let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
+    store.insert_object(resolved_thunk);
+    // The limit is for thunks that procedures create, but the evaluator counts the bundle's too.
+    let max_thunk_count =
+        EvaluatorOptions::default().max_thunk_count + store.iterate_objects().count() as u64;
+    let options =
+        EvaluatorOptions { limits: receipt.limits, max_thunk_count, ..Default::default() };
+    let mut evaluator = Evaluator::new(engine, store, options);
+    if manifest.covers_ancestry {
+        for argument in &receipt.arguments {
+            if let (Some(computation), Some(expected)) = (argument.computation, argument.hash) {
+                confirm_result(&mut evaluator, computation, expected)?;
+            }
+        }
+    }
+    if confirm_result(&mut evaluator, receipt.resolved_key, receipt.result.hash)? != receipt.result
+    {
+        return Err(ReplayError::InconsistentReceipt(receipt.computation));
+    }
+    Ok(Replay { receipt, signing_key, execution_count: evaluator.statistics().execution_count })
+}
+
+/// Also checks everything that the receipt says about the step against the step's own description.
+fn load_resolved_thunk(store: &mut Objects, receipt: &Receipt) -> Result<Object, ReplayError> {
+    let computation = receipt.computation;
+    let object = store.load_object(&computation).ok_or(ReplayError::MissingObject(computation))?;
+    let thunk = Thunk::decode(object.bytes()).ok().filter(|thunk| {
+        let values = receipt.arguments.iter();
+        let values: Map<_, _> =
+            values.filter_map(|value| value.computation.zip(value.hash)).collect();
+        let get_value = |hash: &Hash| Handle {
+            hash: *values.get(hash).unwrap_or(&receipt.result.hash),
+            ..receipt.result
+        };
+        Receipt::new(thunk, get_value, receipt.limits, receipt.issued_at_ms) == *receipt
+    });
+    let thunk = thunk.ok_or(ReplayError::InconsistentReceipt(computation))?;
+    Ok(Object::from_thunk(&resolve_thunk(&thunk, &receipt.arguments)))
+}
+
+fn confirm_result(
+    evaluator: &mut Evaluator,
+    thunk: Hash,
+    expected: Hash,
+) -> Result<Handle, ReplayError> {
+    let found = match evaluator.evaluate_thunk(thunk).result {
+        Ok(handle) if handle.hash == expected => return Ok(handle),
+        Ok(handle) => handle.hash.to_string(),
+        Err(error) => match error.cause {
+            Cause::Failure(_) => format!("a failure in {error}"),
+            Cause::UnknownObject(hash)
+            | Cause::Abort(Abort::MissingObject(Handle { hash, .. })) => {
+                return Err(ReplayError::MissingObject(hash));
+            }
+            _ => return Err(ReplayError::Aborted(Box::new(error))),
+        },
+    };
+    Err(ReplayError::Mismatch { expected, found })
+}

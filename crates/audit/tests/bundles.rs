@@ -1,0 +1,171 @@
+//! Receipts, the bundle format and replay, without a cluster.
+
+use hashfold_audit::{
+    Bundle, BundleWriter, Manifest, Receipt, Replay, ReplayError, Signer, list_contents,
+    replay_bundle,
+};
+use hashfold_evaluator::{Evaluator, Objects};
+use hashfold_model::{Application, Argument, Graph, GraphBuilder, Limits, Object, Operation};
+use hashfold_sandbox::Sandbox;
+use proptest::prelude::*;
+use std::sync::{Arc, LazyLock};
+
+static SANDBOX: LazyLock<Arc<Sandbox>> =
+    LazyLock::new(|| Arc::new(Sandbox::new(Default::default()).unwrap()));
+static SIGNER: LazyLock<Signer> = LazyLock::new(|| Signer::from_secret(b"secret"));
+
+/// A selection from a selection, whose bundle is small.
+fn build_selections() -> Graph {
+    let mut builder = GraphBuilder::default();
+    let text = Argument::Reference(builder.add_literal("0123456789".into()));
+    let selection = Operation::SelectRange { offset: 1, length: 5 };
+    let inner = builder.add_step(&selection, &[text], Limits::default()).unwrap();
+    let selection = Operation::SelectRange { offset: 1, length: 2 };
+    builder.add_step(&selection, &[Argument::Shallow(inner)], Limits::default()).unwrap();
+    builder.finish().0
+}
+
+/// `increment`, applied three times to nothing.
+fn build_increments() -> Graph {
+    let mut builder = GraphBuilder::default();
+    let module =
+        builder.add_literal(include_bytes!("../../../procedures/modules/toolbox.wasm")[..].into());
+    let mut input = Argument::Object(builder.add_literal("0".into()));
+    let application = Application {
+        args: vec!["increment".into()],
+        paths: vec!["/in/0".into()],
+        ..Default::default()
+    };
+    for _ in 0..3 {
+        let edges = [Argument::Object(module), input];
+        input = Argument::Strict(
+            builder
+                .add_step(&Operation::Apply(application.clone()), &edges, Limits::default())
+                .unwrap(),
+        );
+    }
+    builder.finish().0
+}
+
+/// Exports the last step. `edit_receipt` changes the receipt before it is signed.
+fn export_graph(
+    graph: &Graph,
+    covers_ancestry: bool,
+    edit_receipt: impl FnOnce(&mut Receipt),
+) -> Vec<u8> {
+    let mut evaluator = Evaluator::new(SANDBOX.clone(), Objects::default(), Default::default());
+    let hashes = evaluator.add_graph(graph);
+    let thunk = graph.get_thunk(hashes.len() as u32 - 1, &hashes);
+    evaluator.evaluate_thunk(thunk.compute_hash());
+    let get_value = |hash: &_| evaluator.get_evaluation(hash).unwrap().result.clone().unwrap();
+    let mut receipt = Receipt::new(&thunk, get_value, Limits::default(), 0);
+    let (mut objects, stored_hashes) = list_contents(graph, &receipt, covers_ancestry);
+    objects.extend(
+        stored_hashes.iter().map(|hash| evaluator.objects_mut().load_object(hash).unwrap().clone()),
+    );
+    edit_receipt(&mut receipt);
+    let mut writer = BundleWriter::new(Vec::new()).unwrap();
+    objects.iter().for_each(|object| writer.write_object(object).unwrap());
+    writer.finish(&Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry }).unwrap()
+}
+
+fn replay(bundle: Bundle) -> Result<Replay, ReplayError> {
+    replay_bundle(bundle, Some(SIGNER.public_key()), SANDBOX.clone())
+}
+
+fn replay_edited(
+    covers_ancestry: bool,
+    edit_receipt: impl FnOnce(&mut Receipt),
+) -> Result<Replay, ReplayError> {
+    replay(
+        Bundle::read(&export_graph(&build_increments(), covers_ancestry, edit_receipt)[..])
+            .unwrap(),
+    )
+}
+
+#[test]
+fn replay_executes_one_step_or_its_ancestry() {
+    for (covers_ancestry, expected_count) in [(false, 1), (true, 3)] {
+        let replay = replay_edited(covers_ancestry, |_| ()).unwrap();
+        assert_eq!(replay.receipt.result, Object::from_blob("3").handle());
+        assert_eq!(replay.execution_count, expected_count);
+    }
+}
+
+#[test]
+fn signed_but_false_receipt_is_refuted() {
+    let other = Object::from_blob("4").handle();
+    let error = replay_edited(false, |receipt| receipt.result = other).unwrap_err();
+    assert!(
+        matches!(error, ReplayError::Mismatch { expected, .. } if expected == other.hash),
+        "{error}"
+    );
+    let edits: [fn(&mut Receipt); 4] = [
+        |receipt| receipt.operation["args"][0] = "sum".into(),
+        |receipt| receipt.arguments[0].hash = Some(receipt.result.hash),
+        |receipt| receipt.resolved_key = receipt.arguments[1].computation.unwrap(),
+        |receipt| receipt.result.size += 1,
+    ];
+    for edit in edits {
+        let error = replay_edited(true, edit).unwrap_err();
+        assert!(matches!(error, ReplayError::InconsistentReceipt(_)), "{error}");
+    }
+}
+
+#[test]
+fn other_key_changed_statement_and_missing_object_are_errors() {
+    let bundle = Bundle::read(&export_graph(&build_selections(), true, |_| ())[..]).unwrap();
+    let other_key = Signer::from_secret(b"other").public_key();
+    let result = replay_bundle(bundle.clone(), Some(other_key), SANDBOX.clone());
+    assert!(matches!(result, Err(ReplayError::WrongKey { .. })));
+
+    let mut envelope = serde_json::to_value(&bundle.manifest.receipt).unwrap();
+    envelope["payload"] = "e30=".into();
+    let mut forged = bundle.clone();
+    forged.manifest.receipt = serde_json::from_value(envelope).unwrap();
+    assert!(matches!(replay(forged), Err(ReplayError::Signature(_))));
+
+    for index in 0..bundle.objects.len() {
+        let mut incomplete = bundle.clone();
+        let expected = incomplete.objects.remove(index).handle().hash;
+        assert!(
+            matches!(replay(incomplete), Err(ReplayError::MissingObject(hash)) if hash == expected)
+        );
+    }
+}
+
+#[test]
+fn every_changed_byte_and_every_truncation_is_detected() {
+    let bytes = export_graph(&build_selections(), true, |_| ());
+    let text_offset = bytes.windows(10).position(|window| window == b"0123456789").unwrap();
+    assert!(Bundle::read(&[&bytes[..], &[0]].concat()[..]).is_err());
+    for index in 0..bytes.len() {
+        assert!(Bundle::read(&bytes[..index]).is_err(), "truncated at {index}");
+        for mask in [1, 2, 3, 0x20, 0x80] {
+            let mut changed = bytes.clone();
+            changed[index] ^= mask;
+            let message =
+                Bundle::read(&changed[..]).expect_err("the change is detected").to_string();
+            if index == text_offset {
+                assert!(
+                    message.contains(&Object::from_blob("0123456789").handle().hash.to_string())
+                );
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn spliced_bundle_is_rejected_or_gives_the_same_result(
+        start in any::<prop::sample::Index>(),
+        removed_length in 0..200usize,
+        inserted in prop::collection::vec(any::<u8>(), 0..60),
+    ) {
+        static BYTES: LazyLock<Vec<u8>> = LazyLock::new(|| export_graph(&build_selections(), false, |_| ()));
+        let (mut bytes, start) = (BYTES.clone(), start.index(BYTES.len()));
+        bytes.splice(start..BYTES.len().min(start + removed_length), inserted);
+        let replay = Bundle::read(&bytes[..]).ok().and_then(|bundle| replay(bundle).ok());
+        prop_assert!(replay.is_none_or(|replay| replay.receipt.result == Object::from_blob("23").handle()));
+    }
+}

@@ -1,0 +1,56 @@
+//! Bodies of the receipt and provenance routes.
+
+use hashfold_model::{Hash, JobId, Kind};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The Ed25519 key with which the cluster signs receipts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReceiptKey {
+    /// 64 hexadecimal digits.
+    pub public_key: String,
+    pub pem: String,
+}
+
+/// A stored object from which a result was computed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceRecord {
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    #[schema(value_type = String)]
+    pub kind: Kind,
+    pub size: u64,
+    /// The name of the first step that uses it.
+    pub step: String,
+    /// That step's mount path for it, or `procedure`, or `source` for a selection.
+    pub argument: String,
+}
+
+/// An output that depends on a stored object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UseRecord {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    pub name: String,
+    #[schema(value_type = String)]
+    pub computation: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UsePage {
+    pub uses: Vec<UseRecord>,
+    /// The jobs of this page. It is 0 after the last page.
+    pub searched_job_count: u64,
+}
+
+/// A step that differs between two jobs, and not only because a step that it uses differs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DifferenceRecord {
+    pub name: String,
+    #[schema(value_type = Option<String>)]
+    pub first_computation: Option<Hash>,
+    #[schema(value_type = Option<String>)]
+    pub second_computation: Option<Hash>,
+    /// `added`, `removed`, fields such as `args`, `procedure`, or mount paths.
+    pub causes: Vec<String>,
+}

@@ -1,0 +1,175 @@
+//! Provenance queries. They read descriptions and stored trees, and show no result hash (I4).
+
+use super::jobs::PageParameters;
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::{Path, Query};
+use crate::{Gateway, GatewayState};
+use axum::{Json, extract::State};
+use hashfold_audit::{Provenance, StoredObjects, find_first_differences};
+use hashfold_client::api::{DifferenceRecord, SourceRecord, UsePage, UseRecord};
+use hashfold_model::{Graph, Handle, Hash, JobId, Kind, Map, Object, TenantId, Tree};
+use hashfold_replication::{LocateError, Location, TransferMeter};
+use std::sync::Arc;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(list_sources))
+        .routes(routes!(list_uses))
+        .routes(routes!(list_differences))
+}
+
+/// An incomplete answer would read as "not used", so an unreachable object is an error.
+fn create_unreachable_error(hash: Hash) -> ApiError {
+    ApiError::from_unavailability(format!("object {hash} is unreachable"))
+}
+
+impl GatewayState {
+    async fn load_job_graph(&self, tenant: TenantId, job: JobId) -> Result<Arc<Graph>> {
+        let graph = self.node.load_description(tenant, job).await;
+        graph.map_err(|error| ApiError::from_job_error(error, format_args!("job {job}")))
+    }
+
+    /// Omits the objects that the tenant has deleted.
+    async fn locate_granted_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Vec<Location>> {
+        let results = self.node.replication().locate_objects(Some(tenant), hashes).await;
+        let convert_result = |(result, hash): (_, &Hash)| match result {
+            Ok(location) => Some(Ok(location)),
+            Err(LocateError::NotFound) => None,
+            Err(LocateError::Unavailable) => Some(Err(create_unreachable_error(*hash))),
+        };
+        results.into_iter().zip(hashes).filter_map(convert_result).collect()
+    }
+
+    /// Adds the objects that `graph` names, and every tree that they reach.
+    async fn load_stored_objects(
+        &self,
+        tenant: TenantId,
+        graph: &Graph,
+        objects: &mut StoredObjects,
+    ) -> Result<()> {
+        let literals =
+            graph.literals().iter().map(|bytes| Object::from_blob(bytes.clone()).handle());
+        objects.handles.extend(literals.map(|handle| (handle.hash, handle)));
+        let mut level = graph.objects().to_vec();
+        while !level.is_empty() {
+            level.retain(|hash| !objects.handles.contains_key(hash));
+            level.sort_unstable();
+            level.dedup();
+            let mut locations = self.locate_granted_objects(tenant, &level).await?;
+            objects
+                .handles
+                .extend(locations.iter().map(|location| (location.handle.hash, location.handle)));
+            locations.retain(|location| location.handle.kind == Kind::Tree);
+            let trees = self.load_trees(locations).await?;
+            let entries =
+                trees.iter().flat_map(|(_, tree)| tree.entries()).map(|entry| entry.handle);
+            level =
+                entries.filter(|entry| entry.kind == Kind::Tree).map(|entry| entry.hash).collect();
+            objects.trees.extend(trees);
+        }
+        Ok(())
+    }
+
+    async fn load_trees(&self, locations: Vec<Location>) -> Result<Vec<(Hash, Tree)>> {
+        let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
+        self.node.replication().fetch_objects(locations, &TransferMeter::default()).await;
+        let store = self.node.store().clone();
+        let read_tree = move |hash| {
+            let object = store.read_object(&hash).ok().flatten();
+            let tree = object.and_then(|object| Tree::decode(object.bytes()).ok());
+            Ok((hash, tree.ok_or_else(|| create_unreachable_error(hash))?))
+        };
+        self.run_blocking(move || hashes.into_iter().map(read_tree).collect()).await
+    }
+}
+
+/// List the stored objects from which a step's result is computed
+#[utoipa::path(
+    get, path = "/v1/computations/{computation}/sources", params(("computation" = String, Path)),
+    responses((status = 200, body = Vec<SourceRecord>))
+)]
+async fn list_sources(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(computation): Path<Hash>,
+) -> Result<Json<Vec<SourceRecord>>> {
+    let graph = gateway.load_ancestry(caller.tenant, computation).await?;
+    let mut objects = StoredObjects::default();
+    gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
+    let list_records = move || {
+        let names: Map<_, _> =
+            graph.labels().iter().rev().map(|label| (label.step, &label.name)).collect();
+        let sources = Provenance::new(&graph, &objects).list_sources().into_iter();
+        let records = sources.map(|source| {
+            let Handle { kind, size, hash } = source.object;
+            let step = names.get(&source.step).map(ToString::to_string).unwrap_or_default();
+            SourceRecord { hash, kind, size, step, argument: source.argument.into() }
+        });
+        records.collect()
+    };
+    Ok(Json(gateway.run_blocking(list_records).await))
+}
+
+/// List the outputs that depend on a stored object, for one page of the tenant's jobs
+#[utoipa::path(
+    get, path = "/v1/objects/{hash}/uses", params(("hash" = String, Path), PageParameters),
+    responses((status = 200, body = UsePage))
+)]
+async fn list_uses(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(hash): Path<Hash>,
+    Query(page): Query<PageParameters>,
+) -> Result<Json<UsePage>> {
+    let entries = gateway.list_entries(caller.tenant, page).await?;
+    let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
+    for job in entries.iter().map(|entry| entry.id) {
+        let graph = gateway.load_job_graph(caller.tenant, job).await?;
+        gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
+        let search_graph = move || {
+            let outputs = Provenance::new(&graph, &objects)
+                .list_dependent_outputs(&objects.find_containers(hash));
+            let hashes = if outputs.is_empty() { Vec::new() } else { graph.compute_hashes() };
+            uses.extend(outputs.into_iter().map(|label| UseRecord {
+                job,
+                name: label.name.clone(),
+                computation: hashes[label.step as usize],
+            }));
+            (uses, objects)
+        };
+        (uses, objects) = gateway.run_blocking(search_graph).await;
+    }
+    Ok(Json(UsePage { uses, searched_job_count: entries.len() as u64 }))
+}
+
+/// List the first steps that differ between two jobs, matched by name
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/differences/{other_job}",
+    params(("job" = String, Path), ("other_job" = String, Path)),
+    responses((status = 200, body = Vec<DifferenceRecord>))
+)]
+async fn list_differences(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path((job, other_job)): Path<(JobId, JobId)>,
+) -> Result<Json<Vec<DifferenceRecord>>> {
+    let first = gateway.load_job_graph(caller.tenant, job).await?;
+    let second = gateway.load_job_graph(caller.tenant, other_job).await?;
+    let differences = gateway.run_blocking(move || find_first_differences(&first, &second)).await;
+    let records = differences.into_iter().map(|difference| {
+        let [first_computation, second_computation] = difference.computations;
+        DifferenceRecord {
+            name: difference.name,
+            first_computation,
+            second_computation,
+            causes: difference.causes,
+        }
+    });
+    Ok(Json(records.collect()))
+}

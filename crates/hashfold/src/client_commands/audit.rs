@@ -1,0 +1,148 @@
+//! `receipt`, `receipt-key`, `export`, `sources`, `uses` and `diff`.
+
+use super::Context;
+use crate::ExitStatus;
+use anyhow::{Context as _, Result, ensure};
+use clap::Subcommand;
+use hashfold_audit::{BundleWriter, Envelope, Manifest, Receipt, list_contents};
+use hashfold_client::api::{Answer, SourceRecord};
+use hashfold_model::{Hash, JobId, Kind, Set, Tree};
+use indicatif::HumanBytes;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+/// The objects that an export holds in memory at once.
+const EXPORT_BATCH_LENGTH: usize = 32;
+
+#[derive(Subcommand)]
+pub enum AuditCommand {
+    /// Print a signed receipt for a step's result
+    Receipt { computation: Hash },
+    /// Print the public key that verifies receipts
+    ReceiptKey,
+    /// Write a step with its inputs and receipt, for `replay`
+    Export {
+        computation: Hash,
+        /// The bundle file to write
+        #[arg(short, long, value_name = "BUNDLE")]
+        output: PathBuf,
+        /// Include every step that it depends on, with their sources, instead of its inputs
+        #[arg(long)]
+        ancestry: bool,
+    },
+    /// List the stored objects from which a step's result is computed
+    Sources { computation: Hash },
+    /// List the outputs, of all jobs, that depend on a stored object
+    Uses { hash: Hash },
+    /// List the first steps that differ between two jobs
+    Diff { first_job: JobId, second_job: JobId },
+}
+
+impl Context {
+    pub(super) async fn run_audit_command(&mut self, command: AuditCommand) -> Result<ExitStatus> {
+        let Self { client, output, .. } = self;
+        match command {
+            AuditCommand::Receipt { computation } => {
+                let answer = client.evaluate_step(computation).await;
+                if !answer.as_ref().is_ok_and(has_value) {
+                    return self.print_answer(computation, answer);
+                }
+                let envelope = client.create_receipt(computation).await?;
+                output.write_record(&envelope, || envelope.to_string())?;
+            }
+            AuditCommand::ReceiptKey => {
+                let key = client.get_receipt_key().await?;
+                output.write_record(&key, || key.public_key.clone())?;
+            }
+            AuditCommand::Export { computation, output, ancestry } => {
+                let answer = client.evaluate_step(computation).await;
+                if answer.as_ref().is_ok_and(has_value) {
+                    self.export_step(computation, ancestry, &output).await?;
+                }
+                return self.print_answer(computation, answer);
+            }
+            AuditCommand::Sources { computation } => {
+                for source in client.list_sources(computation).await? {
+                    let SourceRecord { hash, size, step, argument, .. } = &source;
+                    output.write_record(&source, || {
+                        format!("{hash}  {}  {argument} of {step}", HumanBytes(*size))
+                    })?;
+                }
+            }
+            AuditCommand::Uses { hash } => {
+                for record in client.list_uses(hash).await? {
+                    output.write_record(&record, || {
+                        format!(
+                            "{}  job {}  computation {}",
+                            record.name, record.job, record.computation
+                        )
+                    })?;
+                }
+            }
+            AuditCommand::Diff { first_job, second_job } => {
+                for record in client.list_differences(first_job, second_job).await? {
+                    output.write_record(&record, || {
+                        format!("{}: {}", record.name, record.causes.join(", "))
+                    })?;
+                }
+            }
+        }
+        Ok(ExitStatus::Success)
+    }
+
+    /// Replaces `path` only with a complete bundle.
+    async fn export_step(
+        &self,
+        computation: Hash,
+        covers_ancestry: bool,
+        path: &Path,
+    ) -> Result<()> {
+        let describe_error = || format!("cannot write {}", path.display());
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
+        let envelope: Envelope =
+            serde_json::from_value(self.client.create_receipt(computation).await?)?;
+        let (receipt, _) = Receipt::from_envelope(&envelope)?;
+        ensure!(receipt.computation == computation, "the receipt is for {}", receipt.computation);
+        let graph = self.client.get_ancestry(computation).await?;
+        let (objects, stored_hashes) = list_contents(&graph, &receipt, covers_ancestry);
+
+        let mut writer =
+            BundleWriter::new(BufWriter::new(file.as_file())).with_context(describe_error)?;
+        objects
+            .iter()
+            .try_for_each(|object| writer.write_object(object))
+            .with_context(describe_error)?;
+        self.export_closures(stored_hashes, &mut writer).await?;
+        writer
+            .finish(&Manifest { receipt: envelope, covers_ancestry })
+            .with_context(describe_error)?;
+        file.as_file().sync_all().with_context(describe_error)?;
+        file.persist(path).with_context(describe_error)?;
+        Ok(())
+    }
+
+    async fn export_closures(
+        &self,
+        mut pending: Vec<Hash>,
+        writer: &mut BundleWriter<impl Write>,
+    ) -> Result<()> {
+        let mut visited: Set<Hash> = pending.iter().copied().collect();
+        while !pending.is_empty() {
+            let batch = pending.split_off(pending.len().saturating_sub(EXPORT_BATCH_LENGTH));
+            for object in self.client.get_objects(&batch).await? {
+                writer.write_object(&object).context("cannot write the bundle")?;
+                if object.handle().kind == Kind::Tree {
+                    let tree = Tree::decode(object.bytes())?;
+                    let hashes = tree.entries().iter().map(|entry| entry.handle.hash);
+                    pending.extend(hashes.filter(|hash| visited.insert(*hash)));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_value(answer: &Answer) -> bool {
+    answer.get_result().is_some()
+}

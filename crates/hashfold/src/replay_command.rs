@@ -1,0 +1,57 @@
+//! `hashfold replay`: executes a bundle in this process, with no cluster, token or network.
+
+use crate::{ExitStatus, output::Output};
+use anyhow::{Context, Result};
+use clap::Args;
+use hashfold_audit::{Bundle, PublicKey, Replay, ReplayError, replay_bundle};
+use hashfold_client::api::{Answer, AnswerStatus};
+use hashfold_sandbox::{EXECUTION_STACK_BYTES, Sandbox, SandboxOptions};
+use std::io::{BufReader, Write};
+use std::{fs::File, path::PathBuf, sync::Arc};
+
+#[derive(Args)]
+pub struct ReplayArguments {
+    bundle: PathBuf,
+    /// Require a receipt signed by this key, as printed by `receipt-key`
+    #[arg(long, value_name = "KEY")]
+    public_key: Option<PublicKey>,
+}
+
+fn convert_error(error: ReplayError) -> anyhow::Error {
+    let status = match error {
+        ReplayError::Mismatch { .. } => ExitStatus::DeterminismFault,
+        ReplayError::Aborted(_) => ExitStatus::StepFailed,
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(status)
+}
+
+pub fn run_replay(
+    ReplayArguments { bundle: path, public_key }: ReplayArguments,
+    is_json: bool,
+) -> Result<ExitStatus> {
+    let describe_path = || path.display().to_string();
+    let file = File::open(&path).with_context(describe_path)?;
+    let bundle = Bundle::read(BufReader::new(file)).with_context(describe_path)?;
+    let compiler_thread_count = crate::node_command::get_core_count() as usize;
+    let sandbox = Sandbox::new(SandboxOptions { compiler_thread_count, ..Default::default() })?;
+    hashfold_sandbox::run_self_test(&sandbox)
+        .context("this machine computes wrong results in the sandbox's self-test")?;
+    // An awaited thunk is executed below the frames of the step that awaits it.
+    let builder = std::thread::Builder::new().stack_size(2 * EXECUTION_STACK_BYTES);
+    let thread = builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox)))?;
+    let result = thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload));
+    let Replay { receipt, signing_key, execution_count } = result.map_err(convert_error)?;
+
+    eprintln!(
+        "The replay reproduced the result. Executions: {execution_count}. Signing key: {signing_key}"
+    );
+    if public_key.is_none() {
+        eprintln!("note: pass --public-key to check that this is the cluster's key");
+    }
+    let mut output = Output::new(is_json);
+    let status = AnswerStatus::Ok(receipt.result);
+    output.write_answers(&[Answer { name: None, computation: receipt.computation, status }])?;
+    output.flush()?;
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,191 @@
+//! Receipts, export, offline replay and provenance, with an auditor's token.
+
+mod common;
+
+use common::graph::{GraphText, get_module_path};
+use common::{Cluster, CommandOutput, generate_bytes, get_text, hash_blob};
+use serde_json::{Value, json};
+
+/// A cluster on which the tenant `alpha` runs graphs over the directory `data` and the file `large`.
+struct Audit {
+    cluster: Cluster,
+    submitter_token: String,
+    auditor_token: String,
+}
+
+impl Audit {
+    fn start() -> Self {
+        let cluster = Cluster::start(3);
+        let [submitter_token, auditor_token] =
+            ["submitter", "auditor"].map(|role| cluster.create_token("alpha", role));
+        cluster.workspace.write_file("data/a", "100");
+        cluster.workspace.write_file("data/sub/b", "20");
+        cluster.workspace.write_file("large", generate_bytes(3 << 20, 1));
+        Self { cluster, submitter_token, auditor_token }
+    }
+
+    fn run_graph(&self, graph: &GraphText) -> CommandOutput {
+        graph.write_file(&self.cluster.workspace, "graph.jsonl");
+        self.cluster.run_with_token(&self.submitter_token, &["run", "graph.jsonl"])
+    }
+
+    fn get_computation(&self, name: &str) -> String {
+        let record = self.cluster.workspace.run_command(&["hash", "graph.jsonl"]).find_record(name);
+        get_text(&record, "computation").into()
+    }
+
+    fn run_command(&self, arguments: &[&str]) -> CommandOutput {
+        self.cluster.run_with_token(&self.auditor_token, arguments)
+    }
+
+    /// The given keys of each record that the command prints.
+    fn list_fields(&self, arguments: &[&str], keys: &[&str]) -> Value {
+        let records = self.run_command(arguments).expect_status(0).parse_records();
+        records
+            .iter()
+            .map(|record| Value::from_iter(keys.iter().map(|key| record[key].clone())))
+            .collect()
+    }
+}
+
+fn create_graph() -> GraphText {
+    let mut graph = GraphText::new();
+    graph
+        .add_line(json!({"name": "data", "file": "data"}))
+        .add_line(json!({"name": "large", "file": "large"}))
+        .add_line(json!({"name": "three", "text": "3"}))
+        .add_line(json!({"name": "a", "select": "data", "path": "a"}))
+        .add_step("part", "sum", &["a", "three"])
+        .add_step("size", "length", &["large"])
+        .add_step("inner", "sum", &["part", "size"])
+        .add_step("total", "increment", &["inner"])
+        .add_step("whole", "sum", &["data"]);
+    graph
+}
+
+#[test]
+fn exported_step_replays_without_a_cluster() {
+    let audit = Audit::start();
+    let mut graph = create_graph();
+    graph
+        .add_line(json!({"name": "branch", "file": get_module_path("branch")}))
+        .add_line(json!({"name": "map_reduce", "file": get_module_path("map_reduce")}))
+        .add_line(json!({"name": "primes", "procedure": "map_reduce", "args": ["count", "0", "100", "10"]}))
+        .add_line(json!({"name": "choice", "procedure": "branch", "inputs": {"condition": "part"},
+                         "thunks": {"then": "primes", "else": "whole"}}));
+    let price = audit.run_graph(&graph).expect_status(0).get_last_record()["price"].clone();
+    let key = audit.run_command(&["receipt-key"]).get_last_record();
+    let key = get_text(&key, "public_key");
+    let sum = (103 + (3 << 20)).to_string();
+    // The name, the options, the result and the number of executions.
+    let cases: [(_, &[_], _, _); 4] = [
+        ("inner", &[], &*sum, 1),
+        ("inner", &["--ancestry"], &sum, 3),
+        ("choice", &[], "25", 13),
+        ("a", &[], "100", 0),
+    ];
+    for (index, (name, options, ..)) in cases.iter().enumerate() {
+        let (computation, path) = (audit.get_computation(name), format!("{index}.bundle"));
+        audit
+            .run_command(&[&["export", &computation, "-o", &path], *options].concat())
+            .expect_status(0);
+    }
+    let prices = audit.list_fields(&["usage"], &["price"]);
+    assert!(prices.as_array().unwrap().iter().rev().skip(1).all(|price| price[0] == 0), "{prices}");
+    assert_eq!(prices.as_array().unwrap().last().unwrap()[0], price);
+    audit.cluster.kill_all_nodes();
+
+    let workspace = &audit.cluster.workspace;
+    for (index, (name, _, result, execution_count)) in cases.iter().enumerate() {
+        let output = workspace
+            .run_command(&["replay", &format!("{index}.bundle"), "--public-key", key])
+            .expect_status(0);
+        let record = output.get_last_record();
+        assert_eq!(
+            (&record["computation"], &record["result"]),
+            (&json!(audit.get_computation(name)), &json!(hash_blob(result)))
+        );
+        assert!(
+            output.stderr.contains(&format!("Executions: {execution_count}.")),
+            "{}",
+            output.stderr
+        );
+    }
+    assert!(
+        workspace.read_file("0.bundle").len() < 1 << 20,
+        "one step's bundle omits its ancestors' inputs"
+    );
+    let other_key = "0".repeat(64);
+    workspace
+        .run_command(&["replay", "0.bundle", "--public-key", &other_key])
+        .expect_invalid_input(&[key]);
+    let mut bytes = workspace.read_file("1.bundle");
+    let middle_index = bytes.len() / 2;
+    bytes[middle_index] ^= 1;
+    workspace.write_file("1.bundle", bytes);
+    workspace
+        .run_command(&["replay", "1.bundle"])
+        .expect_invalid_input(&[&hash_blob(workspace.read_file("large"))]);
+    workspace.run_command(&["replay", "graph.jsonl"]).expect_invalid_input(&["not a bundle"]);
+}
+
+#[test]
+fn receipt_shows_only_published_results_and_every_node_has_the_key() {
+    let audit = Audit::start();
+    let mut graph = create_graph();
+    graph.add_step("broken", "exit 5", &[]);
+    audit.run_graph(&graph).expect_status(1);
+    let [total, inner, broken] =
+        ["total", "inner", "broken"].map(|name| audit.get_computation(name));
+    assert_eq!(audit.list_fields(&["lookup", &inner], &["status"]), json!([["not_found"]]));
+    let envelope = audit.run_command(&["receipt", &total]).expect_status(0).get_last_record();
+    let (receipt, key) =
+        hashfold_audit::Receipt::from_envelope(&serde_json::from_value(envelope).unwrap()).unwrap();
+    let expected = json!([[receipt.result.hash], [receipt.arguments[1].hash]]);
+    assert_eq!(audit.list_fields(&["lookup", &total, &inner], &["result"]), expected);
+    for index in 0..3 {
+        let record = audit.cluster.run_on_node(index, &["receipt-key"]).get_last_record();
+        assert_eq!(record["public_key"], key.to_string());
+    }
+    audit.run_command(&["receipt", &broken]).expect_status(1);
+    audit.run_command(&["export", &broken, "-o", "bundle"]).expect_status(1);
+    audit.cluster.run_command(&["export", &total, "-o", "bundle"]).expect_status(2);
+    assert!(!audit.cluster.workspace.get_path("bundle").exists());
+}
+
+#[test]
+fn provenance_finds_sources_uses_and_first_differences() {
+    let audit = Audit::start();
+    let first_job =
+        audit.run_graph(&create_graph()).expect_status(0).get_last_record()["job"].clone();
+    let [module, large] =
+        [get_module_path("toolbox").into(), audit.cluster.workspace.get_path("large")]
+            .map(|path: std::path::PathBuf| hash_blob(std::fs::read(path).unwrap()));
+    let sources =
+        audit.list_fields(&["sources", &audit.get_computation("total")], &["hash", "argument"]);
+    let expected = [
+        json!([module, "procedure"]),
+        json!([hash_blob("100"), "/in/0"]),
+        json!([hash_blob("3"), "/in/1"]),
+        json!([large, "/in/0"]),
+    ];
+    let sources = sources.as_array().unwrap();
+    assert!(
+        sources.len() == 4 && expected.iter().all(|source| sources.contains(source)),
+        "{sources:?}"
+    );
+
+    let list_uses = |text| audit.list_fields(&["uses", &hash_blob(text)], &["job", "name"]);
+    assert_eq!(list_uses("100"), json!([[first_job, "total"], [first_job, "whole"]]));
+    assert_eq!(list_uses("20"), json!([[first_job, "whole"]]), "total selects another entry");
+    assert_eq!(list_uses("unused"), json!([]));
+
+    audit.cluster.workspace.write_file("large", "changed");
+    let mut graph = create_graph();
+    graph.set_key("args", ["sum", "1"]).add_step("new", "echo", &[]);
+    let second_job = audit.run_graph(&graph).expect_status(0).get_last_record()["job"].clone();
+    let jobs = [&first_job, &second_job].map(|job| job.as_str().unwrap());
+    let expected = json!([["size", ["/in/0"]], ["whole", ["args"]], ["new", ["added"]]]);
+    assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[1]], &["name", "causes"]), expected);
+    assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[0]], &["name"]), json!([]));
+}
