@@ -60,7 +60,7 @@ impl BroadcastTrees {
         }
         let known_index = tree.iter().position(|vertex| vertex.node == reader);
         let mut index = known_index.unwrap_or_else(|| {
-            let sibling_delay = (size_bytes.div_ceil(CHUNK_BYTES) / 2).min(1 << 20) as u32;
+            let sibling_delay = (size_bytes.saturating_sub(1) / CHUNK_BYTES).min(1 << 20) as u32;
             let get_delay =
                 |parent: &Vertex| parent.delay + 1 + u32::from(parent.child_count) * sibling_delay;
             let parent = loop {
