@@ -66,6 +66,8 @@ struct StepState {
     unsettled_input_count: u32,
     /// How often the step's value, or a value that it awaited, was found missing.
     loss_count: u8,
+    /// How often an attempt at the step missed any object.
+    miss_count: u8,
     move_count: u8,
     is_output: bool,
     is_settled: bool,

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// How long a worker that failed a call receives no steps, if there are others.
 const QUARANTINE: Duration = Duration::from_secs(2);
+/// A nested run may blame an input for the loss of an awaited value, so the blame has a limit.
+const MAX_EXPLAINED_MISS_COUNT: u8 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Demand {
@@ -119,8 +121,9 @@ impl Progress {
         if !is_intermediate {
             self.missing_objects.insert(missing.object);
         }
-        if !is_explained {
-            let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step as usize];
+        state.miss_count = state.miss_count.saturating_add(1);
+        if !is_explained || state.miss_count > MAX_EXPLAINED_MISS_COUNT {
             state.loss_count = state.loss_count.saturating_add(1);
         }
     }
