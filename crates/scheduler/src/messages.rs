@@ -100,6 +100,8 @@ pub struct AssignedStep {
     pub consumers: NodeList,
     /// Whether one of `consumers` reads the bytes.
     pub pushes_bytes: bool,
+    /// The value will be returned to the client, so it must become durable.
+    pub is_returned: bool,
     pub mode: ExecutionMode,
 }
 
@@ -126,6 +128,8 @@ pub struct FinishedStep {
     /// The node that executed the step, which is not the reporter after a memo hit.
     pub executor: NodeIndex,
     pub was_executed: bool,
+    /// Three nodes have synced the value.
+    pub is_durable: bool,
     pub charges: SmallVec<[Charge; 1]>,
     pub diagnostic: String,
 }

@@ -4,10 +4,12 @@ use super::execution::{Continuation, TailCall};
 use super::{State, Task};
 use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
+use futures::future::join_all;
 use hashfold_model::{
-    Evidence, Handle, Hash, JobId, Kind, NodeIndex, NodeList, Origin, Outcome, StepRecord, Usage,
-    rules,
+    Evidence, Handle, Hash, JobId, Kind, NodeIndex, NodeList, Origin, Outcome, StepRecord,
+    TenantId, Usage, rules,
 };
+use hashfold_replication::Location;
 use hashfold_scheduler::{
     Charge, ExecutionMode, FinishedStep, Placement, Report, RunId, StepReport, StepResult, Ticket,
 };
@@ -20,12 +22,15 @@ const BATCHING_DELAY_PER_NODE: Duration = Duration::from_micros(400);
 const MINIMUM_BATCHING_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const SMALL_OUTPUT_BYTES: u64 = 16 << 10;
 const REPORT_ATTEMPT_COUNT: usize = 3;
 
 pub(super) struct CompletedStep {
     ticket: Ticket,
     job: JobId,
     mode: ExecutionMode,
+    /// The tenant that the value will be returned to.
+    recipient: Option<TenantId>,
     /// Set for a described step whose resolved key is its computation hash.
     origin: Option<Origin>,
     computation: Option<Hash>,
@@ -65,6 +70,7 @@ impl CompletedStep {
             ticket: task.ticket,
             job: context.job,
             mode: task.mode,
+            recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin { tenant: context.tenant, job: context.job }),
             computation: task.computation,
             key: continuation.key,
@@ -76,6 +82,7 @@ impl CompletedStep {
                 holders,
                 executor,
                 was_executed: !continuation.tail_calls.is_empty(),
+                is_durable: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },
@@ -188,13 +195,40 @@ impl Node {
         }
     }
 
+    /// Saves the coordinator a round of syncs after the report. A large output would delay the
+    /// batch, so it is left to the coordinator. Returns the indexes of the steps that are durable.
+    async fn persist_small_outputs(&self, steps: &[CompletedStep]) -> Vec<usize> {
+        let mut batches: BTreeMap<TenantId, (Vec<usize>, Vec<Location>)> = BTreeMap::new();
+        for (index, step) in steps.iter().enumerate() {
+            if let (Some(tenant), Outcome::Value(handle)) = (step.recipient, step.finished.outcome)
+                && handle.kind == Kind::Blob
+                && handle.size <= SMALL_OUTPUT_BYTES
+                && step.finished.holders[..] == [self.index]
+            {
+                let (indexes, locations) = batches.entry(tenant).or_default();
+                indexes.push(index);
+                locations.push(Location { handle, holders: step.finished.holders.clone() });
+            }
+        }
+        let persist_batch = |(tenant, (indexes, locations)): (_, (Vec<usize>, _))| async move {
+            let results = self.replication.persist_objects(tenant, locations).await;
+            indexes
+                .into_iter()
+                .zip(results)
+                .filter_map(|(index, result)| result.ok().map(|()| index))
+        };
+        join_all(batches.into_iter().map(persist_batch)).await.into_iter().flatten().collect()
+    }
+
     async fn record_batch(&self, mut steps: Vec<CompletedStep>) -> Vec<(RunId, StepReport)> {
         let create_execution_records = || {
             let mut records = Vec::with_capacity(steps.len());
             steps.iter().for_each(|step| step.append_execution_records(self.index, &mut records));
             records
         };
-        let mut records = self.write_records(create_execution_records).await.into_iter();
+        let (records, durable_indexes) = tokio::join!(biased; self.write_records(create_execution_records), self.persist_small_outputs(&steps));
+        durable_indexes.into_iter().for_each(|index| steps[index].finished.is_durable = true);
+        let mut records = records.into_iter();
         let mut conflicts: Vec<bool> =
             steps.iter_mut().map(|s| s.add_charges(&mut records)).collect();
 

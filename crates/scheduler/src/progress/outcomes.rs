@@ -185,6 +185,7 @@ impl Progress {
             Some(_) => {}
             None => {
                 (state.key_prefix, state.executor) = (key_prefix, Some(executor));
+                state.is_persisted = finished.is_durable;
                 let own_charge = finished.charges.iter().find(|c| c.key_prefix == key_prefix);
                 let has_demands = self.graph.iterate_demands(step).next().is_some();
                 if let Some(charge) = own_charge.filter(|_| has_demands) {
@@ -216,7 +217,7 @@ impl Progress {
         let state = &mut self.steps[step as usize];
         let is_confirmed = expected_prefix == Some(state.key_prefix);
         if !is_confirmed {
-            (state.value, state.failure) = (None, None);
+            (state.value, state.failure, state.is_persisted) = (None, None, false);
             self.needs_replanning = true;
         }
         is_confirmed
@@ -499,6 +500,7 @@ mod tests {
                 let key_prefix = progress.compute_resolved_key(second).unwrap().get_prefix();
                 let charge = Charge { key_prefix, procedure_prefix: 0, usage: Usage::default() };
                 let finished = FinishedStep {
+                    is_durable: false,
                     key_prefix,
                     outcome,
                     holders: smallvec![0],

@@ -264,6 +264,7 @@ impl AssignmentBuilder {
             limits.push(graph.get_limits(step));
         }
         let (consumers, pushes_bytes) = list_remote_consumers(progress, step, node);
+        let state = &progress.steps[step as usize];
         let has_demands = graph.iterate_demands(step).next().is_some();
         steps.push(AssignedStep {
             step,
@@ -274,6 +275,7 @@ impl AssignmentBuilder {
             computation: has_demands.then(|| progress.hashes[step as usize]),
             consumers,
             pushes_bytes,
+            is_returned: progress.context.depth == 0 && state.is_output && !state.is_settled,
             mode: progress.choose_mode(step),
         });
     }

@@ -49,6 +49,7 @@ pub struct Task<R, C> {
     pub limits: Limits,
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,
+    pub is_returned: bool,
     /// The resolved key was not looked up, so the execution should stop early if it is long.
     pub is_speculative: bool,
     pub continuation: Option<Box<C>>,
@@ -105,6 +106,7 @@ struct QueuedStep<C> {
     computation: Option<Hash>,
     consumers: NodeList,
     pushes_bytes: bool,
+    is_returned: bool,
     mode: ExecutionMode,
     rank: u32,
     stage: Stage,
@@ -376,6 +378,7 @@ impl<C> QueuedStep<C> {
             computation,
             consumers,
             pushes_bytes,
+            is_returned: assigned.is_returned,
             mode,
             rank,
             stage: Stage::AwaitingArguments,

@@ -339,6 +339,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             limits: queued.limits,
             computation: queued.computation,
             mode: queued.mode,
+            is_returned: queued.is_returned,
             is_speculative: queued.needs_lookup,
             continuation: queued.continuation.take(),
         })
