@@ -158,9 +158,8 @@ fn provenance_finds_sources_uses_and_first_differences() {
     let audit = Audit::start();
     let first_job =
         audit.run_graph(&create_graph()).expect_status(0).get_last_record()["job"].clone();
-    let [module, large] =
-        [get_module_path("toolbox").into(), audit.cluster.workspace.get_path("large")]
-            .map(|path: std::path::PathBuf| hash_blob(std::fs::read(path).unwrap()));
+    let [module, large] = [get_module_path("toolbox"), audit.cluster.workspace.get_path("large")]
+        .map(|path| hash_blob(std::fs::read(path).unwrap()));
     let sources =
         audit.list_fields(&["sources", &audit.get_computation("total")], &["hash", "argument"]);
     let expected = [
