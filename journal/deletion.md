@@ -27,8 +27,9 @@ finish the deletion, and a late repetition cannot revoke a later upload.
 - **Another tenant uploads the same bytes** between a holder's check and its removal. The holder marks
   its copy and then reads the record; the uploader writes its grant and, if the record shows a
   deletion, then stores the replicas again. One of them sees the other. A streamed blob cannot be
-  sent again, so if its uploader stalls for over 0.5 s at that point, the upload fails, and its grant
-  stays without bytes until the tenant deletes it.
+  sent again, so if its uploader stalls for over 0.5 s at that point, the upload fails. It then clears
+  the record's holders, so that a retry sends the bytes. A crash just before that leaves a grant
+  without bytes until the tenant deletes it.
 
 The first test on real processes found that small objects freed no space, because the store
 compacted only sealed segments. It now seals a mostly dead active segment.

@@ -6,7 +6,7 @@ use crate::{Unavailable, state::State};
 use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::{collections::BTreeSet, mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, sync::Arc};
 
 /// Concurrent writers of different placements stop overriding each other after this many rounds.
 const MAX_WRITE_ROUND_COUNT: usize = 4;
@@ -134,7 +134,7 @@ impl State {
         create_offer: impl Fn(usize) -> Offer,
     ) -> Result<(), Unavailable> {
         let mut offsets: Vec<usize> = (0..records.len()).collect();
-        let mut deleted_offsets = BTreeSet::new();
+        let mut deleted_records = BTreeMap::new();
         for _ in 0..MAX_WRITE_ROUND_COUNT {
             if records.is_empty() {
                 break;
@@ -142,18 +142,34 @@ impl State {
             let merged_records = self.write_records(records.clone()).await?;
             let written = take(&mut records).into_iter().zip(take(&mut offsets));
             for (((hash, mut record), offset), merged) in written.zip(merged_records) {
-                if merged.grants.iter().any(|grant| grant.epoch > 0) {
-                    deleted_offsets.insert(offset);
-                }
                 if record.override_merged(&merged) {
                     records.push((hash, record));
                     offsets.push(offset);
                 }
+                if merged.grants.iter().any(|grant| grant.epoch > 0) {
+                    deleted_records.insert(offset, (hash, merged));
+                }
             }
         }
-        let offers: Arc<[Offer]> = deleted_offsets.into_iter().map(create_offer).collect();
-        let is_stored = offers.is_empty() || self.replicate_objects(offers).await.is_complete();
-        is_stored.then_some(()).ok_or(Unavailable)
+        if deleted_records.is_empty() {
+            return Ok(());
+        }
+        let offers = deleted_records.keys().copied().map(create_offer).collect();
+        let acknowledgements = self.replicate_objects(offers).await;
+        // A record without holders makes the client's retry send the bytes again.
+        let mut lost_records = Vec::new();
+        for (index, (hash, mut record)) in deleted_records.into_values().enumerate() {
+            if acknowledgements.get_holders(index).is_none() {
+                record.placement.generation = record.placement.generation.saturating_add(1);
+                record.placement.holders.clear();
+                lost_records.push((hash, record));
+            }
+        }
+        if lost_records.is_empty() {
+            Ok(())
+        } else {
+            self.write_records(lost_records).await.and(Err(Unavailable))
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 use super::cluster::*;
-use crate::{DeletionStatus, LocateError, QuotaExceeded};
+use crate::objects::{ObjectRecord, Offer};
+use crate::{DeletionStatus, LocateError, QuotaExceeded, Unavailable};
 use hashfold_model::{Hash, Object, Set, TenantId};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -146,4 +147,32 @@ async fn stored_bytes_count_each_blob_once_and_enforce_a_quota() {
     assert_eq!(replication.reserve_storage(TENANT, 10_050, 100).await, Err(expected));
     delete_objects(&cluster, TENANT, &[&objects[0].0], false).await;
     assert_eq!(replication.reserve_storage(TENANT, 10_050, 100).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_whose_bytes_were_removed_names_no_holders() {
+    let cluster = TestCluster::start(5);
+    let (replication, blob) = (cluster.get_replication(0), create_blob(0, 2 << 20));
+    replication.store_objects(TENANT, 0, vec![blob.clone()]).await.unwrap();
+    let holders = cluster.list_object_holders(&get_hash(&blob));
+    delete_objects(&cluster, TENANT, &[&blob], false).await;
+
+    // The last step of a streamed upload that confirmed its replicas before the deletion.
+    let record =
+        ObjectRecord::new(blob.handle(), 0, holders.clone()).with_grant(OTHER_TENANT, false);
+    let create_offer = |_| Offer::from_nodes(blob.handle(), 0, holders.clone());
+    let result =
+        replication.state.write_object_records(vec![(get_hash(&blob), record)], create_offer).await;
+    assert_eq!(result, Err(Unavailable));
+    let hashes = [get_hash(&blob)];
+    assert_eq!(
+        replication.locate_objects(Some(OTHER_TENANT), &hashes).await,
+        [Ok(create_location(&blob, &[]))]
+    );
+
+    replication.store_objects(OTHER_TENANT, 0, vec![blob.clone()]).await.unwrap();
+    assert_eq!(
+        replication.locate_objects(Some(OTHER_TENANT), &hashes).await,
+        [Ok(create_location(&blob, &holders))]
+    );
 }
