@@ -10,15 +10,14 @@ cd "$copy"
 expect_violation() {
     local name=$1 promise=$2
     cargo build --quiet --profile simulation --package hashfold-simulation --target-dir target
-    target/simulation/hashfold-simulation --count 200 "${@:3}" >report.txt 2>/dev/null || true
+    target/simulation/hashfold-simulation --count 200 >report.txt 2>/dev/null || true
     local count
     count=$(grep --count "^seed [0-9]*: $promise:" report.txt) || true
     echo "$name: $count of 200 seeds report $promise; $(tail -n 1 report.txt | cut -d: -f1)"
     ((count > 0))
 }
 
-expect_violation no-sync Durability --ignore-syncs
-for mutant in no-comparison:Consistency no-verification:Integrity no-pack:Completion; do
+for mutant in no-sync:Durability no-comparison:Consistency no-verification:Integrity no-pack:Completion; do
     patch --quiet -p1 <"$mutants/${mutant%:*}.patch"
     expect_violation "${mutant%:*}" "${mutant#*:}"
     patch --quiet -p1 --reverse <"$mutants/${mutant%:*}.patch"

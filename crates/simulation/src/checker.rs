@@ -18,7 +18,7 @@ pub enum Promise {
     Integrity,
     /// P4: an accepted job finishes while a majority is up.
     Completion,
-    /// No node panics.
+    /// No node panics, and no failure raises a price.
     Invariant,
 }
 
@@ -126,6 +126,11 @@ impl Checker {
         let job = history.jobs.get_mut(&id).expect("the job was recorded before its submission");
         job.is_reported = true;
         let Job { tenant, workload, options, is_cancel_requested, .. } = job.clone();
+        let (price, max_price) = (report.status.totals.price, workload.max_price);
+        if price > max_price && history.corrupt_outputs.is_empty() {
+            let description = format!("job {id} costs {price}, and all its steps cost {max_price}");
+            history.report_violation(Promise::Invariant, description);
+        }
         if report.status.state == JobState::Cancelled && is_cancel_requested {
             return;
         }
@@ -212,6 +217,9 @@ impl History {
             }
             AnswerStatus::NotFound if matches!(query, Query::Run { .. }) => {
                 (Promise::Completion, "an output has no answer")
+            }
+            AnswerStatus::NotFound if query == Query::Verify => {
+                (Promise::Durability, "only returned results are verified")
             }
             AnswerStatus::NotFound if precedes_lookup(returned_at) => {
                 (Promise::Durability, "a result was returned before")

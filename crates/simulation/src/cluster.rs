@@ -32,6 +32,7 @@ pub struct Settings {
     checkpoint_interval_bytes: u64,
     max_direct_member_count: usize,
     check_rate: f64,
+    failure_domain_count: u32,
     repair_grace_period: Duration,
     ignores_syncs: bool,
 }
@@ -77,6 +78,7 @@ impl Settings {
             ]),
             max_direct_member_count: random.choose_value([3, 24, tuning.max_direct_member_count]),
             check_rate: random.choose_value([0.0, 0.01, 0.5]),
+            failure_domain_count: random.choose_value([0, 0, 2, 3]),
             repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
             ignores_syncs: options.ignores_syncs,
         }
@@ -135,7 +137,8 @@ impl Cluster {
             address: format!("host-{index}:1"),
             endpoint: format!("http://host-{index}:2"),
             slot_count: 1 + index % 3,
-            failure_domain: String::new(),
+            failure_domain: (index.checked_rem(settings.failure_domain_count))
+                .map_or_else(String::new, |rack| format!("rack-{rack}")),
         };
         let peers = (0..settings.founder_count).map(|peer| (peer, format!("host-{peer}:1")));
         let bootstrap = Bootstrap { tenant_name: "first".into(), admin_token_hash: hash_token("") };

@@ -80,6 +80,16 @@ enum Damage {
     Latent,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Disability {
+    Deaf,
+    Mute,
+    Isolated,
+    FullDisk,
+    HungDisk,
+    FailingDisk,
+}
+
 pub struct FaultInjector {
     cluster: Arc<Cluster>,
     operator: Client,
@@ -357,22 +367,25 @@ impl FaultInjector {
         nodes.filter(|node| node.store().get_usage().durable_count > 0).count()
     }
 
-    /// Blocks one direction or both of all the links of a node, which keeps running.
-    fn cut_off_node(&mut self, index: NodeIndex) {
-        let (is_deaf, is_mute) =
-            self.random.choose_value([(true, false), (false, true), (true, true)]);
-        tracing::info!(index, is_deaf, is_mute, "cutting off a node");
-        for other in self.cluster.list_machines() {
-            if is_deaf {
-                self.cluster.network.block_link(other, index);
-            }
-            if is_mute {
-                self.cluster.network.block_link(index, other);
-            }
+    /// Makes a node useless for good, although it keeps running.
+    fn disable_node(&mut self, index: NodeIndex) {
+        use Disability::*;
+        let disability =
+            self.random.choose_value([Deaf, Mute, Isolated, FullDisk, HungDisk, FailingDisk]);
+        tracing::info!(index, ?disability, "disabling a node");
+        let (network, disk) = (&self.cluster.network, self.cluster.get_disk(index));
+        let others = self.cluster.list_machines().into_iter();
+        match disability {
+            Deaf => others.for_each(|other| network.block_link(other, index)),
+            Mute => others.for_each(|other| network.block_link(index, other)),
+            Isolated => network.isolate_node(index),
+            FullDisk => disk.set_capacity(Some(0)),
+            HungDisk => disk.set_sync_latency(Duration::from_secs(1_000_000)),
+            FailingDisk => disk.fail_next_syncs(u32::MAX),
         }
     }
 
-    /// Destroys or cuts off a minority at one instant, and heals the rest. Returns the number of
+    /// Destroys or disables a minority at one instant, and heals the rest. Returns the number of
     /// nodes whose data is lost and not yet replaced.
     pub async fn lose_minority(&mut self) -> usize {
         let voters = self.cluster.find_most_current_node().map(|node| node.control().get_voters());
@@ -405,13 +418,13 @@ impl FaultInjector {
         if self.random.draw_bool(0.3) {
             self.cluster.stop_nodes(&self.cluster.list_machines(), StopKind::PowerLoss).await;
         }
-        let is_destroyed = self.random.draw_bool(0.75);
+        let is_destroyed = self.random.draw_bool(0.7);
         if is_destroyed {
             self.cluster.destroy_machines(&lost, kind).await;
         }
         self.heal_machines().await;
         if !is_destroyed {
-            lost.iter().for_each(|index| self.cut_off_node(*index));
+            lost.iter().for_each(|index| self.disable_node(*index));
         }
         failed.len()
     }

@@ -29,9 +29,12 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     }
     let max_step_count = 100.max(2 * u64::from(cluster.settings.founder_count));
     let max_interval_ms = random.choose_value([50, 1000, 4000]);
-    let clients = start_clients(&cluster, max_step_count, max_interval_ms, &mut random);
+    let length_factor = if random.draw_bool(0.05) { 4 } else { 1 };
+    let operation_count = OPERATIONS_PER_CLIENT * length_factor;
+    let clients =
+        start_clients(&cluster, operation_count, max_step_count, max_interval_ms, &mut random);
     let mut injector = FaultInjector::new(cluster.clone(), Random::new(random.draw_seed()));
-    for _ in 0..random.draw_count(0..MAX_FAULT_COUNT) {
+    for _ in 0..random.draw_count(0..MAX_FAULT_COUNT * length_factor) {
         sleep(random.draw_duration(max_interval_ms)).await;
         injector.inject_random_fault().await;
     }
@@ -71,6 +74,7 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
 
 fn start_clients(
     cluster: &Arc<Cluster>,
+    operation_count: usize,
     max_step_count: u64,
     max_interval_ms: u64,
     random: &mut Random,
@@ -81,7 +85,7 @@ fn start_clients(
         let mut client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
         let mut random = Random::new(random.draw_seed());
         tasks.spawn(async move {
-            for _ in 0..OPERATIONS_PER_CLIENT {
+            for _ in 0..operation_count {
                 if let Err(error) = client.perform_operation(&shape_seeds, max_step_count).await {
                     tracing::info!(error, "an operation failed");
                 }

@@ -20,6 +20,8 @@ pub struct Workload {
     pub graph: Graph,
     pub inputs: Vec<Object>,
     pub steps: Vec<ExpectedStep>,
+    /// The price of executing every step once.
+    pub max_price: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -175,12 +177,12 @@ impl Workload {
             generator.add_step(module, format!("step-{index}"), is_output);
         }
         let (graph, _) = generator.builder.finish();
-        let steps = evaluate_steps(&graph, &generator.inputs);
-        Self { graph, inputs: generator.inputs, steps }
+        let (steps, max_price) = evaluate_steps(&graph, &generator.inputs);
+        Self { graph, inputs: generator.inputs, steps, max_price }
     }
 }
 
-fn evaluate_steps(graph: &Graph, inputs: &[Object]) -> Vec<ExpectedStep> {
+fn evaluate_steps(graph: &Graph, inputs: &[Object]) -> (Vec<ExpectedStep>, u64) {
     let mut objects = Objects::default();
     for input in inputs {
         objects.insert_object(input.clone());
@@ -193,5 +195,6 @@ fn evaluate_steps(graph: &Graph, inputs: &[Object]) -> Vec<ExpectedStep> {
         result: evaluator.evaluate_thunk(computation).result.ok(),
         is_corruptible: matches!(graph.get_operation(step), Operation::Apply(call) if call.args[0] == COMBINE),
     };
-    (0..).zip(hashes).map(evaluate_step).collect()
+    let steps = (0..).zip(hashes).map(evaluate_step).collect();
+    (steps, evaluator.statistics().price)
 }

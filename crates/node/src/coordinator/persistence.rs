@@ -107,9 +107,15 @@ impl RunDriver {
         *self.persistence.call_counts.entry(holder).or_default() += 1;
         let values = steps.iter().filter_map(|step| self.progress.find_value(*step).cloned());
         let request = Persist { tenant: self.progress.context().tenant, values: values.collect() };
-        let transport = self.node.transport.clone();
+        let (transport, mut view) = (self.node.transport.clone(), self.node.view.clone());
         self.spawn_event(async move {
-            let reply = transport.call(holder, request, PERSIST_TIMEOUT).await.ok();
+            // A node whose disk hangs still answers pings, but the control log marks it down.
+            let failure = async { drop(view.wait_for(|view| !view.is_up(holder)).await) };
+            let reply = tokio::select! {
+                biased;
+                reply = transport.call(holder, request, PERSIST_TIMEOUT) => reply.ok(),
+                () = failure => None,
+            };
             let results = (reply.filter(|results| results.len() == steps.len()))
                 .unwrap_or_else(|| vec![Persistence::Unavailable; steps.len()]);
             if results.iter().all(|result| matches!(result, Persistence::Unavailable)) {

@@ -79,7 +79,9 @@ impl Progress {
         if self.steps[step as usize].is_charged {
             return;
         }
-        let key = self.compute_resolved_key(step).unwrap_or(self.hashes[step as usize]);
+        // The awaiting step's ledger could not match a provisional key with the resolved one.
+        let provisional_key = (self.context.depth == 0).then_some(self.hashes[step as usize]);
+        let Some(key) = self.compute_resolved_key(step).or(provisional_key) else { return };
         let module = self.graph.get_edges(step).first().and_then(|edge| self.find_hash(*edge));
         self.steps[step as usize].is_charged = true;
         self.ledger.add_charge(Charge {
