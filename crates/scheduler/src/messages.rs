@@ -87,7 +87,7 @@ impl ExecutionMode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AssignedStep {
     pub step: StepIndex,
-    /// The position in depth-first order. A lower rank runs first.
+    /// A lower rank runs first.
     pub rank: u32,
     /// Indexes `Assignment::operations`.
     pub operation: u32,
@@ -128,6 +128,8 @@ pub struct FinishedStep {
     /// The node that executed the step, which is not the reporter after a memo hit.
     pub executor: NodeIndex,
     pub was_executed: bool,
+    /// The time in a slot of the last attempt, or 0 after a memo hit.
+    pub duration_us: u64,
     /// Three nodes have synced the value.
     pub is_durable: bool,
     pub charges: SmallVec<[Charge; 1]>,

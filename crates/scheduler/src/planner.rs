@@ -7,7 +7,7 @@ use crate::{Placement, Topology, ValueId};
 use hashfold_model::{Graph, Map, NodeIndex, NodeList, Operation, StepIndex};
 use smallvec::SmallVec;
 
-const STEP_OVERHEAD_COST: u64 = 256 << 10;
+pub(crate) const STEP_OVERHEAD_COST: u64 = 256 << 10;
 /// Moving a byte between nodes costs this many times as much as processing it.
 const TRANSFER_COST_FACTOR: u64 = 8;
 /// The least weight of an input: the latency of a message.
@@ -45,7 +45,8 @@ pub(crate) struct Choice {
     pub node: NodeIndex,
     /// The input that has the most influence on the step's placement.
     pub anchor: Option<ValueId>,
-    pub anchor_bytes: u64,
+    /// The step costs far more than most, so it should not be left until the end.
+    pub is_large: bool,
 }
 
 struct Level {
@@ -100,6 +101,10 @@ impl<S: PlanningState> Planner<'_, S> {
             })
             .collect();
 
+        let weighted_total: f64 = costs.iter().map(|cost| (*cost as f64).powi(2)).sum();
+        // The mean is weighted by cost, so that many tiny steps do not make the others large.
+        let large_cost =
+            (1.5 * weighted_total / costs.iter().map(|cost| *cost as f64).sum::<f64>()) as u64;
         let mut affinities = Affinities::default();
         let mut choices = Vec::with_capacity(steps.len());
         for (step, cost) in steps.iter().zip(costs) {
@@ -110,8 +115,12 @@ impl<S: PlanningState> Planner<'_, S> {
             level.previous = worker;
             let node = self.workers[worker].node;
             estimates[*step as usize].node = Some(node);
-            let anchor_bytes = anchor.map_or(0, |(_, weight)| weight);
-            choices.push(Choice { node, anchor: anchor.map(|(value, _)| value), anchor_bytes });
+
+            choices.push(Choice {
+                node,
+                anchor: anchor.map(|(value, _)| value),
+                is_large: cost > large_cost,
+            });
         }
         choices
     }

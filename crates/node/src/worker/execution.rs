@@ -280,6 +280,7 @@ impl Node {
                     continuation,
                     (outcome, diagnostic),
                     (self.index, holders),
+                    executing,
                 );
                 state.complete_step(completed, is_local);
             }

@@ -49,11 +49,13 @@ impl CompletedStep {
         continuation: Continuation,
         (outcome, diagnostic): (Outcome, String),
         source: (NodeIndex, NodeList),
+        duration: Duration,
     ) -> Self {
         let usage = Some(continuation.usage);
         let mut completed = Self::from_known_outcome(task, continuation, outcome, source);
         (completed.usage, completed.finished.was_executed) = (usage, true);
         completed.finished.diagnostic = diagnostic;
+        completed.finished.duration_us = duration.as_micros() as u64 + 1;
         completed
     }
 
@@ -83,6 +85,7 @@ impl CompletedStep {
                 executor,
                 was_executed: !continuation.tail_calls.is_empty(),
                 is_durable: false,
+                duration_us: 0,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },

@@ -5,6 +5,7 @@
 //! computation hash was in the memo table. Only settled outcomes are recorded under computation
 //! hashes (I7) or published (I4).
 
+mod costs;
 mod outcomes;
 mod replanning;
 mod shipping;
@@ -58,7 +59,7 @@ struct StepState {
     executor: Option<NodeIndex>,
     worker: Option<NodeIndex>,
     anchor: Option<ValueId>,
-    anchor_bytes: u64,
+
     /// The step whose entry in `Progress::errors` prevents this one from having an outcome.
     cause: Option<StepIndex>,
     /// Demands without an available value. Valid while `worker` is set.
@@ -69,6 +70,9 @@ struct StepState {
     /// How often an attempt at the step missed any object.
     miss_count: u8,
     move_count: u8,
+    is_large: bool,
+    /// The step was given to a second worker after it had started.
+    is_copied: bool,
     is_output: bool,
     is_settled: bool,
     is_published: bool,
@@ -144,6 +148,8 @@ pub struct Progress {
     workers_to_contact: BTreeSet<NodeIndex>,
     needs_replanning: bool,
     plan_count: u32,
+    costs: costs::CostModel,
+    next_rebalancing: Duration,
 
     /// Outputs before this position in `outputs` are complete.
     output_cursor: usize,
@@ -199,6 +205,8 @@ impl Progress {
             workers_to_contact: BTreeSet::new(),
             needs_replanning: true,
             plan_count: 0,
+            costs: costs::CostModel::default(),
+            next_rebalancing: Duration::ZERO,
             output_cursor: 0,
             pending_check_count: 0,
             settled_count: 0,

@@ -147,6 +147,9 @@ impl Progress {
         if self.steps[step as usize].is_charged {
             self.ledger.rename_key(self.hashes[step as usize].get_prefix(), key_prefix);
         }
+        if finished.duration_us > 0 {
+            self.learn_duration(step, node, finished.duration_us);
+        }
         for charge in &finished.charges {
             self.ledger.add_charge(*charge);
         }
@@ -503,6 +506,7 @@ mod tests {
                 let charge = Charge { key_prefix, procedure_prefix: 0, usage: Usage::default() };
                 let finished = FinishedStep {
                     is_durable: false,
+                    duration_us: 0,
                     key_prefix,
                     outcome,
                     holders: smallvec![0],

@@ -181,7 +181,7 @@ impl Progress {
         let choices = planner.place_steps(&unassigned);
         for (step, choice) in unassigned.into_iter().zip(choices) {
             let state = &mut self.steps[step as usize];
-            (state.anchor, state.anchor_bytes) = (choice.anchor, choice.anchor_bytes);
+            (state.anchor, state.is_large) = (choice.anchor, choice.is_large);
             self.assign_step(step, choice.node, self.plan_count > 0);
         }
         self.plan_count += 1;

@@ -187,6 +187,11 @@ impl Progress {
         builder.assignment
     }
 
+    /// Large steps come first, and otherwise the order is depth first.
+    pub(super) fn get_priority_rank(&self, step: StepIndex) -> u32 {
+        self.topology.get_rank(step) | u32::from(!self.steps[step as usize].is_large) << 31
+    }
+
     fn choose_mode(&self, step: StepIndex) -> ExecutionMode {
         let state = &self.steps[step as usize];
         match state.check {
@@ -268,7 +273,7 @@ impl AssignmentBuilder {
         let has_demands = graph.iterate_demands(step).next().is_some();
         steps.push(AssignedStep {
             step,
-            rank: progress.topology.get_rank(step),
+            rank: progress.get_priority_rank(step),
             operation,
             limits: limits.len() as u32 - 1,
             edges: edges.into(),

@@ -7,168 +7,206 @@ use hashfold_model::{NodeIndex, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A move costs about two messages, so a shorter wait is left alone.
-const MINIMUM_WAIT_US: u64 = 4_000;
-/// A cautious estimate of a link, in bytes a microsecond.
-const LINK_BYTES_PER_US: u64 = 40;
-const MINIMUM_STRAGGLER_TIME: Duration = Duration::from_millis(400);
-/// A worker straggles when it finishes nothing for this many mean step times.
-const STRAGGLER_FACTOR: u64 = 3;
+/// A move costs about two messages, so a smaller gain is left alone.
+const MINIMUM_GAIN_US: f64 = 4_000.0;
+/// A cautious estimate of a link. Sending also costs the holder CPU time, so a step that takes
+/// less than its transfer is not worth moving.
+const LINK_BYTES_PER_US: f64 = 50.0;
+const MINIMUM_STRAGGLER_US: f64 = 400_000.0;
+/// A worker straggles when it finishes nothing for this many times its next step's prediction.
+const STRAGGLER_FACTOR: f64 = 3.0;
 /// A thief may itself be busy with another job, so steps could otherwise move forever.
-const MAX_MOVE_COUNT: u8 = 3;
+const MAX_MOVE_COUNT: u8 = 6;
+/// Rebalancing visits every assigned step, and may take about a tenth of the coordinator's time.
+const INTERVAL_PER_STEP: Duration = Duration::from_nanos(500);
 
-struct Thief {
-    slot_count: u64,
-    step_us: u64,
-    /// The time until the work that it has taken is finished.
-    backlog_us: u64,
+/// A worker's ready steps, and the time that they will take.
+struct Backlog {
+    /// In the order in which they will run, each with its time on a node of average speed.
+    steps: Vec<(StepIndex, f64)>,
+    slot_count: f64,
+    slowdown: f64,
+    remaining_us: f64,
+    /// This many of `steps` have probably started.
+    started_count: usize,
+    is_idle: bool,
+    is_straggler: bool,
 }
 
-struct Victim {
-    node: NodeIndex,
-    /// The time that one more queued step adds to `wait_us`.
-    interval_us: u64,
-    wait_us: u64,
-    movable_count: u32,
-    is_straggler: bool,
+impl Backlog {
+    /// When a further step that takes `step_us` at average speed would finish here.
+    fn predict_finish_us(&self, step_us: f64) -> f64 {
+        self.remaining_us + step_us * self.slowdown
+    }
 }
 
 impl Progress {
     /// Corrects the plan with what the workers have measured.
     pub fn rebalance(&mut self) {
-        let (execution_count, executing_us) = (self.iterate_worker_totals())
-            .fold((0, 0), |sum, (_, t)| (sum.0 + t.execution_count, sum.1 + t.executing_us));
-        let mean_step_us = executing_us / execution_count.max(1);
         let capacities = self.list_usable_workers();
-        let mut victims: Vec<Victim> = capacities
-            .iter()
-            .filter_map(|worker| self.find_victim(*worker, mean_step_us))
-            .collect();
-        if victims.is_empty() {
+        let count_ready = |node| self.workers.get(&node).map_or(0, |worker| worker.ready_count);
+        // A worker with a few more steps than slots is about to be idle, since reports lag.
+        let has_thief = capacities.iter().any(|w| count_ready(w.node) <= 2 * w.slot_count);
+        let has_victim = self.workers.values().any(|worker| worker.ready_count > 0);
+        if !has_thief || !has_victim || self.now < self.next_rebalancing {
             return;
         }
-        let mut thieves: BTreeMap<NodeIndex, Thief> = (capacities.iter())
-            .filter_map(|worker| Some((worker.node, self.find_thief(*worker, mean_step_us)?)))
-            .collect();
-        victims.sort_by_key(|victim| std::cmp::Reverse(victim.wait_us));
+        let assigned_count: u32 = self.workers.values().map(|worker| worker.assigned_count).sum();
+        self.next_rebalancing = self.now + INTERVAL_PER_STEP * assigned_count;
+
+        let mut backlogs: BTreeMap<NodeIndex, Backlog> =
+            capacities.iter().map(|worker| (worker.node, self.measure_backlog(*worker))).collect();
+        let mut victims: Vec<NodeIndex> = backlogs.keys().copied().collect();
+        victims.retain(|node| backlogs[node].remaining_us > MINIMUM_GAIN_US);
+        victims.sort_by(|a, b| backlogs[b].remaining_us.total_cmp(&backlogs[a].remaining_us));
+        let mut idle_nodes: Vec<NodeIndex> = backlogs.keys().copied().collect();
+        idle_nodes.retain(|node| backlogs[node].is_idle);
         // Steps whose data a thief holds move first, since they cause no transfer.
-        for allows_transfer in [false, true] {
-            for victim in &mut victims {
-                if !thieves.is_empty() {
-                    self.steal_steps(victim, &mut thieves, allows_transfer);
-                }
+        for victim in &victims {
+            self.steal_steps(*victim, &mut backlogs, &mut Vec::new());
+        }
+        if !idle_nodes.is_empty() {
+            for victim in &victims {
+                self.steal_steps(*victim, &mut backlogs, &mut idle_nodes);
             }
         }
     }
 
-    fn estimate_step_us(&self, node: NodeIndex, mean_step_us: u64) -> u64 {
-        let totals = self.workers.get(&node).map(|worker| worker.get_totals()).unwrap_or_default();
-        ((totals.executing_us + mean_step_us) / (totals.execution_count + 1)).max(10)
-    }
-
-    fn find_thief(&self, capacity: WorkerCapacity, mean_step_us: u64) -> Option<Thief> {
-        let ready_count = self.workers.get(&capacity.node).map_or(0, |worker| worker.ready_count);
-        let slot_count = u64::from(capacity.slot_count);
-        let step_us = self.estimate_step_us(capacity.node, mean_step_us);
-        let backlog_us = u64::from(ready_count) * step_us / slot_count;
-        let is_idle =
-            ready_count < capacity.slot_count || mean_step_us > 0 && backlog_us < MINIMUM_WAIT_US;
-        is_idle.then_some(Thief { slot_count, step_us, backlog_us })
-    }
-
-    fn find_victim(&self, capacity: WorkerCapacity, mean_step_us: u64) -> Option<Victim> {
-        let WorkerCapacity { node, slot_count } = capacity;
-        let worker = self.workers.get(&node).filter(|worker| worker.ready_count > 0)?;
-        let status = worker.status.unwrap_or_default();
-        let stalled_time = self.now.saturating_sub(worker.last_progress);
-        let stalled_us = stalled_time.as_micros() as u64;
-        // Until a step has finished, a stall is the start-up cost that every worker pays.
-        let is_starting = mean_step_us == 0 && stalled_time < MINIMUM_STRAGGLER_TIME;
-        let is_straggler = self.context.depth == 0
-            && mean_step_us > 0
-            && status.suspended_count == 0
-            && stalled_time >= MINIMUM_STRAGGLER_TIME
-            && stalled_us >= STRAGGLER_FACTOR * mean_step_us;
-        let step_us = self.estimate_step_us(node, mean_step_us);
-        let queued_count = match status.suspended_count {
-            0 if status.queued_count > 0 && status.active_count == 0 => worker.ready_count,
-            0 => worker.ready_count.saturating_sub(slot_count),
-            _ => status.queued_count.min(worker.ready_count),
+    fn measure_backlog(&mut self, WorkerCapacity { node, slot_count }: WorkerCapacity) -> Backlog {
+        let mut backlog = Backlog {
+            steps: Vec::new(),
+            slot_count: f64::from(slot_count),
+            slowdown: self.costs.get_slowdown(node),
+            remaining_us: 0.0,
+            started_count: slot_count as usize,
+            is_idle: true,
+            is_straggler: false,
         };
-        let movable_count = if is_straggler { worker.ready_count } else { queued_count };
-        let is_slow_step = is_straggler || mean_step_us == 0;
-        let interval_us = if is_slow_step { stalled_us } else { step_us } / u64::from(slot_count);
-        let wait_us = interval_us * u64::from(movable_count) + stalled_us.min(step_us);
-        let wait_us = if is_straggler { wait_us.max(stalled_us) } else { wait_us };
-        (movable_count > 0 && wait_us > MINIMUM_WAIT_US && !is_starting).then_some(Victim {
-            node,
-            interval_us,
-            wait_us,
-            movable_count,
-            is_straggler,
-        })
+        let Some(worker) = self.workers.get_mut(&node).filter(|w| w.ready_count > 0) else {
+            return backlog;
+        };
+        worker.steps.retain(|step| self.steps[*step as usize].worker == Some(node));
+        let worker = &self.workers[&node];
+        let status = worker.status.unwrap_or_default();
+        let stalled_us = self.now.saturating_sub(worker.last_progress).as_micros() as f64;
+        // Until a step has finished, a short stall is the start-up cost that every worker pays.
+        let is_unmeasured = self.costs.is_empty() && stalled_us >= MINIMUM_STRAGGLER_US;
+        let predict = |step: &StepIndex| {
+            (*step, if is_unmeasured { stalled_us } else { self.predict_step_us(*step) })
+        };
+        let ready =
+            worker.steps.iter().filter(|s| self.steps[**s as usize].unknown_input_count == 0);
+        backlog.steps = ready.map(predict).collect();
+        backlog.steps.sort_by_key(|(step, _)| self.get_priority_rank(*step));
+        if status.suspended_count > 0 {
+            let waiting_count = backlog.steps.len().saturating_sub(status.queued_count as usize);
+            backlog.steps.drain(..waiting_count);
+            backlog.started_count = 0;
+        }
+
+        let first_step_us = backlog.steps.first().map_or(0.0, |(_, step_us)| *step_us);
+        backlog.is_straggler = self.context.depth == 0
+            && status.suspended_count == 0
+            && !self.costs.is_empty()
+            && stalled_us >= MINIMUM_STRAGGLER_US.max(STRAGGLER_FACTOR * first_step_us);
+        let total_us: f64 = backlog.steps.iter().map(|(_, step_us)| step_us).sum();
+        let elapsed_us = stalled_us.min(first_step_us * backlog.slowdown);
+        let parallelism = backlog.slot_count.min(backlog.steps.len().max(1) as f64);
+        backlog.remaining_us = total_us * backlog.slowdown / parallelism;
+        // What has taken this long is expected to take as long again.
+        backlog.remaining_us += if backlog.is_straggler { stalled_us } else { -elapsed_us };
+        backlog.is_idle = !backlog.is_straggler
+            && (backlog.steps.len() < slot_count as usize
+                || backlog.remaining_us < MINIMUM_GAIN_US);
+        backlog
     }
 
-    /// Takes ready steps from the end of the victim's order, which it would reach last.
+    /// Takes steps from the end of the victim's order, which it would reach last. They go to a
+    /// holder of their inputs or, at the cost of a transfer, to one of `idle_nodes`.
     fn steal_steps(
         &mut self,
-        victim: &mut Victim,
-        thieves: &mut BTreeMap<NodeIndex, Thief>,
-        allows_transfer: bool,
+        node: NodeIndex,
+        backlogs: &mut BTreeMap<NodeIndex, Backlog>,
+        idle_nodes: &mut Vec<NodeIndex>,
     ) {
-        let node = victim.node;
-        let mut steps = std::mem::take(&mut self.get_worker(node).steps);
-        steps.retain(|step| self.steps[*step as usize].worker == Some(node));
-        let mut previous_thief = None;
-        for step in steps.iter().rev().copied() {
-            let state = &self.steps[step as usize];
-            if victim.movable_count == 0 || victim.wait_us <= MINIMUM_WAIT_US {
-                break;
-            }
+        let mut victim = backlogs.remove(&node).expect("a victim has a backlog");
+        for position in (0..victim.steps.len()).rev() {
+            let (step, step_us) = victim.steps[position];
+            let (state, has_started) =
+                (&self.steps[step as usize], position < victim.started_count);
             // A straggling step may just be long, so it gets one copy.
-            let move_limit = if victim.is_straggler { 1 } else { MAX_MOVE_COUNT };
-            if state.worker != Some(node)
-                || state.unknown_input_count > 0
-                || state.move_count >= move_limit
-            {
+            let is_movable = if has_started {
+                victim.is_straggler && !state.is_copied
+            } else {
+                state.move_count < MAX_MOVE_COUNT
+            };
+            if victim.remaining_us <= MINIMUM_GAIN_US {
+                break;
+            } else if !is_movable || state.worker != Some(node) {
                 continue;
             }
-            let anchor = state.anchor.and_then(|value| self.find_placement(value));
-            let transfer_us = state.anchor_bytes / LINK_BYTES_PER_US;
-            let is_faster = |candidate: &NodeIndex, transfer_us: u64| {
-                let Some(thief) = thieves.get(candidate) else { return false };
-                let cost_us = thief.step_us.max(transfer_us) / thief.slot_count;
-                *candidate != node
-                    && !self.is_excluded(step, *candidate)
-                    && thief.backlog_us + cost_us + transfer_us < victim.wait_us
-            };
-            let holders = anchor.map_or(&[][..], |placement| &placement.holders);
-            let get_backlog = |candidate: &NodeIndex| thieves[candidate].backlog_us;
-            let choice = if allows_transfer {
-                let candidates = thieves.keys().copied().filter(|n| is_faster(n, transfer_us));
-                let previous = previous_thief.filter(|n| is_faster(n, transfer_us * 2));
-                let is_small = transfer_us < MINIMUM_WAIT_US;
-                previous.filter(|_| is_small).or_else(|| candidates.min_by_key(get_backlog))
-            } else {
-                let mut candidates = holders.iter().copied().filter(|n| is_faster(n, 0));
-                let previous = previous_thief.filter(|n| holders.contains(n) && is_faster(n, 0));
-                previous.or_else(|| candidates.next())
-            };
-            let Some(thief_node) = choice else {
-                if allows_transfer {
-                    break;
-                }
+            let Some((thief_node, transfer_us)) =
+                self.choose_thief(step, step_us, &victim, backlogs, idle_nodes)
+            else {
                 continue;
             };
-            let thief = thieves.get_mut(&thief_node).expect("the choice is a thief");
-            let paid_transfer_us = if allows_transfer { transfer_us } else { 0 };
-            thief.backlog_us += (thief.step_us / thief.slot_count).max(paid_transfer_us);
-            victim.wait_us = victim.wait_us.saturating_sub(victim.interval_us);
-            victim.movable_count -= 1;
-            previous_thief = Some(thief_node);
+            let thief = backlogs.get_mut(&thief_node).expect("a thief has a backlog");
+            thief.remaining_us += (step_us * thief.slowdown / thief.slot_count).max(transfer_us);
+            victim.remaining_us -= step_us * victim.slowdown / victim.slot_count;
+            self.steps[step as usize].is_copied |= has_started;
             self.move_with_dependents(step, node, thief_node);
         }
-        self.get_worker(node).steps = steps;
+        backlogs.insert(node, victim);
+    }
+
+    /// Returns the thief, and the time to bring it the step's inputs. An idle node that no longer
+    /// beats a victim is removed from `idle_nodes`, since later victims have shorter backlogs.
+    fn choose_thief(
+        &self,
+        step: StepIndex,
+        step_us: f64,
+        victim: &Backlog,
+        backlogs: &BTreeMap<NodeIndex, Backlog>,
+        idle_nodes: &mut Vec<NodeIndex>,
+    ) -> Option<(NodeIndex, f64)> {
+        let evaluate = |node: NodeIndex| {
+            let thief = backlogs.get(&node).filter(|thief| !thief.is_straggler)?;
+            // A busy node takes steps only from a much busier one, or they would bounce.
+            let margin_us = if thief.is_idle { 0.0 } else { victim.remaining_us / 4.0 };
+            let limit_us = victim.remaining_us - margin_us - MINIMUM_GAIN_US / 2.0;
+            let finish_us = thief.predict_finish_us(step_us);
+            if finish_us >= limit_us || self.is_excluded(step, node) {
+                return None;
+            }
+            let remote =
+                self.iterate_unshared_inputs(step).filter(|(p, _)| !p.holders.contains(&node));
+            let transfer_us =
+                remote.map(|(_, bytes)| bytes as f64).sum::<f64>() / LINK_BYTES_PER_US;
+            let is_worthwhile = victim.is_straggler
+                || transfer_us <= (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0);
+            (is_worthwhile && finish_us + transfer_us < limit_us).then_some((node, transfer_us))
+        };
+        if idle_nodes.is_empty() {
+            let (largest, _) =
+                self.iterate_unshared_inputs(step).max_by_key(|(_, bytes)| *bytes)?;
+            let thieves = largest.holders.iter().filter_map(|node| evaluate(*node));
+            return thieves.min_by(|a, b| {
+                backlogs[&a.0].remaining_us.total_cmp(&backlogs[&b.0].remaining_us)
+            });
+        }
+        // Long steps go to the idle nodes in turn. Short ones stay together, with their consumers.
+        let is_full = |node: &mut NodeIndex| {
+            backlogs.get(node).is_none_or(|thief| {
+                thief.remaining_us + MINIMUM_GAIN_US >= victim.remaining_us / 2.0
+                    && thief.remaining_us > 0.0
+            })
+        };
+        while idle_nodes.len() > 1 && idle_nodes.pop_if(is_full).is_some() {}
+        let choice = idle_nodes.iter().rev().take(3).find_map(|node| evaluate(*node));
+        if choice.is_some() && step_us > MINIMUM_GAIN_US {
+            idle_nodes.rotate_right(1);
+        }
+        choice
     }
 
     /// Moves `first`, and the steps on `from` that were placed there because of it.

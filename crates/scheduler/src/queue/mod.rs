@@ -17,6 +17,7 @@ use hashfold_model::{
     Edge, Hash, Limits, Map, NodeIndex, NodeList, Operation, Set, StepIndex, Value,
 };
 use smallvec::SmallVec;
+pub(crate) use stages::identify_procedure;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 

@@ -19,10 +19,10 @@ pub(super) struct RunEditor<'a, R, C> {
 }
 
 /// One module often implements several procedures, chosen by its first argument.
-fn identify_procedure(module: &Handle, operation: &Operation) -> u64 {
+pub(crate) fn identify_procedure(module: &Hash, operation: &Operation) -> u64 {
     let Operation::Apply(application) = operation else { return 0 };
     let bytes = application.args.first().into_iter().flat_map(|name| name.bytes().take(32));
-    bytes.fold(module.hash.get_prefix(), |hash, byte| hash.rotate_left(7) ^ u64::from(byte))
+    bytes.fold(module.get_prefix(), |hash, byte| hash.rotate_left(7) ^ u64::from(byte))
 }
 
 impl<R: Clone, C> Queue<R, C> {
@@ -71,7 +71,7 @@ impl<R: Clone, C> Queue<R, C> {
             if self.shared.long_procedures.len() >= MAX_REMEMBERED_PROCEDURE_COUNT {
                 self.shared.long_procedures.clear();
             }
-            self.shared.long_procedures.insert(identify_procedure(&module, &task.operation));
+            self.shared.long_procedures.insert(identify_procedure(&module.hash, &task.operation));
         }
         self.update_run(task.ticket.run, |editor| editor.begin_lookup(task.ticket.step));
     }
@@ -270,7 +270,9 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             }
         }
         let is_long = |module: Handle| {
-            self.shared.long_procedures.contains(&identify_procedure(&module, &queued.operation))
+            self.shared
+                .long_procedures
+                .contains(&identify_procedure(&module.hash, &queued.operation))
         };
         if queued.needs_lookup
             && (!is_local

@@ -1,0 +1,92 @@
+//! Predicts how long a step takes on a node, from the steps of the run that have finished.
+
+use super::Progress;
+use crate::planner::{PlanningState, STEP_OVERHEAD_COST};
+use crate::queue::identify_procedure;
+use crate::{Placement, ValueId};
+use hashfold_model::{Map, NodeIndex, Operation, StepIndex};
+
+/// A node's speed counts as average until it has executed for about this long.
+const SPEED_PRIOR_US: f64 = 20_000.0;
+
+#[derive(Clone, Copy, Default)]
+struct Ratio {
+    numerator: f64,
+    denominator: f64,
+}
+
+impl Ratio {
+    fn add_sample(&mut self, numerator: f64, denominator: f64) {
+        self.numerator += numerator;
+        self.denominator += denominator;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct CostModel {
+    /// Microseconds for each byte of input, by procedure.
+    procedures: Map<u64, Ratio>,
+    all_procedures: Ratio,
+    /// Measured over predicted time, by node.
+    slowdowns: Map<NodeIndex, Ratio>,
+}
+
+impl CostModel {
+    pub fn is_empty(&self) -> bool {
+        self.procedures.is_empty()
+    }
+
+    fn predict_us(&self, procedure: u64, bytes: f64) -> f64 {
+        let rate = self.procedures.get(&procedure).unwrap_or(&self.all_procedures);
+        bytes * rate.numerator / rate.denominator.max(1.0)
+    }
+
+    pub fn get_slowdown(&self, node: NodeIndex) -> f64 {
+        let ratio = self.slowdowns.get(&node).copied().unwrap_or_default();
+        (ratio.numerator + SPEED_PRIOR_US) / (ratio.denominator + SPEED_PRIOR_US)
+    }
+}
+
+impl Progress {
+    /// The available inputs that would have to move with `step`, each with the bytes that it reads.
+    pub(super) fn iterate_unshared_inputs(
+        &self,
+        step: StepIndex,
+    ) -> impl Iterator<Item = (&Placement, u64)> {
+        let operation = self.graph.get_operation(step);
+        self.graph.get_edges(step).iter().filter_map(move |edge| {
+            let value = ValueId::from_edge(*edge)?;
+            match operation {
+                Operation::SelectRange { length, .. } => {
+                    Some((self.find_placement(value)?, *length))
+                }
+                _ if !edge.is_readable() || self.topology.is_shared(value) => None,
+                _ => self.find_placement(value).map(|placement| (placement, placement.handle.size)),
+            }
+        })
+    }
+
+    fn describe_work(&self, step: StepIndex) -> (u64, f64) {
+        let module = self.graph.get_edges(step).first().and_then(|edge| self.find_hash(*edge));
+        let procedure =
+            identify_procedure(&module.unwrap_or_default(), self.graph.get_operation(step));
+        let input_bytes: f64 =
+            self.iterate_unshared_inputs(step).map(|(_, bytes)| bytes as f64).sum();
+        (procedure, input_bytes + STEP_OVERHEAD_COST as f64)
+    }
+
+    /// The time of `step` on a node of average speed.
+    pub(super) fn predict_step_us(&self, step: StepIndex) -> f64 {
+        let (procedure, bytes) = self.describe_work(step);
+        self.costs.predict_us(procedure, bytes)
+    }
+
+    pub(super) fn learn_duration(&mut self, step: StepIndex, node: NodeIndex, duration_us: u64) {
+        let ((procedure, bytes), duration_us) = (self.describe_work(step), duration_us as f64);
+        let costs = &mut self.costs;
+        costs.procedures.entry(procedure).or_default().add_sample(duration_us, bytes);
+        costs.all_procedures.add_sample(duration_us, bytes);
+        let predicted_us = costs.predict_us(procedure, bytes);
+        costs.slowdowns.entry(node).or_default().add_sample(duration_us, predicted_us);
+    }
+}
