@@ -21,7 +21,8 @@ corruption of the second execution.
 The first run's logs were not kept, so its cause is inferred from the code. A new coordinator that
 restores a step's record before its demands' values are known charged it under the computation hash,
 and again under the resolved key when a worker reported it. A unit test reproduced the double
-charge; `Ledger::rename_key` fixes it.
+charge. Renaming the ledger's key fixed that case; the simulation later found others, so such a step
+is now not charged (`simulation.md`).
 
 With the default memory cache (an eighth of the machine), a node had grown to 1.1 GB after 2.6
 million steps. With a 128 MiB cache, in the second run, nodes stayed between 530 and 670 MB.

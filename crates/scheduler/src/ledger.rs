@@ -54,13 +54,6 @@ impl Ledger {
         }
     }
 
-    /// Treats a charge under `old_prefix`, if there is one, as the charge of `new_prefix`.
-    pub fn rename_key(&mut self, old_prefix: u64, new_prefix: u64) {
-        if !self.keys.contains(&new_prefix) && self.keys.remove(&old_prefix) {
-            self.keys.insert(new_prefix);
-        }
-    }
-
     pub fn execution_count(&self) -> u64 {
         self.keys.len() as u64
     }

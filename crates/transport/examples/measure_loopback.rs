@@ -8,6 +8,10 @@ use hashfold_transport::{Lane, Rpc, Tasks, Transport};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
+/// As in the product. The system allocator maps and unmaps every large buffer.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Serialize, Deserialize)]
 struct Put<const IS_BULK: bool>(Bytes);
 

@@ -79,9 +79,8 @@ impl Progress {
         if self.steps[step as usize].is_charged {
             return;
         }
-        // The awaiting step's ledger could not match a provisional key with the resolved one.
-        let provisional_key = (self.context.depth == 0).then_some(self.hashes[step as usize]);
-        let Some(key) = self.compute_resolved_key(step).or(provisional_key) else { return };
+        // Under any other key, a step with the same resolved key would be charged again.
+        let Some(key) = self.compute_resolved_key(step) else { return };
         let module = self.graph.get_edges(step).first().and_then(|edge| self.find_hash(*edge));
         self.steps[step as usize].is_charged = true;
         self.ledger.add_charge(Charge {
@@ -144,9 +143,6 @@ impl Progress {
 
     fn handle_finished_step(&mut self, node: NodeIndex, step: StepIndex, finished: FinishedStep) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
-        if self.steps[step as usize].is_charged {
-            self.ledger.rename_key(self.hashes[step as usize].get_prefix(), key_prefix);
-        }
         if finished.duration_us > 0 {
             self.learn_duration(step, node, finished.duration_us);
         }
