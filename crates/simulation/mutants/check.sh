@@ -9,7 +9,7 @@ cd "$copy"
 
 expect_violation() {
     local name=$1 promise=$2
-    cargo build --quiet --profile simulation --package hashfold-simulation --target-dir target
+    RUSTFLAGS=--allow=warnings cargo build --quiet --profile simulation --package hashfold-simulation --target-dir target
     target/simulation/hashfold-simulation --count 200 >report.txt 2>/dev/null || true
     local count
     count=$(grep --count "^seed [0-9]*: $promise:" report.txt) || true

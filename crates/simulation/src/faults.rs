@@ -16,7 +16,7 @@ use hashfold_transport::simulated::Conditions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const MAX_DAMAGED_NODE_COUNT: usize = 2;
 const MIN_VOTER_COUNT: usize = 5;
@@ -88,6 +88,13 @@ enum Disability {
     FullDisk,
     HungDisk,
     FailingDisk,
+}
+
+pub struct Loss {
+    /// The nodes whose data is lost and not yet replaced.
+    pub failure_count: usize,
+    /// By when the control log marks them down. A hung disk takes longer than silence.
+    pub detected_at: Instant,
 }
 
 pub struct FaultInjector {
@@ -385,9 +392,8 @@ impl FaultInjector {
         }
     }
 
-    /// Destroys or disables a minority at one instant, and heals the rest. Returns the number of
-    /// nodes whose data is lost and not yet replaced.
-    pub async fn lose_minority(&mut self) -> usize {
+    /// Destroys or disables a minority at one instant, and heals the rest.
+    pub async fn lose_minority(&mut self) -> Loss {
         let voters = self.cluster.find_most_current_node().map(|node| node.control().get_voters());
         let is_restored = |index: NodeIndex, damage: Damage| {
             let Damage::Wiped { incarnation } = damage else { return false };
@@ -411,7 +417,7 @@ impl FaultInjector {
         lost.retain(|index| !self.damaged_nodes.contains_key(index) || self.random.draw_bool(0.5));
         failed.extend(self.damaged_nodes.keys());
 
-        let kind = self.draw_stop_kind();
+        let (kind, lost_at) = (self.draw_stop_kind(), Instant::now());
         self.cluster.network.heal();
         let max_delay = self.random.draw_duration(16);
         self.cluster.network.set_conditions(Conditions { max_delay, ..Conditions::default() });
@@ -426,7 +432,8 @@ impl FaultInjector {
         if !is_destroyed {
             lost.iter().for_each(|index| self.disable_node(*index));
         }
-        failed.len()
+        let detection_time = Duration::from_secs(if is_destroyed { 2 } else { 12 });
+        Loss { failure_count: failed.len(), detected_at: lost_at + detection_time }
     }
 }
 

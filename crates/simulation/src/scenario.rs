@@ -3,7 +3,7 @@
 use crate::checker::{Job, Promise};
 use crate::client::Client;
 use crate::cluster::{Cluster, wait_until};
-use crate::faults::{FaultInjector, RECOVERY_TIMEOUT};
+use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
 use crate::random::Random;
 use crate::workload::Workload;
 use hashfold_control::Command;
@@ -12,15 +12,13 @@ use hashfold_node::{AnswerStatus, JobStatus, Node};
 use hashfold_transport::Tasks;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const CLIENT_COUNT: usize = 3;
 const OPERATIONS_PER_CLIENT: usize = 16;
 const MAX_FAULT_COUNT: usize = 16;
 /// How long a client retries one operation while faults are injected.
 const CLIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time in which the control log marks a silent node down.
-const DETECTION_TIME: Duration = Duration::from_secs(2);
 
 pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     let mut auditor = Client::new(cluster.clone(), random.draw_seed(), RECOVERY_TIMEOUT);
@@ -50,9 +48,8 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     {
         cluster.checker.update_job(entry.id, |job| job.is_accepted |= entry.coverage.is_some());
     }
-    let lost_at = Instant::now();
-    let failure_count = injector.lose_minority().await;
-    let audit = Audit { cluster, lost_at, injector, failure_count };
+    let loss = injector.lose_minority().await;
+    let audit = Audit { cluster, injector, loss };
     let workload = Workload::generate(random.draw_seed(), max_step_count, &mut random);
     if let Err((promise, description)) = audit.check_survivors(&mut auditor, workload).await {
         audit.cluster.checker.report_violation(promise, description);
@@ -99,9 +96,8 @@ fn start_clients(
 /// What must hold after the loss of a minority.
 struct Audit {
     cluster: Arc<Cluster>,
-    lost_at: Instant,
     injector: FaultInjector,
-    failure_count: usize,
+    loss: Loss,
 }
 
 type AuditResult = Result<(), (Promise, String)>;
@@ -109,7 +105,7 @@ type AuditResult = Result<(), (Promise, String)>;
 impl Audit {
     /// Whether at most two nodes failed, so that P1 covers the results returned before.
     fn keeps_replicas(&self) -> bool {
-        self.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
+        self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
     }
 
     async fn check_survivors(&self, client: &mut Client, new_workload: Workload) -> AuditResult {
@@ -154,7 +150,7 @@ impl Audit {
         // A job that finished before the loss could be noticed has returned results, and P1 covers
         // them and its report only up to two failures.
         let finished_at = self.cluster.convert_timestamp(finished_at_ms);
-        if self.keeps_replicas() || is_new || finished_at > self.lost_at + DETECTION_TIME {
+        if self.keeps_replicas() || is_new || finished_at > self.loss.detected_at {
             for answer in client.wait_for_report(job).await.map_err(create_violation)?.outputs {
                 if let AnswerStatus::Ok(handle) = answer.status {
                     check_download(client, tenant, handle).await?;

@@ -362,6 +362,7 @@ impl Progress {
             let state = &self.steps[**step as usize];
             state.worker.is_some()
                 || state.is_lost
+                || !state.is_settled && state.get_outcome().is_some()
                 || state.is_output && !self.is_output_complete(**step)
         };
         let describe = |step: &StepIndex| {

@@ -123,6 +123,10 @@ impl Progress {
         }
         let state = &mut self.steps[step as usize];
         state.miss_count = state.miss_count.saturating_add(1);
+        // The node itself may be unable to keep objects, if its disk is full.
+        if state.miss_count > MAX_EXPLAINED_MISS_COUNT && state.check.is_none() {
+            self.exclusions.insert(step, [node][..].into());
+        }
         if !is_explained || state.miss_count > MAX_EXPLAINED_MISS_COUNT {
             state.loss_count = state.loss_count.saturating_add(1);
         }
@@ -194,8 +198,13 @@ impl Progress {
         self.unlocated_objects.clear();
         for step in self.topology.clone().order().iter().rev().copied() {
             let state = &self.steps[step as usize];
-            let is_returned = state.is_output && !state.is_persisted;
-            let demand = if is_returned { Demand::Bytes } else { demands[step as usize] };
+            let own_demand = match state.is_output {
+                true if !state.is_persisted => Demand::Bytes,
+                // Its worker made it durable, but it is not returned until its ancestors settle.
+                true if !state.is_settled => Demand::Outcome,
+                _ => Demand::None,
+            };
+            let demand = own_demand.max(demands[step as usize]);
             // A published output stays valid after a fault of an ancestor, but cannot be recomputed.
             if state.cause.is_some() || demand == Demand::None && state.check.is_none() {
                 continue;
