@@ -87,6 +87,29 @@ pub struct Search {
     pub other_nodes: NodeList,
     /// Sets that may hold the only replicas. Absence needs an answer from one node of each.
     pub replica_sets: SmallVec<[NodeList; 2]>,
+    /// The first voters in the order, up or down. A writer may have used any three of them.
+    pub candidates: NodeList,
+}
+
+impl Search {
+    /// Whether a key that none of the answering nodes has was never acknowledged.
+    pub fn proves_absence(
+        &self,
+        view: &ClusterView,
+        has_failed: impl Fn(&NodeIndex) -> bool,
+    ) -> bool {
+        let has_answered = |node: &NodeIndex| {
+            (self.holders.contains(node) || self.other_nodes.contains(node)) && !has_failed(node)
+        };
+        let silent_nodes = || self.candidates.iter().filter(|node| !has_answered(node));
+        // This node may be the one that is cut off, while writers on the other side use substitutes.
+        // Nodes that the control log calls down may never return, so they alone block no answer.
+        let may_be_partitioned =
+            silent_nodes().count() >= REPLICA_COUNT && silent_nodes().any(|node| view.is_up(*node));
+        !may_be_partitioned
+            && !self.replica_sets.is_empty()
+            && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
+    }
 }
 
 fn is_voting(member: &Member) -> bool {
@@ -199,7 +222,8 @@ impl Router {
         }
         // Nodes that left the cluster handed over their records first.
         replica_sets.retain(|set| set.iter().any(|node| self.view.find_member(*node).is_some()));
-        for node in replica_sets.iter().flatten() {
+        let candidates = self.view.select_nodes(position, SEARCH_WIDTH, is_voting);
+        for node in replica_sets.iter().flatten().chain(&candidates) {
             // The transport's opinion may be stale, and a call to an unreachable node fails quickly.
             if !nodes.contains(node) && self.view.is_up(*node) {
                 nodes.push(*node);
@@ -208,7 +232,7 @@ impl Router {
         let mut holders = self.view.select_holders(position);
         holders.retain(|node| nodes.contains(node));
         nodes.retain(|node| !holders.contains(node));
-        Search { holders, other_nodes: nodes, replica_sets }
+        Search { holders, other_nodes: nodes, replica_sets, candidates }
     }
 }
 

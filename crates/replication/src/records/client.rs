@@ -178,13 +178,8 @@ impl State {
         }
         let results = keys.iter().zip(records).map(|(key, record)| {
             let search = searches.get(key.get_prefix());
-            let has_answered = |node| {
-                (search.holders.contains(node) || search.other_nodes.contains(node))
-                    && !failed_nodes.contains(node)
-            };
             let is_conclusive = record.as_ref().is_some_and(&is_sufficient)
-                || !search.replica_sets.is_empty()
-                    && search.replica_sets.iter().all(|set| set.iter().any(has_answered));
+                || search.proves_absence(router.view(), |node| failed_nodes.contains(node));
             (record, if is_conclusive { Ok(()) } else { Err(Unavailable) })
         });
         results.collect()

@@ -3,6 +3,7 @@ use crate::{LocateError, PersistError, StoreError};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hashfold_model::{Handle, Object, Tree, TreeEntry};
+use std::collections::BTreeMap;
 use std::{io, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -46,14 +47,24 @@ async fn silence_is_never_reported_as_absence() {
     cluster.crash_node(5);
     cluster.get_node(6).tasks.pause();
 
+    // Nodes 4 to 6 may be on the other side of a partition, and have acknowledged any object.
     let unknown_hashes: Vec<_> = (0..300).map(create_key).collect();
+    let started_at = Instant::now();
+    let locations = cluster.get_replication(0).locate_objects(Some(TENANT), &unknown_hashes).await;
+    assert!(started_at.elapsed() < Duration::from_secs(3));
+    assert!(locations.iter().all(|location| *location == Err(LocateError::Unavailable)));
+
+    let holders: BTreeMap<_, _> = (list_hashes(&objects).iter().chain(&unknown_hashes))
+        .map(|hash| (*hash, cluster.list_expected_holders(hash.get_prefix())))
+        .collect();
+    (4..7).for_each(|index| cluster.set_up(index, false));
     for (hashes, is_stored) in [(list_hashes(&objects), true), (unknown_hashes, false)] {
         let started_at = Instant::now();
         let locations = cluster.get_replication(0).locate_objects(Some(TENANT), &hashes).await;
         assert!(started_at.elapsed() < Duration::from_secs(3));
         assert!(locations.contains(&Err(LocateError::Unavailable)));
         for (hash, location) in hashes.iter().zip(locations) {
-            let expected = match cluster.list_expected_holders(hash.get_prefix())[..] {
+            let expected = match holders[hash][..] {
                 [4, 5, 6] => Err(LocateError::Unavailable),
                 _ if is_stored => Ok(()),
                 _ => Err(LocateError::NotFound),
