@@ -80,8 +80,9 @@ impl Node {
         }
         let request = GetLiveStatus { job, includes_timeline: false, expedites_acceptance: false };
         // The barrier keeps the state from going back to one that another node has left.
-        let barrier = tokio::time::timeout(STATUS_TIMEOUT, self.control.wait_for_read_barrier());
-        let (live, _) = tokio::join!(biased; self.ask_coordinator(&entry, request), barrier);
+        let barrier = self.control.wait_for_read_barrier();
+        let (live, barrier) = tokio::join!(biased; self.ask_coordinator(&entry, request), barrier);
+        barrier?;
         let entry = self.find_job(tenant, job).await?;
         let status = JobStatus::from_entry(&entry);
         Ok(match live {
