@@ -20,7 +20,7 @@ mod transfer;
 pub use background::PauseGuard;
 
 use hashfold_control::Control;
-use hashfold_model::{Coverage, Hash, TenantId};
+use hashfold_model::{Coverage, Hash, Set, TenantId};
 use hashfold_replication::{Location, Missing, Replication};
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
@@ -131,6 +131,16 @@ impl Archive {
         hashes: &[Hash],
     ) -> Result<()> {
         self.state.restore_objects(coverage, tenant, hashes).await
+    }
+
+    /// Like [`Self::restore_objects`], and returns those of `hashes` that `coverage` covers.
+    pub async fn restore_covered_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Set<Hash>> {
+        self.state.restore_covered_objects(coverage, tenant, hashes).await
     }
 
     /// Restores each of `roots`, and each object that they reach, that has no record or no

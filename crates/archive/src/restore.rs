@@ -80,9 +80,19 @@ impl State {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<()> {
-        let Some(first_hash) = hashes.first() else { return Ok(()) };
-        let Coverage::Packs { manifest, .. } = coverage else {
-            return Err(ArchiveError::Missing(*first_hash));
+        let restored_hashes = self.restore_covered_objects(coverage, tenant, hashes).await?;
+        let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
+        missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
+    }
+
+    pub async fn restore_covered_objects(
+        &self,
+        coverage: &Coverage,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Set<Hash>> {
+        let (Coverage::Packs { manifest, .. }, [_, ..]) = (coverage, hashes) else {
+            return Ok(Set::default());
         };
         let mut candidates = Map::<ShortHash, Vec<Hash>>::default();
         hashes
@@ -113,8 +123,7 @@ impl State {
         if !restored_hashes.is_empty() {
             tracing::info!(object_count = restored_hashes.len(), "restored objects from packs");
         }
-        let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
-        missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
+        Ok(restored_hashes)
     }
 
     pub async fn restore_lost_objects(

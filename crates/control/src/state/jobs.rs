@@ -195,7 +195,13 @@ impl<R: Records> Transaction<'_, R> {
         let entry = Arc::make_mut(&mut self.state.unfinished_jobs).remove(&job);
         let mut entry = Arc::unwrap_or_clone(entry.expect("the job is unfinished"));
         self.state.edit_tenant(entry.spec.tenant)?.totals.add_totals(&end.totals);
-        entry.coverage = entry.coverage.map(|_| Coverage::Empty);
+        // Until the packs expire, their manifest still recovers inputs that lost every replica.
+        entry.coverage = entry.coverage.map(|coverage| match coverage {
+            Coverage::Packs { renewed_at_ms, manifest, .. } => {
+                Coverage::Packs { holders: Vec::new(), required_count: 0, renewed_at_ms, manifest }
+            }
+            Coverage::Replicas { .. } | Coverage::Empty => Coverage::Empty,
+        });
         entry.end = Some(end);
         let value = Value::FinishedJob(Box::new(entry.clone()));
         self.records

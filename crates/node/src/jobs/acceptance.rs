@@ -5,7 +5,7 @@ use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use crate::Node;
 use hashfold_archive::ArchiveError;
-use hashfold_control::{Attachment, Command, JobEntry};
+use hashfold_control::{Attachment, Command, JobEntry, JobSpec};
 use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
 use std::{fmt::Display, time::Duration};
 
@@ -66,11 +66,17 @@ impl Node {
         Ok(())
     }
 
-    /// Stores `hashes` again from the packs of an accepted job, ignoring those that are in none.
+    /// Stores `hashes` again from the job's packs or, before its acceptance, from those of other
+    /// jobs. It ignores hashes that are in none.
     /// Returns whether any may have been restored.
     pub(super) async fn restore_job_objects(&self, job: JobId, hashes: &[Hash]) -> bool {
-        let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job) else {
+        let Ok(Some(JobEntry { spec: JobSpec { tenant, .. }, coverage, .. })) =
+            self.control.get_job(job)
+        else {
             return false;
+        };
+        let Some(coverage @ Coverage::Packs { .. }) = coverage else {
+            return self.restore_from_recent_jobs(tenant, hashes).await;
         };
         if let Err(error) = self.archive.restore_objects(&coverage, tenant, hashes).await {
             tracing::debug!(%job, %error, "not every object was restored from packs");
@@ -86,10 +92,9 @@ impl Node {
         graph: &Graph,
         hashes: &[Hash],
     ) -> bool {
-        let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job) else {
-            return false;
-        };
-        if !hashes.is_empty() {
+        if !hashes.is_empty()
+            && let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job)
+        {
             let roots = list_stored_objects(graph).map(|(_, hash)| hash).collect();
             if let Err(error) = self.archive.restore_lost_objects(&coverage, tenant, roots).await {
                 tracing::debug!(%job, %error, "not every lost input was restored from packs");

@@ -6,6 +6,7 @@ mod deletion;
 mod estimate;
 mod lifecycle;
 mod queries;
+mod recovery;
 mod report;
 mod steps;
 mod submission;

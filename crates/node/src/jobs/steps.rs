@@ -6,7 +6,7 @@ use super::{Answer, AnswerStatus, JobError, JobOptions};
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, REPLICA_COUNT, StepIndex, TenantId,
+    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::{CheckPurpose, Progress, Verdict, mark_ancestors};
@@ -23,13 +23,10 @@ impl Node {
             self.replication.read_step_records(&[computation], Effort::Thorough).await;
         let Some(origin) = records.pop().flatten().and_then(|record| record.find_origin(tenant))
         else {
-            let view = self.get_view();
-            let members = view.members().iter();
-            let down_count =
-                members.filter(|member| !self.is_reachable(&view, member.index)).count();
-            if down_count >= REPLICA_COUNT {
+            if self.may_have_lost_replicas() {
                 let message = format!("the record of {computation} may be on nodes that are down");
-                return Err(JobError::Unavailable(message));
+                let step = self.search_recent_jobs(tenant, computation).await;
+                return step.ok_or(JobError::Unavailable(message));
             }
             return Err(JobError::NotFound);
         };

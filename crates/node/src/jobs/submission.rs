@@ -187,8 +187,10 @@ impl Node {
         let (node, needed_objects) = (self.clone(), list_needed_objects(&graph, &is_needed));
         let locating = self.tasks.spawn_with_result(async move {
             let hashes: Vec<Hash> = needed_objects.iter().map(|(_, hash)| *hash).collect();
-            let locations =
-                node.replication.locate_objects(authorizes.then_some(tenant), &hashes).await;
+            let locations = match authorizes {
+                true => node.locate_or_restore_objects(tenant, &hashes).await,
+                false => node.replication.locate_objects(None, &hashes).await,
+            };
             needed_objects.into_iter().zip(locations).collect()
         });
         let mut progress = self.create_progress(graph, hashes, outputs.clone(), context);
