@@ -127,6 +127,12 @@ impl Workspace {
         self.0.path().join(relative_path)
     }
 
+    /// Leaves the directory behind, for the diagnosis of a failed test.
+    pub fn keep_files(&mut self) {
+        self.0.disable_cleanup(true);
+        eprintln!("the nodes' logs and data are in {}", self.0.path().display());
+    }
+
     pub fn write_file(&self, relative_path: &str, contents: impl AsRef<[u8]>) {
         let path = self.get_path(relative_path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -362,8 +368,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill_all_nodes();
         if thread::panicking() {
-            self.workspace.0.disable_cleanup(true);
-            eprintln!("the nodes' logs and data are in {}", self.workspace.0.path().display());
+            self.workspace.keep_files();
         }
     }
 }

@@ -1,0 +1,189 @@
+//! Node processes behind proxies, with a recorder.
+
+use crate::common::{Workspace, send_request, wait_for, wait_until};
+use crate::network::{API_PORT, Network, PEER_PORT};
+use hashfold_client::{ClientOptions, CredentialsDirectory};
+use hashfold_history::{AuditScope, Recorder, check_history};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use serde_json::Value;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Child;
+use std::time::Duration;
+
+/// Generous, because tests share the machine. It only bounds a hang.
+pub const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Fixture {
+    pub recorder: Recorder,
+    pub network: Network,
+    pub node_count: usize,
+    pub workspace: Workspace,
+    options: ClientOptions,
+    processes: Mutex<Vec<Option<Child>>>,
+}
+
+impl Fixture {
+    pub fn start(node_count: usize, seed: u64) -> Self {
+        let (workspace, network) = (Workspace::create(), Network::start(node_count));
+        workspace.run_command(&["cluster", "create-credentials", "credentials"]).expect_status(0);
+        let credentials = CredentialsDirectory(workspace.get_path("credentials"));
+        let token = credentials.read_file(CredentialsDirectory::ADMIN_TOKEN).unwrap();
+        let format_endpoint =
+            |node| format!("http://{}:{API_PORT}", network.get_advertised_address(node));
+        let options = ClientOptions::new((0..node_count).map(format_endpoint).collect(), token);
+        let fixture = Self {
+            recorder: Recorder::new(options.clone(), seed).unwrap(),
+            processes: Mutex::new((0..node_count).map(|_| None).collect()),
+            network,
+            node_count,
+            workspace,
+            options,
+        };
+        fixture.restart_nodes();
+        fixture
+    }
+
+    pub fn log_action(&self, description: &str) {
+        let since_epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        let (minute, second) = (since_epoch as u64 / 60 % 60, since_epoch % 60.0);
+        let time_ms = self.recorder.get_time_us() / 1000;
+        eprintln!("{time_ms} ms (log time {minute:02}:{second:06.3}): {description}");
+    }
+
+    pub fn get_data_directory(&self, node: usize) -> PathBuf {
+        self.workspace.get_path(format!("node-{node}"))
+    }
+
+    fn get_log_path(&self, node: usize) -> PathBuf {
+        self.workspace.get_path(format!("node-{node}.log"))
+    }
+
+    pub fn list_other_nodes(&self, nodes: &[usize]) -> Vec<usize> {
+        (0..self.node_count).filter(|node| !nodes.contains(node)).collect()
+    }
+
+    pub fn start_node(&self, node: usize, variables: &[(&str, &str)]) {
+        let format_seed =
+            |node| format!("{}:{PEER_PORT}", self.network.get_advertised_address(node));
+        let seeds: Vec<_> = (0..self.node_count).map(format_seed).collect();
+        let arguments = format!(
+            "node --index {node} --seeds {} --listen {} --api-port {API_PORT} --slots 2 \
+             --credentials credentials --data-directory node-{node} --memory-cache 64MiB",
+            seeds.join(","),
+            self.network.get_listen_address(node),
+        );
+        let log = File::options().create(true).append(true).open(self.get_log_path(node)).unwrap();
+        let mut command = self.workspace.create_command(&arguments.split(' ').collect::<Vec<_>>());
+        let process = command.envs(variables.to_vec()).stderr(log).spawn().unwrap();
+        self.network.set_pid(node, process.id());
+        assert!(self.processes.lock()[node].replace(process).is_none(), "node {node} runs");
+    }
+
+    /// Starts every stopped node, and waits until all are voters that serve.
+    pub fn restart_nodes(&self) {
+        for node in 0..self.node_count {
+            if self.processes.lock()[node].is_none() {
+                self.start_node(node, &[]);
+            }
+        }
+        self.wait_for_all_nodes("all nodes to vote", |status| {
+            let members = status["members"].as_array().into_iter().flatten();
+            members.filter(|member| member["role"] == "voter" && member["is_up"] == true).count()
+                == self.node_count
+        });
+        self.log_action("all nodes vote");
+    }
+
+    /// Follows the runbook: before the next disk is lost, nothing may be under-replicated.
+    pub fn wait_for_repair(&self) {
+        self.wait_for_all_nodes("repair to finish", |status| {
+            let mut counters = status["health"].as_object().into_iter().flatten();
+            counters.all(|(name, count)| !name.contains("under_replicated") || count == 0)
+        });
+        self.log_action("nothing is under-replicated");
+    }
+
+    fn wait_for_all_nodes(&self, description: &str, is_reached: impl Fn(&Value) -> bool) {
+        wait_until(description, || {
+            (0..self.node_count).all(|node| self.get_status(node).is_some_and(|s| is_reached(&s)))
+        });
+    }
+
+    /// The cluster's status, if `node` serves. It panics if the process ended by itself.
+    fn get_status(&self, node: usize) -> Option<Value> {
+        let exit_status = self.processes.lock()[node].as_mut()?.try_wait().unwrap();
+        assert_eq!(exit_status, None, "node {node} ended");
+        // The proxy would accept the connection even before the node listens.
+        std::net::TcpStream::connect((self.network.get_listen_address(node), API_PORT)).ok()?;
+        let (endpoint, token) = (&self.options.endpoints[node], &*self.options.token);
+        let response = send_request(endpoint, Some(token), "GET /v1/cluster", b"");
+        (response.status == 200).then(|| response.parse_json())
+    }
+
+    /// No node may be paused.
+    pub fn find_leader(&self) -> usize {
+        wait_for("a leader", || {
+            let is_leader =
+                |node: &usize| self.get_status(*node).is_some_and(|s| s["leader"] == *node);
+            (0..self.node_count).find(is_leader)
+        })
+    }
+
+    pub fn signal_nodes(&self, nodes: &[usize], signal: Signal) {
+        self.log_action(&format!("{signal} to {nodes:?}"));
+        let mut processes = self.processes.lock();
+        for node in nodes {
+            let process = processes[*node].as_mut().expect("the node runs");
+            assert_eq!(process.try_wait().unwrap(), None, "node {node} ended");
+            kill(Pid::from_raw(process.id() as i32), signal).unwrap();
+        }
+    }
+
+    pub fn kill_nodes(&self, nodes: &[usize]) {
+        self.signal_nodes(nodes, Signal::SIGKILL);
+        for node in nodes {
+            self.processes.lock()[*node].take().unwrap().wait().unwrap();
+        }
+    }
+
+    /// Kills `nodes` and removes their data.
+    pub fn destroy_nodes(&self, nodes: &[usize]) {
+        self.kill_nodes(nodes);
+        nodes.iter().for_each(|node| fs::remove_dir_all(self.get_data_directory(*node)).unwrap());
+    }
+
+    /// Reads back what `scope` covers, then checks the whole history.
+    pub fn check_promises(&self, scope: AuditScope) {
+        self.recorder.run_audit(scope, RETRY_TIMEOUT);
+        let history = self.recorder.get_history();
+        self.log_action(&format!("audited: {:?}", history.count_events()));
+        let violations = check_history(&history);
+        let groups = violations.chunk_by(|first, second| first.promise == second.promise);
+        groups.flat_map(|group| group.iter().take(5)).for_each(|first| eprintln!("{first}"));
+        assert_eq!(violations.len(), 0, "the count of violations");
+        for node in 0..self.node_count {
+            let log = fs::read_to_string(self.get_log_path(node)).unwrap();
+            assert!(!log.contains("panicked at"), "node {node} panicked");
+        }
+    }
+
+    pub fn count_events(&self, name: &str) -> usize {
+        self.recorder.count_events().get(name).copied().unwrap_or(0)
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        for mut process in self.processes.get_mut().iter_mut().filter_map(Option::take) {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            let history = serde_json::to_vec(&self.recorder.get_history()).unwrap();
+            self.workspace.write_file("history.json", history);
+            self.workspace.keep_files();
+        }
+    }
+}

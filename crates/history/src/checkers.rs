@@ -1,0 +1,318 @@
+//! One checker for each promise. A checker knows only the history.
+
+use crate::facts::{Facts, FirstTimes};
+use crate::history::{
+    AnswerStatus, Audit, Event, FaultClass, History, JobState, JobSummary, Reply, Request,
+};
+use hashfold_model::{Hash, JobId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// P1: acknowledged objects and returned results stay available.
+    Durability,
+    /// P2: one computation has one result.
+    SingleResult,
+    /// P2: a disagreement is reported, for good, and nothing else is reported as one.
+    FaultReporting,
+    /// P3: results and bytes are the expected ones.
+    Correctness,
+    /// P4: an accepted job finishes with all its outputs.
+    Completion,
+    /// Any node answers for any job, and its state never goes back.
+    JobConsistency,
+    /// Outputs that were returned before cost nothing.
+    Memoization,
+    /// A valid request is answered, or refused as safe to retry.
+    ErrorCodes,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {:.700}", self.promise, self.message)
+    }
+}
+
+type Checker = fn(&History, &Facts) -> Vec<String>;
+
+const CHECKERS: [(Promise, Checker); 8] = [
+    (Promise::Durability, check_durability),
+    (Promise::SingleResult, check_single_result),
+    (Promise::FaultReporting, check_fault_reporting),
+    (Promise::Correctness, check_correctness),
+    (Promise::Completion, check_completion),
+    (Promise::JobConsistency, check_job_consistency),
+    (Promise::Memoization, check_memoization),
+    (Promise::ErrorCodes, check_error_codes),
+];
+
+pub fn check_history(history: &History) -> Vec<Violation> {
+    let facts = Facts::collect(history);
+    let run_checker = |(promise, check): (Promise, Checker)| {
+        check(history, &facts).into_iter().map(move |message| Violation { promise, message })
+    };
+    CHECKERS.into_iter().flat_map(run_checker).collect()
+}
+
+fn describe_event(event: &Event) -> String {
+    let Event { node, start_us, end_us, request, reply } = event;
+    let request = format!("{request:?}");
+    format!("node {node}, {} to {} ms: {request:.100} -> {reply:?}", start_us / 1000, end_us / 1000)
+}
+
+fn iterate_audit<'a>(history: &'a History, audit: &'a Audit) -> impl Iterator<Item = &'a Event> {
+    (history.events.iter())
+        .filter(|event| audit.start_us <= event.start_us && event.end_us <= audit.end_us)
+}
+
+/// Reports an unmet obligation of `audit`, with the last attempt that `is_attempt` selects.
+fn describe_omission(
+    history: &History,
+    audit: &Audit,
+    subject: String,
+    is_attempt: impl Fn(&Request) -> bool,
+) -> String {
+    let attempts = iterate_audit(history, audit).filter(|event| is_attempt(&event.request));
+    let last = attempts.last().map_or("none".into(), describe_event);
+    format!("{subject} in the audit at {} ms; last attempt: {last}", audit.start_us / 1000)
+}
+
+fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    for event in &history.events {
+        let hashes = match (&event.request, &event.reply) {
+            (Request::Get(hash), Reply::Absent(_)) => std::slice::from_ref(hash),
+            (Request::Submit(job, _), Reply::Absent(_)) => &history.jobs[job].inputs,
+            _ => continue,
+        };
+        if hashes.iter().all(|hash| facts.objects.is_before(hash, event.start_us))
+            && !history.is_under(FaultClass::MinorityLoss, event.end_us)
+        {
+            messages.push(format!("an acknowledged object is absent: {}", describe_event(event)));
+        }
+    }
+    for (event, answer) in history.iterate_answers() {
+        let computation = answer.computation;
+        // `eval` and `verify` also need the step's description, which three lost nodes may take.
+        let is_exempt = !matches!(event.request, Request::Lookup(_))
+            && history.is_under(FaultClass::MinorityLoss, event.end_us);
+        if answer.status == AnswerStatus::NotFound
+            && facts.results.is_before(&computation, event.start_us)
+            && !is_exempt
+        {
+            messages.push(format!("returned {computation} is absent: {}", describe_event(event)));
+        }
+    }
+    for audit in &history.audits {
+        let mut unread = facts.list_obligations(history, audit);
+        for event in iterate_audit(history, audit) {
+            if let (Request::Get(hash), Reply::Object(_)) = (&event.request, &event.reply) {
+                unread.objects.remove(hash);
+            }
+            for answer in event.get_answers() {
+                if answer.status != AnswerStatus::NotFound {
+                    match event.request {
+                        Request::Lookup(_) => unread.lookups.remove(&answer.computation),
+                        Request::Evaluate(_) => unread.evaluations.remove(&answer.computation),
+                        _ => false,
+                    };
+                }
+            }
+        }
+        for hash in unread.objects {
+            let subject = format!("object {hash} was not readable");
+            messages.push(describe_omission(history, audit, subject, |r| *r == Request::Get(hash)));
+        }
+        for hash in unread.evaluations {
+            let is_attempt = |request: &Request| *request == Request::Evaluate(hash);
+            messages.push(describe_omission(history, audit, "eval failed".into(), is_attempt));
+        }
+        messages.extend(unread.lookups.iter().map(|hash| format!("lookup of {hash} failed")));
+    }
+    messages
+}
+
+fn check_single_result(history: &History, _: &Facts) -> Vec<String> {
+    let mut first_results = BTreeMap::new();
+    let mut messages = Vec::new();
+    for (event, answer) in history.iterate_answers() {
+        if answer.status == AnswerStatus::Ok {
+            let first = *first_results.entry(answer.computation).or_insert(answer.result);
+            if first != answer.result {
+                let computation = answer.computation;
+                messages.push(format!("{computation} was {first:?}: {}", describe_event(event)));
+            }
+        }
+    }
+    messages
+}
+
+fn check_fault_reporting(history: &History, facts: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    // Only a lookup says that the step itself is faulted, and not one of its ancestors.
+    let mut faults = FirstTimes::<Hash>::new();
+    for (event, answer) in history.iterate_answers() {
+        if answer.status == AnswerStatus::DeterminismFault {
+            if !history.is_under(FaultClass::FaultyHardware, event.end_us) {
+                messages.push(format!("a fault on correct nodes: {}", describe_event(event)));
+            }
+            if matches!(event.request, Request::Lookup(_)) {
+                faults.insert(answer.computation, event.end_us);
+            }
+        }
+    }
+    let mut submission_times = FirstTimes::<JobId>::new();
+    for event in &history.events {
+        event.get_job().into_iter().for_each(|job| submission_times.insert(job, event.start_us));
+    }
+    for (event, answer) in history.iterate_answers() {
+        let (computation, is_ok) = (answer.computation, answer.status == AnswerStatus::Ok);
+        // The report of a job that was submitted earlier may have been committed before the fault.
+        let is_repeated_report =
+            event.get_job().is_some_and(|job| submission_times.is_before(&job, event.start_us));
+        if is_ok && faults.is_before(&computation, event.start_us) && !is_repeated_report {
+            messages.push(format!("faulted {computation} is ok: {}", describe_event(event)));
+        }
+        let expected = history.steps.get(&computation).and_then(|step| step.result);
+        if is_ok && matches!(event.request, Request::Verify(_)) && answer.result != expected {
+            messages.push(format!("verify confirmed a wrong result: {}", describe_event(event)));
+        }
+    }
+    for audit in &history.audits {
+        let mut undetected = facts.list_obligations(history, audit).verifications;
+        for answer in iterate_audit(history, audit).flat_map(Event::get_answers) {
+            if answer.status == AnswerStatus::DeterminismFault {
+                undetected.remove(&answer.computation);
+            }
+        }
+        for hash in undetected {
+            let subject = "a wrong result was not reported as a fault".into();
+            let is_attempt = |request: &Request| *request == Request::Verify(hash);
+            messages.push(describe_omission(history, audit, subject, is_attempt));
+        }
+    }
+    messages
+}
+
+fn check_correctness(history: &History, _: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    for event in &history.events {
+        if let (Request::Get(expected), Reply::Object(actual)) = (&event.request, &event.reply)
+            && expected != actual
+        {
+            messages.push(format!("the bytes have another hash: {}", describe_event(event)));
+        }
+    }
+    for (event, answer) in history.iterate_answers() {
+        let step = history.steps.get(&answer.computation);
+        let is_correct = match (answer.status, step) {
+            (AnswerStatus::NotFound, _) | (AnswerStatus::DeterminismFault, Some(_)) => true,
+            (_, None) => false,
+            (AnswerStatus::Failed, Some(step)) => step.result.is_none(),
+            (AnswerStatus::Ok, Some(step)) => {
+                let may_be_corrupt = history.is_under(FaultClass::FaultyHardware, event.end_us)
+                    && !step.is_executed_twice;
+                step.result.is_some() && (step.result == answer.result || may_be_corrupt)
+            }
+        };
+        if !is_correct {
+            let expected = step.map(|step| step.result);
+            messages.push(format!("{answer:?}, expected {expected:?}: {}", describe_event(event)));
+        }
+    }
+    messages
+}
+
+fn check_completion(history: &History, facts: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    for event in &history.events {
+        if let (Request::Wait(job) | Request::Status(job), Reply::Absent(_)) =
+            (&event.request, &event.reply)
+            && facts.jobs.is_before(job, event.start_us)
+        {
+            messages.push(format!("an accepted job is absent: {}", describe_event(event)));
+        }
+        let Some((job, report)) = event.get_report() else { continue };
+        let answers =
+            report.outputs.iter().filter(|answer| answer.status != AnswerStatus::NotFound);
+        let actual: BTreeSet<_> = answers.map(|answer| answer.computation).collect();
+        let is_success = report.outputs.iter().all(|answer| answer.status == AnswerStatus::Ok);
+        let expected_state = if is_success { JobState::Succeeded } else { JobState::Failed };
+        // A fault may overtake the outputs of a job that has succeeded.
+        let has_fault = report.outputs.iter().any(|a| a.status == AnswerStatus::DeterminismFault);
+        if actual != history.jobs[&job].outputs.iter().copied().collect()
+            || (report.state != expected_state && !has_fault)
+        {
+            messages.push(format!("wrong outputs or state: {}", describe_event(event)));
+        }
+    }
+    for audit in &history.audits {
+        let mut unfinished = facts.list_obligations(history, audit).jobs;
+        for (job, _) in iterate_audit(history, audit).filter_map(Event::get_report) {
+            unfinished.remove(&job);
+        }
+        for job in unfinished {
+            let subject = format!("job {job} had no report");
+            messages.push(describe_omission(history, audit, subject, |r| *r == Request::Wait(job)));
+        }
+    }
+    messages
+}
+
+fn check_job_consistency(history: &History, _: &Facts) -> Vec<String> {
+    let mut observations = BTreeMap::<JobId, Vec<(&Event, &JobSummary)>>::new();
+    let mut messages = Vec::new();
+    for event in &history.events {
+        let (Some(job), Reply::Job(summary)) = (event.get_job(), &event.reply) else { continue };
+        let observations = observations.entry(job).or_default();
+        let contradiction = observations.iter().find(|(other_event, other)| {
+            if other.state.is_finished() && summary.state.is_finished() {
+                (other.state, other.price) != (summary.state, summary.price)
+            } else {
+                other_event.end_us < event.start_us && other.state > summary.state
+            }
+        });
+        if let Some((other_event, other)) = contradiction {
+            let (state, price, time_ms) = (other.state, other.price, other_event.end_us / 1000);
+            let event = describe_event(event);
+            messages.push(format!("{state:?} with price {price} at {time_ms} ms, then {event}"));
+        }
+        if observations.iter().all(|(_, other)| other.state != summary.state) {
+            observations.push((event, summary));
+        }
+    }
+    messages
+}
+
+fn check_memoization(history: &History, facts: &Facts) -> Vec<String> {
+    let mut submission_times = BTreeMap::new();
+    let mut messages = Vec::new();
+    for event in &history.events {
+        let Some(job) = event.get_job() else { continue };
+        let submitted_at_us = *submission_times.entry(job).or_insert(event.start_us);
+        let is_returned = |output| facts.results.is_before(output, submitted_at_us);
+        if let Reply::Job(summary) = &event.reply
+            && summary.state.is_finished()
+            && summary.price > 0
+            && history.jobs[&job].outputs.iter().all(is_returned)
+        {
+            messages.push(format!("a repeated job has a price: {}", describe_event(event)));
+        }
+    }
+    messages
+}
+
+fn check_error_codes(history: &History, _: &Facts) -> Vec<String> {
+    let events = history.events.iter().filter(|event| matches!(event.reply, Reply::Unexpected(_)));
+    events.map(describe_event).collect()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,121 @@
+//! Each checker accepts a correct history, and rejects it after one wrong reply.
+
+use super::*;
+use crate::history::{Answer, AuditScope, JobDefinition, Milestone, StepDefinition};
+
+const INPUT: Hash = Hash([1; 32]);
+const STEP: Hash = Hash([2; 32]);
+const RESULT: Hash = Hash([3; 32]);
+const WRONG_RESULT: Hash = Hash([4; 32]);
+const JOB: JobId = JobId([1; 16]);
+const REPEATED_JOB: JobId = JobId([2; 16]);
+
+fn create_answer(status: AnswerStatus, result: Option<Hash>) -> Answer {
+    Answer { computation: STEP, status, result, error: None }
+}
+
+fn create_answers(status: AnswerStatus, result: Option<Hash>) -> Reply {
+    Reply::Answers(vec![create_answer(status, result)])
+}
+
+fn create_summary(state: JobState, price: u64, result: Option<Hash>) -> Reply {
+    let outputs = result.iter().map(|_| create_answer(AnswerStatus::Ok, result)).collect();
+    Reply::Job(JobSummary { state, price, coordinator: 0, waiting_for: None, outputs })
+}
+
+fn add_event(history: &mut History, request: Request, reply: Reply) {
+    let start_us = 10 * history.events.len() as u64;
+    history.events.push(Event { node: 0, start_us, end_us: start_us + 5, request, reply });
+}
+
+/// An upload, a job with `result`, and an audit that consists of the last four events.
+fn create_history(result: Hash) -> History {
+    let mut history = History::default();
+    let step = StepDefinition { result: Some(RESULT), entries: vec![], is_executed_twice: false };
+    history.steps.insert(STEP, step);
+    for job in [JOB, REPEATED_JOB] {
+        history.jobs.insert(job, JobDefinition { inputs: vec![INPUT], outputs: vec![STEP] });
+    }
+    let report = create_summary(JobState::Succeeded, 9, Some(result));
+    for (request, reply) in [
+        (Request::Put(vec![INPUT]), Reply::Stored),
+        (Request::Submit(JOB, Milestone::Accepted), create_summary(JobState::Running, 0, None)),
+        (Request::Wait(JOB), report.clone()),
+        (Request::Wait(JOB), report),
+        (Request::Lookup(vec![STEP]), create_answers(AnswerStatus::Ok, Some(result))),
+        (Request::Get(INPUT), Reply::Object(INPUT)),
+        (Request::Get(result), Reply::Object(result)),
+    ] {
+        add_event(&mut history, request, reply);
+    }
+    history.audits.push(Audit { scope: AuditScope::Everything, start_us: 30, end_us: 1000 });
+    history
+}
+
+fn list_violated(history: &History) -> Vec<Promise> {
+    let mut promises: Vec<_> = check_history(history).iter().map(|v| v.promise).collect();
+    promises.dedup();
+    promises
+}
+
+#[test]
+fn one_wrong_reply_violates_its_promise() {
+    use AnswerStatus::{DeterminismFault, Failed, NotFound};
+    use Promise::*;
+    let (absent, lookup) = (Reply::Absent(String::new()), Request::Lookup(vec![STEP]));
+    let rerun = Request::Submit(REPEATED_JOB, Milestone::Finished);
+    let succeed = |price, result| create_summary(JobState::Succeeded, price, result);
+    let wrong_answer = create_answers(AnswerStatus::Ok, Some(WRONG_RESULT));
+    let cases: [(Request, Reply, &[Promise]); 15] = [
+        (Request::Get(INPUT), Reply::Indefinite(String::new()), &[]),
+        (rerun.clone(), succeed(0, Some(RESULT)), &[]),
+        (Request::Get(RESULT), absent.clone(), &[Durability]),
+        (rerun.clone(), absent.clone(), &[Durability]),
+        (lookup.clone(), create_answers(NotFound, None), &[Durability]),
+        (lookup.clone(), wrong_answer, &[SingleResult, Correctness]),
+        (lookup.clone(), create_answers(DeterminismFault, None), &[FaultReporting]),
+        (lookup, create_answers(Failed, None), &[Correctness]),
+        (Request::Get(INPUT), Reply::Object(RESULT), &[Correctness]),
+        (Request::Status(JOB), absent, &[Completion]),
+        (Request::Wait(JOB), succeed(9, None), &[Completion]),
+        (Request::Status(JOB), create_summary(JobState::Running, 0, None), &[JobConsistency]),
+        (Request::Status(JOB), succeed(10, None), &[JobConsistency]),
+        (rerun.clone(), succeed(1, Some(RESULT)), &[Memoization]),
+        (rerun, Reply::Unexpected("conflict".into()), &[ErrorCodes]),
+    ];
+    for (request, reply, expected) in cases {
+        let mut history = create_history(RESULT);
+        add_event(&mut history, request, reply);
+        assert_eq!(list_violated(&history), expected, "{:?}", history.events.last());
+    }
+}
+
+#[test]
+fn an_audit_requires_a_definite_reply_for_everything() {
+    use Promise::{Completion, Durability};
+    for (index, expected) in [(3, Completion), (4, Durability), (5, Durability), (6, Durability)] {
+        let mut history = create_history(RESULT);
+        history.events[index].reply = Reply::Indefinite(String::new());
+        assert_eq!(list_violated(&history), [expected], "event {index}");
+    }
+}
+
+#[test]
+fn faulty_hardware_excuses_only_a_single_execution_that_verify_detects() {
+    let mut history = create_history(WRONG_RESULT);
+    history.fault_classes.insert(FaultClass::FaultyHardware, 0);
+    assert_eq!(list_violated(&history), [Promise::FaultReporting]);
+
+    let fault = create_answers(AnswerStatus::DeterminismFault, None);
+    add_event(&mut history, Request::Verify(STEP), fault.clone());
+    add_event(&mut history, Request::Lookup(vec![STEP]), fault);
+    assert_eq!(list_violated(&history), []);
+
+    let mut forgotten = history.clone();
+    let answers = create_answers(AnswerStatus::Ok, Some(WRONG_RESULT));
+    add_event(&mut forgotten, Request::Evaluate(STEP), answers);
+    assert_eq!(list_violated(&forgotten), [Promise::FaultReporting]);
+
+    history.steps.get_mut(&STEP).unwrap().is_executed_twice = true;
+    assert_eq!(list_violated(&history), [Promise::Correctness]);
+}

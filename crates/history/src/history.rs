@@ -1,0 +1,219 @@
+//! What clients sent and received, and what they expected. Times are microseconds on one clock.
+
+use hashfold_model::{Hash, JobId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// By computation hash.
+    pub(crate) steps: BTreeMap<Hash, StepDefinition>,
+    pub(crate) jobs: BTreeMap<JobId, JobDefinition>,
+    /// In order of their end.
+    pub(crate) events: Vec<Event>,
+    pub(crate) audits: Vec<Audit>,
+    /// From when each class of faults applies.
+    pub(crate) fault_classes: BTreeMap<FaultClass, u64>,
+}
+
+/// Faults under which `docs/guarantees.md` promises less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FaultClass {
+    /// One node computes wrong outputs.
+    FaultyHardware,
+    /// More than two nodes, but fewer than half, are lost for good.
+    MinorityLoss,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepDefinition {
+    /// `None` if the step fails.
+    pub result: Option<Hash>,
+    /// The blobs of a result that is a tree.
+    pub entries: Vec<Hash>,
+    /// Every job that contains the step sets `execute_twice`.
+    pub is_executed_twice: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobDefinition {
+    /// Every stored object that the graph reaches.
+    pub inputs: Vec<Hash>,
+    pub outputs: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum AuditScope {
+    /// All that was acknowledged. At most two nodes may be lost.
+    Everything,
+    /// The accepted jobs with their inputs and outputs, and all lookups. A majority must be up.
+    AcceptedJobs,
+}
+
+/// An interval in which everything in `scope` from before it must be read successfully.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub scope: AuditScope,
+    pub start_us: u64,
+    pub end_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Event {
+    /// An index into the list of endpoints.
+    pub node: usize,
+    pub start_us: u64,
+    pub end_us: u64,
+    pub request: Request,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Milestone {
+    /// As `hashfold submit`.
+    Accepted,
+    /// As `hashfold run`.
+    Finished,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Put(Vec<Hash>),
+    Get(Hash),
+    Submit(JobId, Milestone),
+    Wait(JobId),
+    Status(JobId),
+    Lookup(Vec<Hash>),
+    Evaluate(Hash),
+    /// Covers the step's ancestry.
+    Verify(Hash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Stored,
+    /// The hash that the client computed from the received blob or tree.
+    Object(Hash),
+    Job(JobSummary),
+    Answers(Vec<Answer>),
+    /// A connection error, a timeout, `unavailable` or `overloaded`. The effect is unknown.
+    Indefinite(String),
+    /// `not_found` or `unknown_objects`.
+    Absent(String),
+    /// Anything else. No request of the workload deserves it.
+    Unexpected(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Pending,
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn is_finished(self) -> bool {
+        self > Self::Running
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub state: JobState,
+    pub price: u64,
+    pub coordinator: usize,
+    #[serde(default)]
+    pub(crate) waiting_for: Option<String>,
+    #[serde(default)]
+    pub(crate) outputs: Vec<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AnswerStatus {
+    Ok,
+    Failed,
+    DeterminismFault,
+    NotFound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub computation: Hash,
+    pub status: AnswerStatus,
+    pub result: Option<Hash>,
+    pub error: Option<String>,
+}
+
+impl Event {
+    pub fn get_answers(&self) -> &[Answer] {
+        match &self.reply {
+            Reply::Job(summary) => &summary.outputs,
+            Reply::Answers(answers) => answers,
+            _ => &[],
+        }
+    }
+
+    pub fn get_job(&self) -> Option<JobId> {
+        match self.request {
+            Request::Submit(job, _) | Request::Wait(job) | Request::Status(job) => Some(job),
+            _ => None,
+        }
+    }
+
+    /// The outputs of a finished job. A status carries none.
+    pub fn get_report(&self) -> Option<(JobId, &JobSummary)> {
+        match (&self.request, &self.reply) {
+            (
+                Request::Submit(job, Milestone::Finished) | Request::Wait(job),
+                Reply::Job(summary),
+            ) if summary.state.is_finished() => Some((*job, summary)),
+            _ => None,
+        }
+    }
+}
+
+impl History {
+    pub(crate) fn is_under(&self, class: FaultClass, time_us: u64) -> bool {
+        self.fault_classes.get(&class).is_some_and(|start_us| *start_us <= time_us)
+    }
+
+    pub(crate) fn iterate_answers(&self) -> impl Iterator<Item = (&Event, &Answer)> {
+        (self.events.iter())
+            .flat_map(|event| event.get_answers().iter().map(move |answer| (event, answer)))
+    }
+
+    /// Counts of requests by kind, such as `get` and `get_indefinite`, and of notable answers.
+    pub fn count_events(&self) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::new();
+        let mut add_count = |name: &str| *counts.entry(name.to_owned()).or_default() += 1;
+        for event in &self.events {
+            let name = match event.request {
+                Request::Put(_) => "put",
+                Request::Get(_) => "get",
+                Request::Submit(_, Milestone::Accepted) => "submit",
+                Request::Submit(_, Milestone::Finished) => "run",
+                Request::Wait(_) => "wait",
+                Request::Status(_) => "status",
+                Request::Lookup(_) => "lookup",
+                Request::Evaluate(_) => "eval",
+                Request::Verify(_) => "verify",
+            };
+            match event.reply {
+                Reply::Indefinite(_) => add_count(&format!("{name}_indefinite")),
+                _ => add_count(name),
+            }
+        }
+        for (_, answer) in self.iterate_answers() {
+            match answer.status {
+                AnswerStatus::Ok => add_count("returned_result"),
+                AnswerStatus::DeterminismFault => add_count("determinism_fault"),
+                _ => {}
+            }
+        }
+        counts
+    }
+}

@@ -1,0 +1,123 @@
+//! Concurrent clients that send every kind of request to random nodes, with skewed keys.
+
+use crate::history::{Milestone, Reply, Request};
+use crate::{GraphSpecification, Recorder, Session};
+use hashfold_model::{Hash, JobId};
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the load, and so the length of the history.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+const POPULAR_KEY_COUNT: usize = 200;
+/// About 50 ms, so that faults find unfinished jobs.
+const SPIN_COUNT: u64 = 100_000_000;
+
+/// What the clients have learned, oldest first.
+#[derive(Default)]
+struct Catalog {
+    objects: Vec<Hash>,
+    jobs: Vec<JobId>,
+    /// The outputs of submitted graphs, which may not be returned yet.
+    outputs: Vec<Hash>,
+    /// Every step of finished jobs.
+    steps: Vec<Hash>,
+}
+
+/// An index below `count`, with a probability that is inversely proportional to its rank.
+fn draw_skewed_index(session: &mut Session<'_>, count: usize) -> usize {
+    (((count + 1) as f64).powf(session.random.random()) as usize - 1).min(count - 1)
+}
+
+/// Prefers recent items, which are the most likely to be on too few nodes.
+fn draw_item<T: Copy>(session: &mut Session<'_>, items: &[T]) -> Option<T> {
+    let last_index = items.len().checked_sub(1)?;
+    Some(items[last_index - draw_skewed_index(session, items.len())])
+}
+
+impl Recorder {
+    /// Runs `client_count` clients until `action` returns. Each call needs another `phase`.
+    pub fn run_under_load<T>(
+        &self,
+        client_count: u64,
+        phase: u64,
+        action: impl FnOnce() -> T,
+    ) -> T {
+        struct StopGuard<'a>(&'a AtomicBool);
+        impl Drop for StopGuard<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Ordering::Relaxed);
+            }
+        }
+        let (is_stopped, catalog) = (&AtomicBool::new(false), &Mutex::default());
+        std::thread::scope(|scope| {
+            let _guard = StopGuard(is_stopped);
+            for index in 0..client_count {
+                let mut session = self.open_session((phase + 1) << 16 | index, RETRY_TIMEOUT);
+                session.avoids_silent_nodes = index % 2 == 1;
+                scope.spawn(move || {
+                    while !is_stopped.load(Ordering::Relaxed) {
+                        session.change_node();
+                        self.send_random_request(&mut session, catalog);
+                        std::thread::sleep(REQUEST_INTERVAL);
+                    }
+                });
+            }
+            action()
+        })
+    }
+
+    fn send_random_request(&self, session: &mut Session<'_>, catalog: &Mutex<Catalog>) {
+        let choice = session.random.random_range(0..100);
+        if choice < 15 {
+            return self.submit_random_graph(session, catalog);
+        }
+        let known = catalog.lock();
+        let request = match choice {
+            ..40 => draw_item(session, &known.objects).map(Request::Get),
+            40..55 => draw_item(session, &known.jobs).map(Request::Status),
+            55..63 => draw_item(session, &known.jobs).map(Request::Wait),
+            63..88 => {
+                let mut hashes = vec![Hash(session.random.random())];
+                hashes.extend((0..4).filter_map(|_| draw_item(session, &known.outputs)));
+                hashes.extend(draw_item(session, &known.steps));
+                Some(Request::Lookup(hashes))
+            }
+            88..96 => draw_item(session, &known.steps).map(Request::Evaluate),
+            _ => draw_item(session, &known.steps).map(Request::Verify),
+        };
+        drop(known);
+        if let Some(Reply::Answers(answers)) = request.map(|request| session.send_request(&request))
+        {
+            catalog.lock().objects.extend(answers.iter().filter_map(|answer| answer.result));
+        }
+    }
+
+    fn submit_random_graph(&self, session: &mut Session<'_>, catalog: &Mutex<Catalog>) {
+        let key = match session.random.random_bool(0.5) {
+            true => draw_skewed_index(session, POPULAR_KEY_COUNT) as u64,
+            false => session.random.random(),
+        };
+        let spin_count = if key % 11 == 10 { SPIN_COUNT } else { 0 };
+        let specification = GraphSpecification { key, spin_count, execute_twice: key % 3 == 2 };
+        let workload = self.create_workload(specification);
+        if !session.upload_inputs(&workload) {
+            return;
+        }
+        let inputs = workload.uploads.iter().flatten().map(|object| object.handle().hash);
+        catalog.lock().objects.extend(inputs);
+        catalog.lock().outputs.extend(&workload.outputs);
+        session.change_node();
+        let milestone =
+            if session.random.random_bool(0.5) { Milestone::Accepted } else { Milestone::Finished };
+        let (job, summary) = session.submit_job(&workload, milestone);
+        let mut catalog = catalog.lock();
+        catalog.jobs.push(job);
+        if let Some(summary) = summary.filter(|summary| summary.state.is_finished()) {
+            catalog.steps.extend(workload.steps.keys());
+            catalog.objects.extend(summary.outputs.iter().filter_map(|answer| answer.result));
+        }
+    }
+}

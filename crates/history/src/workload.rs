@@ -1,0 +1,198 @@
+//! Builds graphs of `toolbox` steps, and computes their results natively.
+
+use crate::history::StepDefinition;
+use bytes::Bytes;
+use hashfold_client::graph_file::{GraphFile, Retention};
+use hashfold_model::{Hash, Object, Tree, TreeEntry};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+const TOOLBOX: &[u8] = include_bytes!("../../../procedures/modules/toolbox.wasm");
+/// Every graph reads one of this many inputs, so that concurrent jobs share steps.
+const SHARED_INPUT_COUNT: u64 = 16;
+const PART_COUNT: usize = 3;
+
+/// Equal specifications give equal graphs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GraphSpecification {
+    pub key: u64,
+    /// The loop count of a step that precedes every read of the graph's own inputs.
+    pub spin_count: u64,
+    pub execute_twice: bool,
+}
+
+pub struct Workload {
+    pub(crate) text: String,
+    pub(crate) execute_twice: bool,
+    /// Each is one upload: a blob, or the entries of a tree and then the tree.
+    pub(crate) uploads: Vec<Vec<Object>>,
+    pub(crate) steps: BTreeMap<Hash, StepDefinition>,
+    pub(crate) outputs: Vec<Hash>,
+    /// The bytes of the main output, which occur in no other object.
+    pub main_result: Bytes,
+}
+
+fn generate_input(seed: u64, key: u64, index: u64) -> Object {
+    let mut hasher = blake3::Hasher::new();
+    let mut reader =
+        hasher.update([seed, key, index].map(u64::to_le_bytes).as_flattened()).finalize_xof();
+    let mut header = [0; 3];
+    reader.fill(&mut header);
+    // The store keeps small and large objects in different ways, and the largest have several chunks.
+    let min_size = match header[0] {
+        0 => 1_200_000,
+        1..8 => 150_000,
+        _ => 200,
+    };
+    let mut bytes =
+        vec![0; min_size + usize::from(u16::from_le_bytes([header[1], header[2]])) / 16];
+    reader.fill(&mut bytes);
+    Object::from_blob(bytes)
+}
+
+/// The entries, named by index, and then their tree.
+fn create_tree(mut entries: Vec<Object>) -> Vec<Object> {
+    let create_entry = |(index, entry): (usize, &Object)| TreeEntry {
+        name: index.to_string(),
+        handle: entry.handle(),
+    };
+    let tree = Tree::new(entries.iter().enumerate().map(create_entry).collect());
+    entries.push(Object::from_tree(&tree.expect("the names are distinct")));
+    entries
+}
+
+fn compute_checksum(bytes: &[u8]) -> Vec<u8> {
+    let add_byte =
+        |state: u64, byte: &u8| (state ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3);
+    format!("{:016x}", bytes.iter().fold(0xcbf2_9ce4_8422_2325, add_byte)).into()
+}
+
+#[derive(Default)]
+struct Builder {
+    lines: Vec<Value>,
+    uploads: Vec<Vec<Object>>,
+    /// By line: a blob, or the entries of a tree and then the tree. Empty for a failed step.
+    values: BTreeMap<String, Vec<Object>>,
+    salt: String,
+}
+
+impl Builder {
+    fn add_input(&mut self, name: &str, objects: Vec<Object>) {
+        let hash = objects.last().expect("an input has an object").handle().hash;
+        self.lines.push(json!({"name": name, "hash": hash}));
+        self.values.insert(name.into(), objects.clone());
+        self.uploads.push(objects);
+    }
+
+    /// The concatenation of the blobs of the lines `names`.
+    fn read_lines(&self, names: &[&str]) -> Vec<u8> {
+        let values = names.iter().map(|name| &self.values[*name]);
+        let blobs = values.flat_map(|objects| &objects[..(objects.len() - 1).max(1)]);
+        blobs.map(|blob| &blob.bytes()[..]).collect::<Vec<_>>().concat()
+    }
+
+    /// `compute` is the native equivalent of `command`.
+    fn add_step(
+        &mut self,
+        name: &str,
+        command: &str,
+        inputs: &[&str],
+        compute: impl FnOnce(Vec<u8>) -> Vec<Object>,
+    ) {
+        let value = compute(self.read_lines(inputs));
+        let result = if value.len() > 1 { "directory" } else { "stdout" };
+        let args: Vec<_> = command.split(' ').collect();
+        self.lines.push(json!({"name": name, "procedure": "toolbox", "args": args,
+            "inputs": inputs, "result": result, "salt": self.salt}));
+        self.values.insert(name.into(), value);
+    }
+
+    fn add_concatenation(&mut self, name: &str, inputs: &[&str]) {
+        self.add_step(name, &format!("concatenate {name}"), inputs, |bytes| {
+            vec![Object::from_blob([&bytes, name.as_bytes()].concat())]
+        });
+    }
+
+    fn add_checksum(&mut self, name: &str, inputs: &[&str]) {
+        self.add_step(name, "checksum", inputs, |bytes| {
+            vec![Object::from_blob(compute_checksum(&bytes))]
+        });
+    }
+
+    fn add_selection(&mut self, line: Value, value: Object) {
+        self.values.insert(line["name"].as_str().expect("a line has a name").into(), vec![value]);
+        self.lines.push(line);
+    }
+
+    fn mark_output(&mut self) {
+        self.lines.last_mut().expect("there is a line")["output"] = true.into();
+    }
+}
+
+impl Workload {
+    pub(crate) fn create(seed: u64, specification: GraphSpecification) -> Self {
+        let GraphSpecification { key, spin_count, execute_twice } = specification;
+        // A step that is executed twice must not be answered by a single execution of another job.
+        let mut builder = Builder { salt: format!("{seed}-{execute_twice}"), ..Builder::default() };
+        builder.add_input("toolbox", vec![Object::from_blob(TOOLBOX)]);
+        builder.add_input("shared", vec![generate_input(seed, key % SHARED_INPUT_COUNT, 0)]);
+        builder.add_input("blob", vec![generate_input(seed, key, 1)]);
+        let entries = (2..5).map(|index| generate_input(seed, key, index));
+        builder.add_input("tree", create_tree(entries.collect()));
+
+        builder.add_step("gate", &format!("spin {spin_count} echo {key}"), &[], |_| {
+            vec![Object::from_blob(key.to_string())]
+        });
+        builder.add_concatenation("shared-copy", &["shared"]);
+        builder.add_checksum("shared-sum", &["shared-copy"]);
+        builder.mark_output();
+        builder.add_concatenation("blob-copy", &["gate", "blob"]);
+        builder.add_checksum("blob-sum", &["blob-copy", "shared-copy"]);
+        builder.add_checksum("tree-sum", &["gate", "tree"]);
+        builder.add_step("parts", &format!("split {PART_COUNT}"), &["blob-copy"], |bytes| {
+            let get_offset = |index| bytes.len() * index / PART_COUNT;
+            let get_part = |index| bytes[get_offset(index)..get_offset(index + 1)].to_vec();
+            create_tree((0..PART_COUNT).map(get_part).map(Object::from_blob).collect())
+        });
+        builder.mark_output();
+        let part = builder.values["parts"][1].clone();
+        builder.add_selection(json!({"name": "part", "select": "parts", "path": "1"}), part);
+        let range = Object::from_blob(builder.read_lines(&["blob-copy"])[50..150].to_vec());
+        let line = json!({"name": "range", "select": "blob-copy", "offset": 50, "length": 100});
+        builder.add_selection(line, range);
+        builder.add_checksum("part-sum", &["part"]);
+        let terms = ["shared-sum", "blob-sum", "tree-sum", "part-sum", "range"];
+        builder.add_concatenation("main", &terms);
+        builder.mark_output();
+        if key % 8 == 7 {
+            builder.add_step("failure", "exit 7", &["blob-sum"], |_| Vec::new());
+            builder.mark_output();
+        }
+        Self::from_builder(builder, execute_twice)
+    }
+
+    fn from_builder(builder: Builder, execute_twice: bool) -> Self {
+        let text: String = builder.lines.iter().map(|line| format!("{line}\n")).collect();
+        let graph = GraphFile::parse(text.as_bytes())
+            .and_then(|file| file.into_graph(Retention::Outputs))
+            .expect("the graph is valid");
+        let hashes = graph.compute_hashes();
+        let (mut steps, mut outputs) = (BTreeMap::new(), Vec::new());
+        for label in graph.labels() {
+            let computation = hashes[label.step as usize];
+            let objects = builder.values[&label.name].iter();
+            let mut entries: Vec<_> = objects.map(|object| object.handle().hash).collect();
+            let result = entries.pop();
+            let step = StepDefinition { result, entries, is_executed_twice: execute_twice };
+            steps.insert(computation, step);
+            outputs.extend(label.is_output.then_some(computation));
+        }
+        let main_result = builder.read_lines(&["main"]).into();
+        Self { text, execute_twice, uploads: builder.uploads, steps, outputs, main_result }
+    }
+
+    /// The bytes of an input that no other key reads.
+    pub fn get_private_input(&self) -> &Bytes {
+        self.uploads[2][0].bytes()
+    }
+}
