@@ -100,7 +100,8 @@ impl Command {
         let State { process, limiter, .. } = store.data_mut();
 
         // Instrumented code stops with `unreachable`, so these causes take precedence over a trap.
-        let result = match process.resources.meter.charge_fuel(guest_fuel) {
+        let charge = process.resources.meter.charge_fuel(guest_fuel);
+        let result = match charge.and(limiter.find_violation().map_or(Ok(()), Err)) {
             Err(abort) => Err(abort.into()),
             Ok(()) if slot.is_cancelled() => Err(Abort::Cancelled.into()),
             Ok(()) if !is_default_float_mode() => {

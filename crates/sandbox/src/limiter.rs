@@ -22,11 +22,15 @@ impl Limiter {
         Self { limit_bytes, linear_memory_bytes: 0, table_bytes: 0 }
     }
 
+    /// Wasmtime discards the limiter's error when it grows the heap for exception objects, so the
+    /// caller asks again after the execution.
+    pub fn find_violation(&self) -> Option<Abort> {
+        let is_exceeded = self.linear_memory_bytes + self.table_bytes > self.limit_bytes;
+        is_exceeded.then_some(Abort::Limit(Limit::MemoryBytes(self.limit_bytes)))
+    }
+
     fn check_limit(&self) -> Result<bool> {
-        if self.linear_memory_bytes + self.table_bytes > self.limit_bytes {
-            return Err(Error::new(Abort::Limit(Limit::MemoryBytes(self.limit_bytes))));
-        }
-        Ok(true)
+        self.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
     }
 }
 

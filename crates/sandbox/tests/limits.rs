@@ -151,3 +151,17 @@ fn cancellation_ends_only_its_group() {
         assert_eq!(second.join().unwrap(), Err(Abort::Cancelled));
     });
 }
+
+#[test]
+fn retained_exceptions_exceed_the_memory_limit() {
+    let body = "(local $previous exnref)
+        (loop $repeat
+          (local.set $previous
+            (block $caught (result exnref)
+              (try_table (catch_all_ref $caught) (throw $link (local.get $previous)))
+              (unreachable)))
+          (br $repeat))";
+    let mut step = Step::from_text(&format_command("(tag $link (param exnref))", body, 0));
+    step.limits.memory_bytes = 1 << 20;
+    check_exceeds(&mut step, Limit::MemoryBytes(1 << 20));
+}
