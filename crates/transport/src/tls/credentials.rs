@@ -125,10 +125,39 @@ impl Credentials {
         let mut parameters = CertificateParams::new(names).map_err(convert_error)?;
         parameters.distinguished_name.push(DnType::CommonName, "Hashfold node");
         parameters.extended_key_usages = usages;
+        // rcgen's default is 1975, and a machine that has lost its clock starts in 1970.
+        parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
         parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
         let issuer = Issuer::new(create_ca_parameters(), ca_key);
         let certificate = parameters.signed_by(&key, &issuer).map_err(convert_error)?;
         Ok((certificate.into(), PrivateKeyDer::Pkcs8(key.serialize_der().into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn certificate_is_valid_at_the_unix_epoch() {
+        let credentials = Credentials::generate().unwrap();
+        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        let (certificate, _) =
+            credentials.issue_certificate(vec![PEER_NAME.into()], usages).unwrap();
+        let mut roots = RootCertStore::empty();
+        let pem = credentials.ca_certificate_pem.as_bytes();
+        roots.add(CertificateDer::from_pem_slice(pem).unwrap()).unwrap();
+        let builder = WebPkiServerVerifier::builder_with_provider(roots.into(), create_provider());
+        let time = UnixTime::since_unix_epoch(Duration::ZERO);
+        let result = builder.build().unwrap().verify_server_cert(
+            &certificate,
+            &[],
+            &get_peer_name(),
+            &[],
+            time,
+        );
+        assert!(result.is_ok(), "{result:?}");
     }
 }
