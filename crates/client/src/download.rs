@@ -130,7 +130,7 @@ impl Client {
         match self.read_object(hash).await? {
             Download::Complete(object) => {
                 let result = writer.write_all(require_blob(&object)?).and_then(|()| writer.flush());
-                result.map_err(|error| ClientError::from_path(name, error))
+                result.map_err(|error| ClientError::from_write_error(name, error))
             }
             Download::Large(blob) => self.stream_download(blob, writer, name).await.map(drop),
         }
@@ -228,7 +228,7 @@ impl Client {
             io::Result::Ok((writer, Hash::from(hasher.finalize())))
         });
         let (written, received) = tokio::join!(writing, self.receive_chunks(&blob, sender));
-        let (writer, hash) = written.map_err(|error| ClientError::from_path(name, error))?;
+        let (writer, hash) = written.map_err(|error| ClientError::from_write_error(name, error))?;
         received?;
         if hash != blob.hash {
             let message = format!("the bytes received for object {} have hash {hash}", blob.hash);

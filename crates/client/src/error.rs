@@ -2,7 +2,7 @@
 
 use crate::api::{ErrorBody, ErrorCode};
 use crate::graph_file::GraphFileError;
-use std::{fmt, path::Path, path::PathBuf, time::Duration};
+use std::{fmt, io, path::Path, path::PathBuf, time::Duration};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -17,6 +17,9 @@ pub enum ClientError {
     /// A local file could not be read or written, or changed during its upload.
     #[error("{}: {message}", path.display())]
     File { path: PathBuf, message: String },
+    /// The reader of a pipe closed it before the end of a download.
+    #[error("{}: the reader closed the pipe", .0.display())]
+    ClosedPipe(PathBuf),
     #[error(transparent)]
     GraphFile(#[from] GraphFileError),
     #[error("{0}")]
@@ -26,6 +29,13 @@ pub enum ClientError {
 impl ClientError {
     pub(crate) fn from_path(path: &Path, cause: impl fmt::Display) -> Self {
         Self::File { path: path.into(), message: cause.to_string() }
+    }
+
+    pub(crate) fn from_write_error(path: &Path, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe => Self::ClosedPipe(path.into()),
+            _ => Self::from_path(path, error),
+        }
     }
 
     pub(crate) fn from_changed_file(path: &Path) -> Self {

@@ -100,3 +100,16 @@ async fn a_file_that_changes_after_hashing_is_not_stored() {
         assert_eq!(client.find_missing_objects(&[hashed.handle.hash]).await.unwrap().len(), 1);
     }
 }
+
+#[test]
+fn closed_pipe_ends_a_download_successfully() {
+    let cluster = Cluster::start(3);
+    for size in [10, 8 << 20] {
+        cluster.workspace.write_file("input", generate_bytes(size, 0));
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = cluster.create_command(&["get", &put_path(&cluster, "input")]);
+        let output = command.stdout(writer).output().unwrap();
+        assert_eq!((output.status.code(), &output.stderr[..]), (Some(0), &[][..]), "size {size}");
+    }
+}

@@ -3,7 +3,7 @@
 use super::Context;
 use crate::graph_source::GraphSource;
 use anyhow::{Context as _, ensure};
-use hashfold_client::graph_file::GraphFile;
+use hashfold_client::{ClientError, graph_file::GraphFile};
 use hashfold_model::Hash;
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -78,7 +78,10 @@ impl Context {
         match Destination::open(target)
             .with_context(|| format!("cannot open {}", target.display()))?
         {
-            Destination::Stream(file) => self.client.write_blob(hash, file, target).await?,
+            Destination::Stream(file) => match self.client.write_blob(hash, file, target).await {
+                Ok(()) | Err(ClientError::ClosedPipe(_)) => {}
+                Err(error) => return Err(error.into()),
+            },
             Destination::Path(path) => {
                 self.client.download(hash, &path).await?;
                 if is_json {
