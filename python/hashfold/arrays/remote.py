@@ -39,6 +39,25 @@ def describe_file(
     return StoredFile(path, details["size"], get_remote_version(details), file_system)
 
 
+def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFile]:
+    """Yields every file under `path`, or raises.
+
+    fsspec's generic `find` omits a directory that it cannot list, and follows no symbolic link.
+    An object store, which has `split_path`, replaces it with one flat listing.
+    """
+    if hasattr(file_system, "split_path"):
+        for name, details in file_system.find(path, detail=True).items():
+            yield describe_file(file_system, name, details)
+        return
+    for details in file_system.ls(path, detail=True):
+        name = details["name"].rstrip("/")
+        is_link = details["type"] not in ("file", "directory")
+        if details["type"] == "directory" or (is_link and file_system.isdir(name)):
+            yield from list_files(file_system, name) if name != path else ()
+        else:
+            yield describe_file(file_system, name, details)
+
+
 def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]]:
     """Each batch is from one file system."""
     batch: list[StoredFile] = []

@@ -11,7 +11,7 @@ import google_crc32c
 import numpy as np
 from fsspec import AbstractFileSystem
 
-from hashfold.arrays.remote import describe_file
+from hashfold.arrays.remote import list_files
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -103,11 +103,7 @@ def index_zarr_array(
 
     A chunk is absent only if a successful listing lacks it. A read error never yields fill values.
     """
-    listing = file_system.find(path, detail=True)
-    files = {
-        name[len(path) + 1 :]: describe_file(file_system, name, details)
-        for name, details in listing.items()
-    }
+    files = {file.path[len(path) + 1 :]: file for file in list_files(file_system, path)}
     chunk_shape = array.shards or array.chunks
     expected_count = math.prod(
         math.ceil(length / step) for length, step in zip(array.shape, chunk_shape, strict=True)
@@ -146,10 +142,21 @@ def index_zarr_array(
         )
 
     inverse_order = np.argsort(order).tolist()
+    raw_size = math.prod(chunk_shape) * dtype.itemsize
+
+    def find_stored_chunk(coordinates: Coordinates) -> Chunk | None:
+        chunk = find_chunk(tuple(coordinates[axis] for axis in inverse_order))
+        # A decoder checks the size of its output, but raw bytes are read without one.
+        if chunk is not None and not codecs and chunk.size != raw_size:
+            raise InvalidInputError(
+                f"a chunk of {path} has {chunk.size} bytes, expected {raw_size}"
+            )
+        return chunk
+
     stored = StoredArray(
         tuple(array.shape[axis] for axis in order),
         tuple(chunk_shape[axis] for axis in order),
         Encoding(dtype, tuple(codecs), float(array.fill_value or 0)),
-        lambda coordinates: find_chunk(tuple(coordinates[axis] for axis in inverse_order)),
+        find_stored_chunk,
     )
     return stored, order
