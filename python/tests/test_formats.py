@@ -1,5 +1,6 @@
 """Every supported layout and codec decodes exactly. Anything else, or corruption, is an error."""
 
+import os
 from pathlib import Path
 from typing import Any
 
@@ -90,6 +91,52 @@ def test_absent_zarr_chunks_are_reported(tmp_path: Path) -> None:
     with pytest.warns(UserWarning, match="1 of the 9 chunks"):
         dataset = hashfold.open_dataset(tmp_path)
     np.testing.assert_array_equal(dataset.field.values, values)
+
+
+def test_linked_chunk_directory_is_followed(tmp_path: Path) -> None:
+    write_zarr(tmp_path / "store", 3, create_field())
+    (tmp_path / "store/field/c/3").rename(tmp_path / "moved")
+    (tmp_path / "store/field/c/3").symlink_to(tmp_path / "moved")
+    dataset = hashfold.open_dataset(tmp_path / "store")
+    np.testing.assert_array_equal(dataset.field.values, create_field())
+
+
+def test_unreadable_chunk_directory_is_an_error(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_zarr(tmp_path, 3, create_field())
+    scan_directory = os.scandir
+
+    # File modes do not restrict root.
+    def scan_readable_directory(path: Any) -> Any:
+        if path == str(tmp_path / "field/c/3"):
+            raise PermissionError(path)
+        return scan_directory(path)
+
+    monkeypatch.setattr(os, "scandir", scan_readable_directory)
+    with pytest.raises(PermissionError, match="field/c/3"):
+        hashfold.open_dataset(tmp_path)
+
+
+def test_zarr_group_has_its_own_values(tmp_path: Path) -> None:
+    write_zarr(tmp_path, 3, create_field())
+    write_zarr(tmp_path / "inner", 3, create_field() + 1)
+    dataset = hashfold.open_dataset(tmp_path, group="inner")
+    np.testing.assert_array_equal(dataset.field.values, create_field() + 1)
+
+
+def test_raw_chunk_of_another_size_is_an_error(tmp_path: Path) -> None:
+    write_zarr(tmp_path, 2, create_field(), compressors=None)
+    chunk = tmp_path / "field/3.0.0"
+    chunk.write_bytes(b"head" + chunk.read_bytes())
+    with pytest.raises(hashfold.InvalidInputError, match="42344 bytes, expected 42340"):
+        hashfold.open_dataset(tmp_path).field.compute()
+
+
+def test_textual_missing_value_is_an_error(tmp_path: Path) -> None:
+    write_zarr(tmp_path, 3, create_field()).attrs["missing_value"] = "-9999"
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"'field'.*-9999 is text"):
+        hashfold.open_dataset(tmp_path)
 
 
 def test_chunk_deleted_after_opening_is_an_error(tmp_path: Path) -> None:

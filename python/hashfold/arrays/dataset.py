@@ -66,6 +66,8 @@ def decode_values(raw: LazyArray, variable: xr.Variable) -> LazyArray:
     markers = [
         item for key in ("missing_value", "_FillValue") for item in np.ravel(encoding.get(key, []))
     ]
+    if text := next((item for item in markers if isinstance(item, str | bytes)), None):
+        raise UnsupportedFormatError(f"the missing value {text!s} is text, expected a number")
     for marker in dict.fromkeys(
         item for item in markers if item is not None and not np.isnan(item)
     ):
@@ -84,6 +86,8 @@ def open_netcdf(
     file_system: AbstractFileSystem, file: StoredFile, options: dict[str, Any]
 ) -> Iterator[tuple[xr.Dataset, VariableReader]]:
     path = file.path
+    if "group" in options:
+        raise UnsupportedFormatError(f"{path}: the option group is supported only for Zarr")
     with file_system.open(path) as stream:
         signature = stream.read(4)
         stream.seek(0)
@@ -123,6 +127,9 @@ def open_netcdf(
 def open_zarr(
     file_system: AbstractFileSystem, path: str, options: dict[str, Any]
 ) -> Iterator[tuple[xr.Dataset, VariableReader]]:
+    options = dict(options)
+    if group_path := (options.pop("group", None) or "").strip("/"):
+        path = f"{path}/{group_path}"
     url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
     store = (
         path
@@ -151,13 +158,15 @@ def convert_dataset(
                 continue
             try:
                 raw = read_variable(str(name), variable)
+                values = (
+                    convert_to_lazy(variable.values)
+                    if raw is None
+                    else decode_values(raw, variable)
+                )
             except UnsupportedFormatError as error:
                 raise UnsupportedFormatError(
                     f"{path}, variable {name!r}: {error}; drop_variables skips it"
                 ) from None
-            values = (
-                convert_to_lazy(variable.values) if raw is None else decode_values(raw, variable)
-            )
             variables[name] = xr.Variable(variable.dims, values, variable.attrs)
         coordinates = {name: variables.pop(name) for name in dataset.coords}
         return xr.Dataset(variables, coordinates, dataset.attrs)
