@@ -72,7 +72,10 @@ impl Node {
         options: &JobOptions,
         live: &LiveJob,
     ) -> PreparedJob {
-        if let Some(prepared) = self.jobs.prepared.lock().remove(&entry.id) {
+        // A concurrent submission with the same ID, which the log rejects, may have left its plan.
+        if let Some((spec, prepared)) = self.jobs.prepared.lock().remove(&entry.id)
+            && spec == entry.spec
+        {
             return prepared;
         }
         let start_time = Instant::now();

@@ -102,7 +102,7 @@ impl Node {
             && list_stored_objects(&graph).next().is_none();
         let coverage = is_self_contained.then_some(Coverage::Empty);
         let precondition = self.check_deletions(tenant, &graph, &spec.description).await?;
-        self.jobs.prepared.lock().insert(job, PreparedJob { driver, start_time });
+        self.jobs.prepared.lock().insert(job, (spec.clone(), PreparedJob { driver, start_time }));
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let result = self.control.propose(Command::Batch(vec![precondition, command])).await;
         let entry = self.control.get_job(job).ok().flatten();

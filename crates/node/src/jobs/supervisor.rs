@@ -4,7 +4,7 @@ use super::Timeline;
 use super::submission::PreparedJob;
 use crate::Node;
 use crate::rpc::GetLiveStatus;
-use hashfold_control::JobTotals;
+use hashfold_control::{JobSpec, JobTotals};
 use hashfold_model::{JobId, Map};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ pub(super) struct LiveJob {
 pub(crate) struct JobRegistry {
     live: Mutex<BTreeMap<JobId, Arc<LiveJob>>>,
     /// Jobs whose `Start` this node has proposed.
-    pub(super) prepared: Mutex<Map<JobId, PreparedJob>>,
+    pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_count: AtomicU64,
 }
 
