@@ -26,10 +26,10 @@ pub(super) struct PreparedJob {
     pub start_time: Instant,
 }
 
-/// The objects of `graph` other than its literals, with their indexes.
-pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, Hash)> + '_ {
-    let literals: Set<Hash> = graph.literals().iter().map(|b| Kind::Blob.hash_bytes(b)).collect();
-    (0..).zip(graph.objects().iter().copied()).filter(move |(_, hash)| !literals.contains(hash))
+/// The objects that the steps of `graph` name, other than its literals, with their indexes. Any
+/// other entry of its table was never authorized, and must not be protected or granted.
+pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, Hash)> {
+    list_needed_objects(graph, &vec![true; graph.step_count()]).into_iter()
 }
 
 pub(super) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
@@ -228,7 +228,11 @@ pub(super) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32
             }
         }
     }
-    list_stored_objects(graph).filter(|(index, _)| is_object_needed[*index as usize]).collect()
+    let literals: Set<Hash> = graph.literals().iter().map(|b| Kind::Blob.hash_bytes(b)).collect();
+    let objects = (0..).zip(graph.objects().iter().copied());
+    objects
+        .filter(|(index, hash)| is_object_needed[*index as usize] && !literals.contains(hash))
+        .collect()
 }
 
 type LocatedObject = ((u32, Hash), Result<Location, LocateError>);

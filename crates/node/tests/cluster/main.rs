@@ -5,5 +5,6 @@ mod deletion;
 mod dynamic_graphs;
 mod failures;
 mod harness;
+mod isolation;
 mod recording_engine;
 mod static_graphs;

@@ -1,0 +1,70 @@
+//! A submission reaches only its tenant's objects, and runs only its own graph.
+
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use hashfold_control::Command;
+use hashfold_model::{Application, Edge, GraphBuilder, JobId, Label, Limits, Object, Operation};
+use hashfold_node::{JobError, JobOptions};
+use hashfold_replication::LocateError;
+use std::time::Duration;
+use tokio::time::sleep;
+
+#[tokio::test(start_paused = true)]
+async fn object_that_no_step_names_is_not_granted() {
+    let mut cluster = Cluster::start(6).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    let gateway = cluster.get_gateway();
+    gateway.control().propose(Command::CreateTenant { name: "owner".into() }).await.unwrap();
+    let owner = gateway.control().find_tenant("owner").unwrap().id;
+    let object = Object::from_blob(b"private".to_vec());
+    let hash = object.handle().hash;
+    gateway.replication().store_objects(owner, 0, vec![object]).await.unwrap();
+    // While a member drains, acceptance confirms the job's objects, and that grants them.
+    gateway.control().propose(Command::Drain { node: 5 }).await.unwrap();
+
+    let mut builder = GraphBuilder::default();
+    builder.add_object(hash);
+    let module =
+        Edge::Object(builder.add_object(toolbox["hash"].as_str().unwrap().parse().unwrap()));
+    let args = vec!["length".into()];
+    let operation =
+        Operation::Apply(Application { args, paths: vec!["/in/0".into()], ..<_>::default() });
+    let mut input = module;
+    for _ in 0..100 {
+        input = Edge::Strict(
+            builder.add_step(&operation, &[module, input], Limits::default()).unwrap(),
+        );
+    }
+    builder.add_label(Label { name: "output".into(), step: input.get_target(), is_output: true });
+    let (job, description) = (JobId([1; 16]), builder.finish().0.encode().into());
+    gateway.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+    gateway.wait_until_accepted(TENANT, job).await.unwrap();
+    cluster.wait_for_report(job).await;
+    sleep(Duration::from_secs(5)).await;
+
+    let locations = gateway.replication().locate_objects(Some(TENANT), &[hash]).await;
+    assert!(matches!(locations[..], [Err(LocateError::NotFound)]), "{locations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_submissions_with_one_job_id_run_the_committed_graph() {
+    let mut cluster = Cluster::start(5).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    for delay_ms in 0..10u8 {
+        let job = JobId([delay_ms; 16]);
+        let graphs = [0, 1].map(|index| {
+            let command = format!("generate {} {index}", 100 + delay_ms);
+            [toolbox.clone(), create_step("output", "toolbox", &command, &[])]
+        });
+        let submit_graph = async |index: u8| {
+            sleep(Duration::from_millis((index * delay_ms).into())).await;
+            let description = parse_graph(&graphs[usize::from(index)]).encode().into();
+            cluster.nodes[&2].submit_job(TENANT, job, description, JobOptions::default()).await
+        };
+        let committed_index = match tokio::join!(submit_graph(0), submit_graph(1)) {
+            (Ok(()), Err(JobError::Conflict)) => 0,
+            (Err(JobError::Conflict), Ok(())) => 1,
+            results => panic!("expected one conflict, found {results:?}"),
+        };
+        cluster.assert_answers(&graphs[committed_index], &cluster.wait_for_report(job).await);
+    }
+}
