@@ -306,7 +306,7 @@ fn quotas_limit_storage_and_queued_work() {
         run_as_tenant(&["put", "large"]).expect_invalid_input(&["quota", "1000000"]);
     }
     write_chain(&cluster, 6);
-    assert!(run_as_tenant(&["submit", "chain.jsonl"]).expect_status(4).stderr.contains("quota"));
+    run_as_tenant(&["submit", "chain.jsonl"]).expect_invalid_input(&["6 steps", "quota"]);
 
     GraphText::new()
         .add_step("loop", "spin forever", &[])

@@ -73,7 +73,7 @@ impl Node {
                 0 => return Ok(plan),
                 1..=MAX_DELETED_OBJECT_COUNT => {}
                 count => {
-                    return Err(JobError::OverQuota(format!(
+                    return Err(JobError::TooLarge(format!(
                         "the deletion covers {count} objects; the limit is {MAX_DELETED_OBJECT_COUNT}"
                     )));
                 }

@@ -125,6 +125,11 @@ impl Node {
             tenant_count += if entry.spec.tenant == tenant { count } else { 0 };
         }
         let quota = self.control.get_tenant(tenant).and_then(|t| t.quotas.queued_step_count);
+        if let Some(quota) = quota.filter(|quota| step_count > *quota) {
+            return Err(JobError::TooLarge(format!(
+                "the job has {step_count} steps; the quota queued_step_count is {quota}"
+            )));
+        }
         if let Some(quota) = quota.filter(|quota| tenant_count > *quota) {
             return Err(JobError::OverQuota(format!(
                 "the tenant would have {tenant_count} queued steps; queued_step_count is {quota}"

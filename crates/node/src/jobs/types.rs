@@ -24,6 +24,9 @@ pub enum JobError {
     Overloaded { retry_after: Duration },
     #[error("{0}")]
     Unavailable(String),
+    /// The request alone exceeds a limit or a quota, so a retry cannot succeed.
+    #[error("{0}")]
+    TooLarge(String),
 }
 
 impl From<ControlError> for JobError {
