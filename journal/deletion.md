@@ -29,7 +29,7 @@ finish the deletion, and a late repetition cannot revoke a later upload.
   deletion, then stores the replicas again. One of them sees the other. A streamed blob cannot be
   sent again, so if its uploader stalls for over 0.5 s at that point, the upload fails. It then clears
   the record's holders, so that a retry sends the bytes. A crash just before that leaves a grant
-  without bytes until the tenant deletes it.
+  without bytes, so the query for missing objects confirms the copies of anything ever deleted.
 
 The first test on real processes found that small objects freed no space, because the store
 compacted only sealed segments. It now seals a mostly dead active segment.

@@ -183,6 +183,17 @@ impl Replication {
         self.begin_foreground_work().persist_objects(tenant, objects, true).await
     }
 
+    /// Those of `hashes` that `tenant` need not upload. Their copies are confirmed with
+    /// `confirms_all`, and also if a deletion may have removed them during an unfinished upload.
+    pub async fn find_stored_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        confirms_all: bool,
+    ) -> Set<Hash> {
+        self.state.find_stored_objects(tenant, hashes, confirms_all).await
+    }
+
     /// Like [`Self::persist_objects`] for objects that are already granted to `tenant`, and stay
     /// deletable. It restores three copies at once, without waiting for repair.
     pub async fn confirm_objects(

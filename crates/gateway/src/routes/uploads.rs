@@ -8,8 +8,8 @@ use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use bytes::Bytes;
 use hashfold_client::api::{ErrorCode, ObjectRecord, UploadEntry, binary};
-use hashfold_model::{ClusterView, Hash, Kind, Object, Position, Set, TenantId};
-use hashfold_replication::{LocateError, Location, StoreError};
+use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
+use hashfold_replication::{LocateError, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -143,17 +143,8 @@ async fn find_missing_objects(
     caller.require_submitter()?;
     let mut hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
     let replication = gateway.node.replication();
-    let locations = replication.locate_objects(Some(caller.tenant), &hashes).await;
-    let view = gateway.node.control().subscribe_view().borrow().clone();
-    // Uploading again also restores an object whose holders are all down.
-    let has_holder = |location: &Location| location.holders.iter().any(|node| view.is_up(*node));
-    let locations: Vec<_> = locations.into_iter().flatten().filter(has_holder).collect();
-    let mut stored_hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
-    if confirm == Some(true) && !locations.is_empty() {
-        let mut results = replication.confirm_objects(caller.tenant, locations).await.into_iter();
-        stored_hashes.retain(|_| results.next() == Some(Ok(())));
-    }
-    let stored_hashes = Set::from_iter(stored_hashes);
+    let stored_hashes =
+        replication.find_stored_objects(caller.tenant, &hashes, confirm == Some(true)).await;
     hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))
 }

@@ -3,7 +3,7 @@
 use super::ObjectRecord;
 use crate::placement::Router;
 use crate::{LocateError, Location, state::State};
-use hashfold_model::{Hash, NodeList, TenantId};
+use hashfold_model::{Hash, NodeList, Set, TenantId};
 use std::sync::Arc;
 
 /// The recorded holders that are up or, if there are none, those that are down.
@@ -27,6 +27,35 @@ impl State {
         let router = self.create_router();
         let locations = hashes.iter().zip(records);
         locations.map(|(hash, record)| Ok(create_location(&router, *hash, &record?))).collect()
+    }
+
+    pub async fn find_stored_objects(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        hashes: &[Hash],
+        confirms_all: bool,
+    ) -> Set<Hash> {
+        let records = self.find_object_records(Some(tenant), hashes).await;
+        let router = self.create_router();
+        let (mut stored_hashes, mut unconfirmed) = (Set::default(), Vec::new());
+        for (hash, record) in hashes.iter().zip(records) {
+            let Ok(record) = record else { continue };
+            let location = create_location(&router, *hash, &record);
+            // Uploading again also restores an object whose holders are all down.
+            if location.holders.iter().any(|node| router.view().is_up(*node)) {
+                stored_hashes.insert(*hash);
+                unconfirmed.extend((confirms_all || record.has_deletion()).then_some(location));
+            }
+        }
+        if !unconfirmed.is_empty() {
+            let results = self.persist_objects(tenant, unconfirmed.clone(), false).await;
+            for (location, _) in
+                unconfirmed.iter().zip(results).filter(|(_, result)| result.is_err())
+            {
+                stored_hashes.remove(&location.handle.hash);
+            }
+        }
+        stored_hashes
     }
 
     /// Reads one replica of each record, and searches further unless it shows a grant.

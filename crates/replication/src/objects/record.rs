@@ -45,6 +45,11 @@ impl Grant {
 }
 
 impl ObjectRecord {
+    /// Whether any tenant has ever deleted the object, so that its holders may lack the bytes.
+    pub fn has_deletion(&self) -> bool {
+        self.grants.iter().any(|grant| grant.epoch > 0)
+    }
+
     pub fn new(handle: Handle, position: Position, mut holders: NodeList) -> Self {
         holders.sort_unstable();
         let placement = Placement { generation: 0, position, holders };
@@ -146,7 +151,7 @@ impl State {
                     records.push((hash, record));
                     offsets.push(offset);
                 }
-                if merged.grants.iter().any(|grant| grant.epoch > 0) {
+                if merged.has_deletion() {
                     deleted_records.insert(offset, (hash, merged));
                 }
             }

@@ -176,3 +176,20 @@ async fn a_grant_whose_bytes_were_removed_names_no_holders() {
         [Ok(create_location(&blob, &holders))]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_without_bytes_counts_as_missing() {
+    let cluster = TestCluster::start(5);
+    let (replication, blob) = (cluster.get_replication(0), create_blob(0, 2 << 20));
+    replication.store_objects(TENANT, 0, vec![blob.clone()]).await.unwrap();
+    let (hashes, holders) = ([get_hash(&blob)], cluster.list_object_holders(&get_hash(&blob)));
+    delete_objects(&cluster, TENANT, &[&blob], false).await;
+
+    // The uploader crashes after it writes the grant, and before it checks the replicas again.
+    let record = ObjectRecord::new(blob.handle(), 0, holders).with_grant(OTHER_TENANT, false);
+    replication.state.write_records(vec![(hashes[0], record)]).await.unwrap();
+    assert!(replication.find_stored_objects(OTHER_TENANT, &hashes, false).await.is_empty());
+
+    replication.store_objects(OTHER_TENANT, 0, vec![blob.clone()]).await.unwrap();
+    assert_eq!(replication.find_stored_objects(OTHER_TENANT, &hashes, false).await.len(), 1);
+}
