@@ -1,6 +1,6 @@
 //! What any node answers about any job or publication.
 
-use super::report::{FAULT_MESSAGE, append_diagnostic};
+use super::report::{FAULT_MESSAGE, MAX_DIAGNOSTIC_COUNT, append_diagnostic};
 use super::supervisor::LiveStatus;
 use super::types::{REPORT_FORMAT_VERSION, StoredReport};
 use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, ProcedureUsage, Timeline};
@@ -170,7 +170,7 @@ impl Node {
         let lookups = self.control.lookup_publications(tenant, keys).await?;
         let is_failure = |lookup: &Lookup| matches!(lookup, Lookup::Found(Outcome::Failure(_)));
         let failed = keys.iter().zip(&lookups).filter(|(_, lookup)| is_failure(lookup));
-        let failed: Vec<Hash> = failed.map(|(key, _)| *key).collect();
+        let failed: Vec<Hash> = failed.map(|(key, _)| *key).take(MAX_DIAGNOSTIC_COUNT).collect();
         let mut records = Vec::new().into_iter();
         if !failed.is_empty() {
             records = self.replication.read_step_records(&failed, Effort::Fast).await.into_iter();

@@ -15,6 +15,8 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SAMPLE_COUNT: usize = 128;
 /// Thousands of outputs may depend on one failed step, and each repeats this much of its error.
 const DEPENDENT_ERROR_CHARACTER_COUNT: usize = 500;
+/// A diagnostic has up to 8 KiB, so only this many answers of a report or a lookup include theirs.
+pub(super) const MAX_DIAGNOSTIC_COUNT: usize = 1000;
 
 pub(crate) fn append_diagnostic(summary: impl Display, diagnostic: &str) -> String {
     match diagnostic.trim_end() {
@@ -177,7 +179,8 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         Some(name) => format!("step {name:?}"),
         None => format!("step {}", progress.hashes()[step as usize]),
     };
-    let determine_status = |step: StepIndex| match progress.get_verdict(step) {
+    let mut diagnostic_count = 0;
+    let mut determine_status = |step: StepIndex| match progress.get_verdict(step) {
         Verdict::Error { cause, error } => {
             let mut message =
                 format!("{} failed: {}", name_step(cause), describe_step_error(error));
@@ -193,7 +196,13 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         }
         Verdict::Settled(Outcome::Failure(failure)) => {
             let summary = format!("{} failed: {failure}", name_step(step));
-            AnswerStatus::Failed(append_diagnostic(summary, progress.get_diagnostic(step)))
+            diagnostic_count += 1;
+            AnswerStatus::Failed(match diagnostic_count {
+                ..=MAX_DIAGNOSTIC_COUNT => {
+                    append_diagnostic(summary, progress.get_diagnostic(step))
+                }
+                _ => summary,
+            })
         }
         Verdict::Settled(Outcome::Value(handle)) if progress.is_output_returnable(step) => {
             AnswerStatus::Ok(handle)

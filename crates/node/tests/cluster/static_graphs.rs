@@ -151,3 +151,20 @@ async fn job_stops_at_its_budget() {
     assert_eq!((report.status.state, report.status.totals.price), (JobState::Failed, 20));
     assert!(get_error(&report, 0).contains("budget of 20"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reports_and_lookups_include_a_bounded_number_of_diagnostics() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    let names = (0..1001).map(|index| format!("output-{index}"));
+    lines.extend(names.map(|name| create_step(&name, "toolbox", "exit 7 details", &[])));
+    let outputs = cluster.run_lines(&lines).await.outputs;
+    let keys: Vec<_> = outputs.iter().map(|answer| answer.computation).collect();
+    for answers in [outputs, cluster.get_gateway().lookup_results(TENANT, &keys).await.unwrap()] {
+        let has_diagnostic = |index: usize| match &answers[index].status {
+            AnswerStatus::Failed(message) => message.ends_with("details"),
+            status => panic!("expected a failure, found {status:?}"),
+        };
+        assert_eq!([999, 1000].map(has_diagnostic), [true, false]);
+    }
+}
