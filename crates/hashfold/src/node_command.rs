@@ -144,6 +144,8 @@ fn create_node_options(
         disk_cache_bytes: configuration.disk_cache_bytes.unwrap_or(defaults.disk_cache_bytes),
         prefetch_budget_bytes: (configuration.prefetch_budget_bytes)
             .unwrap_or(defaults.prefetch_budget_bytes),
+        max_step_bytes: (get_memory_bytes() / 2)
+            .max(hashfold_model::Limits::default().output_bytes),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
         clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
         execution_stack_bytes: hashfold_sandbox::EXECUTION_STACK_BYTES,

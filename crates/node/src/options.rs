@@ -14,6 +14,8 @@ pub struct NodeOptions {
     pub disk_cache_bytes: u64,
     /// Bounds the inputs that are fetched for steps that have not started.
     pub prefetch_budget_bytes: u64,
+    /// Caps each step's `memory_bytes` and `output_bytes`, since both are held in memory.
+    pub max_step_bytes: u64,
     /// The share of executions that is repeated on another node, in idle slots.
     pub check_rate: f64,
     pub placement: PlacementPolicy,
@@ -34,6 +36,7 @@ impl NodeOptions {
             memory_cache_bytes: 512 << 20,
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
+            max_step_bytes: 16 << 30,
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
             execution_stack_bytes: 64 << 20,

@@ -175,10 +175,12 @@ impl Node {
             (host.continuation.operation.clone(), host.continuation.values.clone());
         let is_speculative = host.continuation.is_speculative;
         let fuel = task.limits.fuel.min(if is_speculative { SPECULATION_FUEL } else { u64::MAX });
+        let [memory_bytes, output_bytes] = [task.limits.memory_bytes, task.limits.output_bytes]
+            .map(|limit| limit.min(self.options.max_step_bytes));
         let reduction = rules::Reduction {
             operation: &operation,
             values: &values,
-            limits: Limits { fuel, ..task.limits },
+            limits: Limits { memory_bytes, fuel, output_bytes },
             cancellation_group: task.run.cancellation_group,
             use_alternate_backend: matches!(
                 task.mode,

@@ -168,3 +168,14 @@ async fn reports_and_lookups_include_a_bounded_number_of_diagnostics() {
         assert_eq!([999, 1000].map(has_diagnostic), [true, false]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_caps_the_output_limit_of_a_step() {
+    let mut cluster = Cluster::start(3).await;
+    let args = ["write /tmp/a x", "edit /tmp/a", "truncate 1000000000000"];
+    let limits = json!({"output_bytes": 1u64 << 50});
+    let step = json!({"name": "output", "procedure": "probe", "args": args, "limits": limits});
+    let lines = [cluster.upload_module("probe").await, step];
+    let report = cluster.run_lines(&lines).await;
+    assert!(get_error(&report, 0).contains("output_bytes = 17179869184"), "{report:?}");
+}
