@@ -1,0 +1,58 @@
+# What the code assumes about libraries and formats
+
+An independent reading of the code against each dependency's source or specification, and of the node
+and gateway for leaks between tenants and for unbounded memory. Every fix has a test. Those marked
+"reproduced" were seen to fail before the fix; the others come from reading alone.
+
+## Fixed
+
+| effect | cause | fix |
+| --- | --- | --- |
+| A job returned another graph's outputs (reproduced). | Plans were stored by job ID before `Start` committed, so a concurrent submission with that ID, of any tenant, replaced the plan and was then rejected. | A plan is used only if its `JobSpec` is the committed one. |
+| A tenant could read another's object by its hash (reproduced). | Submission authorized the objects that steps name. Acceptance protected every entry of the graph's table, and confirming an object grants it. The first test passed by accident: acceptance confirms only once the members have changed. | One function lists a graph's objects, and only those that steps name. |
+| Stored Zarr chunks read as the fill value, with a warning (reproduced). | fsspec's `find` calls `walk(on_error="omit")`, and lists a link to a directory as a file. | Our own recursion, which raises and follows links. |
+| `group=` returned the root array's values (reproduced). | xarray applied the option to the metadata, and our index did not. | The group is part of the path. NetCDF refuses the option. |
+| A raw Zarr chunk with extra bytes gave wrong values (reproduced). | Only decoders checked sizes. | The size is checked. |
+| A textual `missing_value` raised a `TypeError` (reproduced). | xarray ignores it, which leaves the marker in the data. | The error names the variable and the value. |
+| An upload could be skipped although no node had the bytes. | The race in [deletion.md](deletion.md). Only `put` confirmed copies. | Every query confirms the objects that were ever deleted. |
+| Exception objects beyond `memory_bytes` gave a transient abort, which is retried (reproduced). | Wasmtime's `retry_after_gc_async` discards the limiter's error. | The limiter is asked again after the execution. |
+| A step could exhaust the memory of every node in turn. | `output_bytes` had no ceiling. | A node caps both byte limits. |
+| One report or lookup could have 800 MB. | Each of 100,000 failures carried 8 KiB of log. | Only the first 1,000 do. |
+| A machine whose clock was reset to 1970 could not start. | rcgen's certificates begin in 1975. | They begin in 1970. |
+| An oversized job or deletion exited with 4, and `get HASH \| head` with 2. | | They exit with 2 and 0. |
+
+## Checked, with no mismatch
+
+- **raft-rs 0.7.** We use `Raft` without `RawNode`, so we own the ordering of `Ready`. Only appends of a
+  synced term leave before the sync. `become_leader` asserts that the log is persisted, and a node
+  campaigns only then. `commit_apply` never passes `persisted`. `on_persist_entries` checks the term
+  after a truncation. A configuration is applied only after its commit index is synced, one at a time.
+  The coalesced acknowledgement does what `handle_append_response` does in the replicate state.
+- **Wasmtime 48.** Reservation plus guard covers 4 GiB, as elided bounds checks need. Our `may_move` is
+  Wasmtime's rule for reloading the base. A reused region is zeroed, and a failed system call retires it.
+  The guest is validated before the control memory exists. Only checksummed artifacts are deserialized.
+  Only the specification's traps are memoized.
+- **POSIX.** Files are synced before their rename, and directories after it. After a failed sync the log
+  writes the bytes again, a segment is truncated and sealed, and a blob is never promoted. The store
+  does not use `fallocate`.
+- **reed-solomon-simd 3.** Shards are multiples of 64 bytes, the size whose coding is stable across
+  versions. Both counts are positive, and an unsupported count is an error value.
+- **BLAKE3 hazmat.** Subtrees are aligned, non-empty and at most 1 MiB. The left child has the largest
+  power of two of the chunks. A blob of one chunk is hashed as a root.
+- **rustls.** Peers verify each other against the cluster's CA alone. API certificates lack `ClientAuth`.
+- **Formats.** Blosc's split and bit-shuffle rules, BloscLZ, Fletcher-32, and NetCDF-3's record padding
+  were read. 35 combinations of CF attributes were compared with xarray, in four formats and under four
+  decoding options. Two differences stay, because xarray's values are the worse ones: we also apply
+  `_Unsigned` to `missing_value`, and a masked integer in `days` is NaN instead of the least `int64`.
+
+## Not fixed
+
+- A crafted binary graph decodes to an estimated 50 times its size (two bytes for an `Operation`), before
+  admission. It needs a submitter's token. The fix is a decoder with a memory budget.
+- Compilation has no limit of time or memory, and concurrent steps' memory is not added up.
+- A started job counts toward `queued_step_count` by its labels, so unlabelled steps of a binary graph
+  count only at submission.
+- `axum::serve` sets no timeout for request headers, so idle connections without a token hold descriptors.
+- `CLOCK_MONOTONIC` stops during a system suspend, so a lease can outlast it. `docs/guarantees.md` says so.
+- A pipe receives a large blob before the client's own check. Verifying each chunk would need the chunk
+  hashes in the download protocol. `docs/cli.md` says so.
