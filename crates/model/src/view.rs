@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 pub const REPLICA_COUNT: usize = 3;
 /// Bounds the number of peers with which a node shares keys, and the imbalance to about 12%.
 const POSITIONS_PER_NODE: u64 = 64;
+/// The ring positions searched for a new failure domain. There may be none, with two racks or with
+/// a rack down, and a search of the whole ring would then make placement quadratic.
+const DOMAIN_SEARCH_LENGTH: usize = 64;
 
 /// A point on the placement ring: the prefix of a record's key, or an object's placement key.
 pub type Position = u64;
@@ -123,7 +126,7 @@ impl ClusterView {
     }
 
     /// The first `count` members in the preference order of `position` that satisfy `predicate`.
-    /// A member that repeats a failure domain is passed over while other members remain.
+    /// A member that repeats a failure domain is passed over if another domain is near.
     pub fn select_nodes(
         &self,
         position: Position,
@@ -134,7 +137,8 @@ impl ClusterView {
         let count = count.min(self.members.len());
         let mut selected: SmallVec<[&Member; 4]> = SmallVec::new();
         for requires_new_domain in [self.has_failure_domains, false] {
-            for (_, offset) in after.iter().chain(before) {
+            let limit = if requires_new_domain { DOMAIN_SEARCH_LENGTH } else { usize::MAX };
+            for (_, offset) in after.iter().chain(before).take(limit) {
                 if selected.len() == count {
                     break;
                 }
