@@ -28,6 +28,19 @@ fn promises_hold_under_random_faults() {
     assert!(sum(|report| report.reported_fault_count) > 0);
 }
 
+/// `journal/simulation.md` describes what each one found. A seed keeps its graphs and settings
+/// across commits, but not its interleaving.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let seeds = [355, 2063, 100_061, 101_431, 103_418, 103_583, 103_985, 108_260];
+    assert_no_violation(&seeds.map(|seed| run_seed(seed, &Options::default())));
+}
+
+#[test]
+fn promises_hold_in_a_cluster_that_uses_relays() {
+    assert_no_violation(&[run_seed(30, &Options { node_count: Some(70), ..Options::default() })]);
+}
+
 #[test]
 fn equal_seeds_give_equal_runs() {
     let options = Options::default();
