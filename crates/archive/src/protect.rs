@@ -130,7 +130,7 @@ impl State {
         })
     }
 
-    /// A record's holders are trusted only while no member has lost a disk or is leaving.
+    /// A blob's recorded holders are trusted only while no member has lost a disk or is leaving.
     /// Otherwise the replicas are confirmed, and completed if repair has not done so yet.
     async fn cover_with_replicas(
         &self,
@@ -144,10 +144,12 @@ impl State {
             let member = view.find_member(*node);
             member.is_some_and(|m| m.role == MemberRole::Voter && m.incarnation == *incarnation)
         });
-        // A gap in the indexes means that a member was removed.
-        let is_unchanged = voters.iter().zip(0..).all(|(voter, index)| *voter == (index, 0));
-        if is_unchanged && disks == voters {
-            roots.retain(|root| root.holders.iter().any(|node| *node as usize >= voters.len()));
+        if disks == voters && voters.iter().all(|(_, incarnation)| *incarnation == 0) {
+            // A holder may have been removed. A tree's holders say nothing about its entries'.
+            roots.retain(|root| {
+                let holders = root.holders.iter().filter(|node| voters.contains(&(**node, 0)));
+                root.handle.kind == Kind::Tree || holders.count() < REPLICA_COUNT.min(voters.len())
+            });
         }
         if !roots.is_empty() {
             for result in self.replication.confirm_objects(tenant, roots).await {
