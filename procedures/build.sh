@@ -9,13 +9,18 @@ set -euo pipefail
 cd "$(dirname "$(realpath "$0")")"
 
 is_check=false
-package_options=()
+packages=()
 for argument in "$@"; do
     case $argument in
         --check) is_check=true ;;
-        *) package_options+=(--package "$argument") ;;
+        *) packages+=("$argument") ;;
     esac
 done
+
+cargo fetch --quiet
+if [ ${#packages[@]} = 0 ]; then
+    mapfile -t packages < <(cargo tree --workspace --depth 0 --prefix none | awk 'NF { print $1 }')
+fi
 
 # The stack is part of the initial memory, which the sandbox maps and resets for every execution.
 flags=(
@@ -30,15 +35,18 @@ done
 CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f' && echo "${flags[*]}")
 export CARGO_ENCODED_RUSTFLAGS
 
-modules=$(
-    cargo build --release --target wasm32-wasip1 --target-dir target "${package_options[@]}" \
-        --message-format json-render-diagnostics |
-        sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
-)
-for module in $modules; do
-    if $is_check; then
-        cmp "$module" "modules/$(basename "$module")"
-    else
-        install -m 644 "$module" modules/
-    fi
+# One package at a time, because Cargo unifies the features of packages that it builds together.
+for package in "${packages[@]}"; do
+    modules=$(
+        cargo build --release --target wasm32-wasip1 --target-dir target --package "$package" \
+            --message-format json-render-diagnostics |
+            sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
+    )
+    for module in $modules; do
+        if $is_check; then
+            cmp "$module" "modules/$(basename "$module")"
+        else
+            install -m 644 "$module" modules/
+        fi
+    done
 done
