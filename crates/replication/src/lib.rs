@@ -246,6 +246,16 @@ impl Replication {
         self.begin_foreground_work().read_range(blob, offset, length, meter).await
     }
 
+    /// Returns the verified bytes of blobs of at most one chunk, and does not cache them. A blob is
+    /// `None` if the first source that is tried does not supply it.
+    pub async fn read_small_blobs(
+        &self,
+        blobs: &[Location],
+        meter: &TransferMeter,
+    ) -> Vec<Option<Bytes>> {
+        self.begin_foreground_work().read_small_blobs(blobs, meter).await
+    }
+
     /// The total size of the distinct blobs that are granted to `tenant`, uploads and results.
     /// It asks every node.
     pub async fn measure_stored_bytes(&self, tenant: TenantId) -> Result<u64, Unavailable> {

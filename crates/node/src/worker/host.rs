@@ -3,6 +3,7 @@
 use super::Task;
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
+use super::read_ahead::{ArgumentReadAhead, find_next_blob};
 use crate::Node;
 use crate::coordinator::to_location;
 use bytes::Bytes;
@@ -37,6 +38,7 @@ pub(super) struct NodeHost<'a> {
     pub blocked_time: Duration,
     pub data_wait_time: Duration,
     streams: Vec<Stream>,
+    arguments: Option<ArgumentReadAhead>,
 }
 
 /// Reads only the local store, to compile a module that was just fetched.
@@ -77,6 +79,8 @@ impl<'a> NodeHost<'a> {
             blocked_time: Duration::ZERO,
             data_wait_time: Duration::ZERO,
             streams: Vec::new(),
+            // The simulation cannot block an execution.
+            arguments: ArgumentReadAhead::new(task).filter(|_| !node.tasks.is_simulated()),
         }
     }
 
@@ -129,11 +133,8 @@ impl<'a> NodeHost<'a> {
 
     /// Requests the start of the argument after `blob`, which a wide reduce reads next.
     fn read_ahead_next_argument(&mut self, blob: &Handle) {
-        let values = self.continuation.values.iter();
-        let mut later = values.skip_while(|value| **value != Value::Object(*blob)).skip(1);
-        if let Some(Value::Object(next)) = later.next()
-            && next.kind == Kind::Blob
-            && next.size > 0
+        let Continuation { operation, values, .. } = &*self.continuation;
+        if let Some(next) = &find_next_blob(operation, values, blob)
             && self.node.store.find_handle(&next.hash).is_none()
             && self.streams.iter().all(|stream| stream.blob != next.hash)
         {
@@ -145,6 +146,22 @@ impl<'a> NodeHost<'a> {
                 read_ahead,
             });
         }
+    }
+
+    /// The bytes of `blob` from `offset`, if it is a small argument that was read ahead.
+    fn read_small_argument(&mut self, blob: &Handle, offset: u64) -> Option<Bytes> {
+        let arguments = self.arguments.as_mut()?;
+        if offset == 0 && arguments.record_read(blob) {
+            let batch = match arguments.take_next_batch(self.node, self.task) {
+                Some(mut pending) => (&mut pending)
+                    .now_or_never()
+                    .or_else(|| self.wait_for_data(blob, pending.map(Some)).ok()),
+                None => None,
+            };
+            self.arguments.as_mut()?.advance_argument(batch.unwrap_or_default());
+        }
+        let bytes = self.arguments.as_ref()?.find_bytes(blob)?;
+        Some(bytes.slice(bytes.len().min(offset as usize)..))
     }
 
     fn stream_blob(
@@ -202,6 +219,9 @@ impl Stream {
 
 impl Host for NodeHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
+        if let Some(bytes) = self.read_small_argument(blob, offset) {
+            return Ok(bytes);
+        }
         (LocalHost(self.node).read_blob(blob, offset, length_hint))
             .or_else(|_| self.stream_blob(blob, offset, length_hint))
     }

@@ -5,6 +5,7 @@ mod continuation;
 mod effects;
 mod execution;
 mod host;
+mod read_ahead;
 mod recording;
 mod single_flight;
 mod slots;

@@ -10,6 +10,7 @@ mod fetch;
 mod range;
 mod server;
 mod small;
+mod streamed;
 
 pub use server::register_handlers;
 

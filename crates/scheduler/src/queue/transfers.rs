@@ -6,6 +6,7 @@ use crate::{MissingInput, ValueId};
 use hashfold_model::{Hash, Map, StepIndex};
 
 const MAX_REMEMBERED_MODULE_COUNT: usize = 4096;
+const STREAMED_BUDGET_DIVISOR: u64 = 16;
 
 impl<R: Clone, C> Queue<R, C> {
     /// `missing` is the object that no node supplied, if any.
@@ -114,8 +115,15 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             return;
         };
         let options = self.shared.options;
-        let mut remaining_bytes = options.prefetch_budget_bytes;
-        for id in queued.iterate_readable_inputs().collect::<Vec<_>>() {
+        let inputs: Vec<ValueId> = queued.iterate_readable_inputs().collect();
+        let slots = inputs.iter().map(|id| &self.run.values[id]);
+        let remote = slots.filter(|slot| slot.locality == Locality::Remote && !slot.is_shared);
+        let sizes = remote.filter_map(|slot| Some(slot.placement.as_ref()?.handle.size));
+        // A step that must stream most of its inputs would only start later with the others cached.
+        let is_streamed = sizes.fold(0, u64::saturating_add) / 2 > options.prefetch_budget_bytes;
+        let mut remaining_bytes =
+            options.prefetch_budget_bytes / if is_streamed { STREAMED_BUDGET_DIVISOR } else { 1 };
+        for id in inputs {
             let slot = &self.run.values[&id];
             let (Some(placement), Locality::Remote) = (&slot.placement, slot.locality) else {
                 continue;

@@ -1,0 +1,71 @@
+//! Reads batches of small blobs for a single use, without storing them.
+//!
+//! Caching a byte costs several times as much as receiving it, since it needs new memory and a disk
+//! write. A read asks one holder only: after a failure the caller fetches the blob as usual.
+
+use super::TransferMeter;
+use crate::Location;
+use crate::messages::{Content, ReadMode, ReadObjects};
+use crate::state::{State, log_storage_error};
+use bytes::Bytes;
+use futures::future::join_all;
+use hashfold_model::{Handle, Kind, NodeIndex};
+use std::{collections::BTreeMap, sync::Arc};
+
+impl State {
+    pub async fn read_small_blobs(
+        self: &Arc<Self>,
+        blobs: &[Location],
+        meter: &TransferMeter,
+    ) -> Vec<Option<Bytes>> {
+        let mut groups = BTreeMap::<NodeIndex, Vec<usize>>::new();
+        for (index, Location { handle, holders }) in blobs.iter().enumerate() {
+            let source = match self.store.find_handle(&handle.hash) {
+                Some(_) => Some(self.local_index),
+                None => self.rank_sources(holders).first().copied(),
+            };
+            if let Some(source) = source {
+                groups.entry(source).or_default().push(index);
+            }
+        }
+        let reads = groups.iter().map(|(source, indexes)| {
+            let handles = indexes.iter().map(|index| blobs[*index].handle).collect();
+            self.read_blobs_from(*source, handles, meter)
+        });
+        let mut results = vec![None; blobs.len()];
+        for (indexes, contents) in groups.values().zip(join_all(reads).await) {
+            indexes.iter().zip(contents).for_each(|(index, bytes)| results[*index] = bytes);
+        }
+        results
+    }
+
+    /// Returns verified bytes in the order of `handles`, or an empty list if `source` fails.
+    async fn read_blobs_from(
+        self: &Arc<Self>,
+        source: NodeIndex,
+        handles: Vec<Handle>,
+        meter: &TransferMeter,
+    ) -> Vec<Option<Bytes>> {
+        let size_bytes = handles.iter().map(|handle| handle.size).sum();
+        if source == self.local_index {
+            let read_blobs = move |state: &Arc<Self>| {
+                let objects = handles.iter().map(|handle| state.store.read_object(&handle.hash));
+                objects.map(|object| Some(log_storage_error(object)??.bytes().clone())).collect()
+            };
+            return self.run_work(size_bytes, read_blobs).await;
+        }
+        let hashes = handles.iter().map(|handle| handle.hash).collect();
+        let request = ReadObjects { hashes, mode: ReadMode::Direct };
+        let contents = self.call(source, request, size_bytes).await.unwrap_or_default();
+        let meter = meter.clone();
+        let verify_blobs = move |state: &Arc<Self>| {
+            let verify_blob = |(handle, content): (Handle, Content)| {
+                let Content::Object(_, bytes) = content else { return None };
+                state.transfers.count_received_bytes(&meter, bytes.len());
+                (Kind::Blob.hash_bytes(&bytes) == handle.hash).then_some(bytes)
+            };
+            handles.into_iter().zip(contents).map(verify_blob).collect()
+        };
+        self.run_work(size_bytes, verify_blobs).await
+    }
+}
