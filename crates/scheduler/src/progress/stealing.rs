@@ -2,7 +2,7 @@
 
 use super::Progress;
 use crate::planner::PlanningState;
-use crate::{ValueId, WorkerCapacity};
+use crate::{Placement, ValueId, WorkerCapacity};
 use hashfold_model::{NodeIndex, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,8 @@ const LINK_BYTES_PER_US: f64 = 50.0;
 const MINIMUM_STRAGGLER_US: f64 = 400_000.0;
 /// A worker straggles when it finishes nothing for this many times its next step's prediction.
 const STRAGGLER_FACTOR: f64 = 3.0;
+/// A smaller shared input reaches every node about as soon as a move would.
+const LARGE_SHARED_INPUT_BYTES: u64 = 16 << 20;
 /// A thief may itself be busy with another job, so steps could otherwise move forever.
 const MAX_MOVE_COUNT: u8 = 6;
 /// Rebalancing visits every assigned step, and may take about a tenth of the coordinator's time.
@@ -113,12 +115,40 @@ impl Progress {
         let elapsed_us = stalled_us.min(first_step_us * backlog.slowdown);
         let parallelism = backlog.slot_count.min(backlog.steps.len().max(1) as f64);
         backlog.remaining_us = total_us * backlog.slowdown / parallelism;
+        // The holders of a broadcast input may finish a short job before it arrives elsewhere.
+        let awaits_broadcast = !self.costs.is_empty()
+            && stalled_us >= MINIMUM_GAIN_US.max(STRAGGLER_FACTOR * first_step_us)
+            && (backlog.steps.first())
+                .is_some_and(|(step, _)| self.count_broadcast_bytes(*step, node) > 0);
+        if awaits_broadcast {
+            backlog.started_count = 0;
+        }
         // What has taken this long is expected to take as long again.
-        backlog.remaining_us += if backlog.is_straggler { stalled_us } else { -elapsed_us };
+        let is_stalled = backlog.is_straggler || awaits_broadcast;
+        backlog.remaining_us += if is_stalled { stalled_us } else { -elapsed_us };
         backlog.is_idle = !backlog.is_straggler
             && (backlog.steps.len() < slot_count as usize
                 || backlog.remaining_us < MINIMUM_GAIN_US);
         backlog
+    }
+
+    fn iterate_large_shared_inputs(&self, step: StepIndex) -> impl Iterator<Item = &Placement> {
+        let edges = self.graph.get_edges(step).iter().filter(|edge| edge.is_readable());
+        (edges.filter_map(|edge| ValueId::from_edge(*edge)))
+            .filter(|value| self.topology.is_shared(*value))
+            .filter_map(|value| self.find_placement(value))
+            .filter(|placement| placement.handle.size >= LARGE_SHARED_INPUT_BYTES)
+    }
+
+    /// The bytes of the step's large shared inputs that `node` probably lacks. They are fetched
+    /// when a run starts, so a node that has executed a step is assumed to have them.
+    fn count_broadcast_bytes(&self, step: StepIndex, node: NodeIndex) -> u64 {
+        let status = self.workers.get(&node).and_then(|worker| worker.status);
+        if status.is_some_and(|status| status.execution_count > 0) {
+            return 0;
+        }
+        let remote = self.iterate_large_shared_inputs(step).filter(|p| !p.holders.contains(&node));
+        remote.map(|placement| placement.handle.size).fold(0, u64::saturating_add)
     }
 
     /// Takes steps from the end of the victim's order, which it would reach last. They go to a
@@ -174,7 +204,8 @@ impl Progress {
             // A busy node takes steps only from a much busier one, or they would bounce.
             let margin_us = if thief.is_idle { 0.0 } else { victim.remaining_us / 4.0 };
             let limit_us = victim.remaining_us - margin_us - MINIMUM_GAIN_US / 2.0;
-            let finish_us = thief.predict_finish_us(step_us);
+            let broadcast_us = self.count_broadcast_bytes(step, node) as f64 / LINK_BYTES_PER_US;
+            let finish_us = thief.predict_finish_us(step_us) + broadcast_us;
             if finish_us >= limit_us || self.is_excluded(step, node) {
                 return None;
             }
@@ -187,8 +218,9 @@ impl Progress {
             (is_worthwhile && finish_us + transfer_us < limit_us).then_some((node, transfer_us))
         };
         if idle_nodes.is_empty() {
-            let (largest, _) =
-                self.iterate_unshared_inputs(step).max_by_key(|(_, bytes)| *bytes)?;
+            let largest = self.iterate_unshared_inputs(step).max_by_key(|(_, bytes)| *bytes);
+            let largest = (largest.map(|(placement, _)| placement))
+                .or_else(|| self.iterate_large_shared_inputs(step).next())?;
             let thieves = largest.holders.iter().filter_map(|node| evaluate(*node));
             return thieves.min_by(|a, b| {
                 backlogs[&a.0].remaining_us.total_cmp(&backlogs[&b.0].remaining_us)
