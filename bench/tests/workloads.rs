@@ -66,7 +66,9 @@ fn every_shape_matches_the_native_evaluation() {
         ("chain --steps 50", 50),
         ("reduce --inputs 40", 1),
         ("reduce --inputs 40 --fan-in 8", 7),
+        ("reduce --inputs 120 --input-size 200KiB", 1),
         ("broadcast --steps 20 --input-size 3MiB", 20),
+        ("broadcast --steps 200 --input-size 20MiB", 200),
         ("all-to-all --splits 10 --merges 5", 15),
     ] {
         let records = cluster.run_bench(arguments);
