@@ -6,7 +6,7 @@
 use crate::packer::{BATCH_BYTES, Input};
 use crate::requirement::Requirement;
 use crate::state::State;
-use hashfold_model::{Kind, MAX_VOTERS_WITHOUT_PACKS, Set};
+use hashfold_model::{Kind, Location, MAX_VOTERS_WITHOUT_PACKS, Set};
 use hashfold_transport::{Lane, Rpc, watch};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -112,7 +112,7 @@ pub fn start_tasks(state: &Arc<State>) {
 
 impl State {
     /// Trees are left out: their lengths are unknown here, and they are small.
-    fn forward_uploads(&self, locations: &[hashfold_replication::Location]) {
+    fn forward_uploads(&self, locations: &[Location]) {
         if self.get_view().members().len() <= MAX_VOTERS_WITHOUT_PACKS {
             return;
         }

@@ -20,8 +20,8 @@ mod transfer;
 pub use background::PauseGuard;
 
 use hashfold_control::Control;
-use hashfold_model::{Coverage, Hash, Set, TenantId};
-use hashfold_replication::{Location, Missing, Replication};
+use hashfold_model::{Coverage, Hash, Location, Set, TenantId};
+use hashfold_replication::{Missing, Replication};
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
 use serde::{Deserialize, Serialize};

@@ -7,10 +7,10 @@ use crate::requirement::Requirement;
 use crate::{ArchiveError, Result, state::State};
 use futures::{StreamExt, future::join_all, stream};
 use hashfold_model::{
-    Coverage, DiskId, Handle, Hash, Kind, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex,
-    NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
+    Coverage, DiskId, Handle, Hash, Kind, Location, MAX_VOTERS_WITHOUT_PACKS, MemberRole,
+    NodeIndex, NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
 };
-use hashfold_replication::{Location, PersistError, TransferMeter};
+use hashfold_replication::{PersistError, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

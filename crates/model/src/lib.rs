@@ -27,7 +27,7 @@ pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
-pub use object::{Handle, Kind, Object};
+pub use object::{Handle, Kind, Location, Object};
 pub use outcome::{Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, Origin, StepRecord};
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Thunk};

@@ -1,6 +1,6 @@
 //! Stored objects and the handles that name them.
 
-use crate::{EncodingError, Hash, Thunk, Tree};
+use crate::{EncodingError, Hash, NodeList, Thunk, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,14 @@ pub struct Handle {
     /// The length of a blob, the total of a tree's blobs, or 0 for a thunk.
     pub size: u64,
     pub hash: Hash,
+}
+
+/// An object with the nodes that probably hold its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub handle: Handle,
+    /// Hints, which may be stale or empty.
+    pub holders: NodeList,
 }
 
 /// Bytes with their handle. The constructors hash the bytes, so the two always match.

@@ -1,10 +1,8 @@
 //! The calls between coordinators and workers.
 
 use crate::jobs::LiveStatus;
-use hashfold_model::{Handle, Hash, JobId, TenantId};
-use hashfold_scheduler::{
-    Assignment, KnownValue, Placement, Report, RunContext, RunId, WorkerStatus,
-};
+use hashfold_model::{Handle, Hash, JobId, Location, TenantId};
+use hashfold_scheduler::{Assignment, KnownValue, Report, RunContext, RunId, WorkerStatus};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -61,7 +59,7 @@ pub enum Persistence {
 #[derive(Serialize, Deserialize)]
 pub struct Persist {
     pub tenant: TenantId,
-    pub values: Vec<Placement>,
+    pub values: Vec<Location>,
 }
 define_rpc!(Persist, 404, Vec<Persistence>);
 
@@ -77,7 +75,7 @@ define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
 /// The reply is the cached blob of the module's code, or `None` if the peer's code has another key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Compile {
-    pub module: Placement,
+    pub module: Location,
     pub code_key: Hash,
 }
 define_rpc!(Compile, 420, Option<Handle>);

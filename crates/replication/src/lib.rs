@@ -17,14 +17,14 @@ mod types;
 
 pub use transfer::TransferMeter;
 pub use types::{
-    DeletionPlan, DeletionStatus, Effort, FaultReporter, Health, LocateError, Location, Missing,
+    DeletionPlan, DeletionStatus, Effort, FaultReporter, Health, LocateError, Missing,
     PersistError, QuotaExceeded, ReplicationOptions, Revocation, StoreError, Unavailable,
 };
 
 use bytes::Bytes;
 use futures::Stream;
 use hashfold_model::{
-    ClusterView, Handle, Hash, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
+    ClusterView, Handle, Hash, Location, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
 };
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};

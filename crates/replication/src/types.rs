@@ -1,7 +1,7 @@
 //! The options, results and errors of the public interface.
 
 use futures::future::BoxFuture;
-use hashfold_model::{Handle, Hash, NodeList, StepRecord};
+use hashfold_model::{Handle, Hash, StepRecord};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -36,13 +36,6 @@ pub trait FaultReporter: Send + Sync {
     /// Resolves once a fault for `key` is committed. `record` has two or more outcomes. The same
     /// conflict may be reported many times, by several nodes.
     fn report_conflict(&self, key: Hash, record: StepRecord) -> BoxFuture<'static, ()>;
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Location {
-    pub handle: Handle,
-    /// Hints: nodes that probably have the object. May be empty.
-    pub holders: NodeList,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

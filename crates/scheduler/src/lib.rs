@@ -14,8 +14,8 @@ mod topology;
 
 pub use ledger::{Charge, Ledger, ProcedureTotals};
 pub use messages::{
-    AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Placement,
-    Report, RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,
+    AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Report,
+    RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, WorkerCapacity};
 pub use progress::{CheckPurpose, Progress, StepError, Verdict};

@@ -3,7 +3,8 @@
 use crate::Charge;
 use bytes::Bytes;
 use hashfold_model::{
-    Edge, Handle, Hash, JobId, Limits, NodeIndex, NodeList, Operation, Outcome, StepIndex, TenantId,
+    Edge, Hash, JobId, Limits, Location, NodeIndex, NodeList, Operation, Outcome, StepIndex,
+    TenantId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -49,17 +50,10 @@ impl ValueId {
     }
 }
 
-/// A value with the nodes that probably hold its bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    pub handle: Handle,
-    pub holders: NodeList,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownValue {
     pub id: ValueId,
-    pub placement: Placement,
+    pub location: Location,
     /// Many steps read the value, so it is fetched early and never streamed.
     pub is_shared: bool,
     /// The prefix of the resolved key that yielded the value, if the producer sent it.
@@ -157,7 +151,7 @@ pub enum StepResult {
     /// The worker received this value from the step's producer, and then another one.
     Disagreement {
         key_prefix: u64,
-        placement: Placement,
+        location: Location,
     },
 }
 

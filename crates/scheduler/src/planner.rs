@@ -3,8 +3,8 @@
 //! Costs are in bytes of input that a slot could process in the same time. Load is balanced within
 //! each level of the graph, because steps of different levels may not be able to run together.
 
-use crate::{Placement, Topology, ValueId};
-use hashfold_model::{Graph, Map, NodeIndex, NodeList, Operation, StepIndex};
+use crate::{Topology, ValueId};
+use hashfold_model::{Graph, Location, Map, NodeIndex, NodeList, Operation, StepIndex};
 use smallvec::SmallVec;
 
 pub(crate) const STEP_OVERHEAD_COST: u64 = 256 << 10;
@@ -35,7 +35,7 @@ pub struct WorkerCapacity {
 /// What the planner knows about a run.
 pub(crate) trait PlanningState {
     /// The size and holders of a value that exists.
-    fn find_placement(&self, value: ValueId) -> Option<&Placement>;
+    fn find_location(&self, value: ValueId) -> Option<&Location>;
     /// The node that will produce a value that does not exist yet.
     fn find_producer(&self, step: StepIndex) -> Option<NodeIndex>;
     fn is_excluded(&self, step: StepIndex, node: NodeIndex) -> bool;
@@ -142,8 +142,8 @@ impl<S: PlanningState> Planner<'_, S> {
         let operation = self.graph.get_operation(step);
         self.graph.get_edges(step).iter().filter_map(move |edge| {
             let value = ValueId::from_edge(*edge)?;
-            let size = match (self.state.find_placement(value), value) {
-                (Some(placement), _) => placement.handle.size,
+            let size = match (self.state.find_location(value), value) {
+                (Some(location), _) => location.handle.size,
                 (None, ValueId::Step(input)) => estimates[input as usize].output_bytes,
                 (None, ValueId::Object(_)) => 0,
             };
@@ -190,8 +190,8 @@ impl<S: PlanningState> Planner<'_, S> {
                 continue;
             }
             let producer: NodeList;
-            let holders = match (self.state.find_placement(value), value) {
-                (Some(placement), _) => &placement.holders,
+            let holders = match (self.state.find_location(value), value) {
+                (Some(location), _) => &location.holders,
                 (None, ValueId::Step(input)) => {
                     let planned = estimates[input as usize].node;
                     producer =

@@ -8,11 +8,9 @@ use hashfold_control::{
     NodeDescriptor, hash_token,
 };
 use hashfold_model::{
-    Coverage, Hash, JobId, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
+    Coverage, Hash, JobId, Location, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
 };
-use hashfold_replication::{
-    FaultReporter, Location, Replication, ReplicationOptions, TransferMeter,
-};
+use hashfold_replication::{FaultReporter, Replication, ReplicationOptions, TransferMeter};
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
 use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};

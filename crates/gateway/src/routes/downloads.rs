@@ -11,8 +11,8 @@ use futures::StreamExt;
 use hashfold_client::api::{
     DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
 };
-use hashfold_model::{Handle, Hash, Kind, Object, TenantId, Tree};
-use hashfold_replication::{LocateError, Location, Missing, TransferMeter};
+use hashfold_model::{Handle, Hash, Kind, Location, Object, TenantId, Tree};
+use hashfold_replication::{LocateError, Missing, TransferMeter};
 use hashfold_store::CHUNK_BYTES;
 use serde::Deserialize;
 use utoipa::IntoParams;

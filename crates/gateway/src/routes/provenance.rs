@@ -8,8 +8,8 @@ use crate::{Gateway, GatewayState};
 use axum::{Json, extract::State};
 use hashfold_audit::{Provenance, StoredObjects, find_first_differences};
 use hashfold_client::api::{DifferenceRecord, SourceRecord, UsePage, UseRecord};
-use hashfold_model::{Graph, Handle, Hash, JobId, Kind, Map, Object, TenantId, Tree};
-use hashfold_replication::{LocateError, Location, TransferMeter};
+use hashfold_model::{Graph, Handle, Hash, JobId, Kind, Location, Map, Object, TenantId, Tree};
+use hashfold_replication::{LocateError, TransferMeter};
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
 

@@ -3,8 +3,8 @@
 use super::persistence::PersistenceQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
-use hashfold_model::{Hash, NodeIndex, StepIndex, StepRecord};
-use hashfold_scheduler::{Placement, Progress, Report, RunId, WorkerStatus};
+use hashfold_model::{Hash, Location, NodeIndex, StepIndex, StepRecord};
+use hashfold_scheduler::{Progress, Report, RunId, WorkerStatus};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -27,7 +27,7 @@ pub(crate) enum Event {
     AssignmentReply(NodeIndex, Option<WorkerStatus>),
     RecordsWritten,
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
-    Located(Vec<(u32, Placement)>),
+    Located(Vec<(u32, Location)>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -178,11 +178,11 @@ impl RunDriver {
             }
             Event::RecordsWritten => self.record_write_count -= 1,
             Event::Persisted(node, results) => self.handle_persistence(node, results),
-            Event::Located(placements) => {
+            Event::Located(locations) => {
                 self.is_locating = false;
-                placements
+                locations
                     .into_iter()
-                    .for_each(|(i, placement)| self.progress.set_object(i, placement));
+                    .for_each(|(i, location)| self.progress.set_object(i, location));
             }
         }
     }

@@ -1,11 +1,10 @@
 //! Finds what a run starts from: recorded outcomes, and the holders of stored objects.
 
 use super::driver::{Event, RunDriver};
-use super::to_placement;
 use crate::Node;
-use hashfold_model::{Graph, Hash, Map, Object, StepIndex};
+use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
-use hashfold_scheduler::{Placement, Progress, RunContext, mark_ancestors};
+use hashfold_scheduler::{Progress, RunContext, mark_ancestors};
 use std::{sync::Arc, time::Duration};
 
 /// A larger literal is fetched from the coordinator, not repeated in each assignment.
@@ -28,7 +27,7 @@ impl Node {
                 Progress::new(graph.clone(), hashes.clone(), outputs, context, planning);
             for (index, object) in self.cache_literals(&graph) {
                 let holders = [self.index][..].into();
-                progress.set_object(index, Placement { handle: object.handle(), holders });
+                progress.set_object(index, Location { handle: object.handle(), holders });
                 if object.bytes().len() <= INLINE_LITERAL_BYTES {
                     progress.set_literal(index, object.bytes().clone());
                 }
@@ -110,9 +109,9 @@ impl RunDriver {
             node.cache_lazy_thunks(&graph, &hashes);
             let holders = [node.index][..].into();
             let place = |(index, object): (u32, Object)| {
-                (index, Placement { handle: object.handle(), holders: Clone::clone(&holders) })
+                (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })
             };
-            let literals: Map<u32, Placement> =
+            let literals: Map<u32, Location> =
                 node.cache_literals(&graph).into_iter().map(place).collect();
             indexes.retain(|index| !literals.contains_key(index));
             let keys: Vec<Hash> = indexes.iter().map(|i| graph.objects()[*i as usize]).collect();
@@ -124,7 +123,7 @@ impl RunDriver {
                 results = node.replication.locate_objects(None, &keys).await;
             }
             let located = (indexes.into_iter().zip(results))
-                .filter_map(|(index, result)| Some((index, to_placement(result.ok()?))));
+                .filter_map(|(index, result)| Some((index, result.ok()?)));
             Event::Located(located.chain(literals).collect())
         });
     }

@@ -13,8 +13,7 @@ use crate::Node;
 use crate::rpc::{Persist, ReportSteps};
 use driver::Event;
 use hashfold_model::{ClusterView, Map};
-use hashfold_replication::Location;
-use hashfold_scheduler::{Placement, WorkerCapacity};
+use hashfold_scheduler::WorkerCapacity;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::mpsc;
@@ -35,14 +34,6 @@ impl RunRegistry {
     pub fn create_serial(&self) -> u64 {
         self.next_serial.fetch_add(1, Ordering::Relaxed)
     }
-}
-
-pub(crate) fn to_location(Placement { handle, holders }: Placement) -> Location {
-    Location { handle, holders }
-}
-
-pub(crate) fn to_placement(Location { handle, holders }: Location) -> Placement {
-    Placement { handle, holders }
 }
 
 impl Node {

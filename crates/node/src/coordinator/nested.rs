@@ -1,15 +1,16 @@
 //! Evaluates the thunks that a procedure awaits or demands, as a run of their own.
 
-use super::{RunDriver, RunGoal, to_placement};
+use super::{RunDriver, RunGoal};
 use crate::Node;
 use crate::jobs::describe_step_error;
 use crate::worker::Stop;
 use futures::future::join_all;
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, Limits, Map, NodeList, Outcome, StepIndex, StepRecord, Thunk,
+    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeList, Outcome, StepIndex,
+    StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Charge, Placement, Progress, RunContext, StepError, Verdict};
+use hashfold_scheduler::{Charge, Progress, RunContext, StepError, Verdict};
 use std::sync::Arc;
 
 /// The holders of a smaller object are not worth a lookup before planning.
@@ -21,7 +22,7 @@ pub(crate) struct NestedRequest {
     /// The resolved key of the reduction that waits.
     pub parent_key: Hash,
     /// The objects that the waiting step knows.
-    pub placements: Map<Hash, Placement>,
+    pub locations: Map<Hash, Location>,
     pub limits: Limits,
     pub meter: TransferMeter,
 }
@@ -53,17 +54,17 @@ impl Node {
         hash: Hash,
         hints: &NodeList,
         meter: &TransferMeter,
-    ) -> Option<Placement> {
+    ) -> Option<Location> {
         let handle = match self.store.find_handle(&hash) {
             Some(handle) => handle,
             None => match self.replication.locate_objects(None, &[hash]).await.pop()? {
-                Ok(location) => return Some(to_placement(location)),
+                Ok(location) => return Some(location),
                 Err(_) => {
                     self.replication.fetch_by_hash(hash, hints.clone(), meter).await.ok()?.handle()
                 }
             },
         };
-        Some(Placement { handle, holders: [self.index][..].into() })
+        Some(Location { handle, holders: [self.index][..].into() })
     }
 
     /// Loads the thunks and every thunk that they name, a level at a time.
@@ -88,35 +89,35 @@ impl Node {
         Ok(thunks)
     }
 
-    async fn place_objects(
+    async fn locate_graph_objects(
         &self,
         graph: &Graph,
         request: &NestedRequest,
-    ) -> Result<Vec<Placement>, Stop> {
-        let mut placements = Vec::with_capacity(graph.objects().len());
+    ) -> Result<Vec<Location>, Stop> {
+        let mut locations = Vec::with_capacity(graph.objects().len());
         for hash in graph.objects() {
             let hints = &request.context.thunk_holders;
-            let mut placement = match request.placements.get(hash) {
-                Some(placement) => placement.clone(),
+            let mut location = match request.locations.get(hash) {
+                Some(location) => location.clone(),
                 None => (self.identify_object(*hash, hints, &request.meter).await)
                     .ok_or(Stop::Missing(*hash))?,
             };
-            if !placement.holders.contains(&self.index) && self.store.find_handle(hash).is_some() {
-                placement.holders.push(self.index);
+            if !location.holders.contains(&self.index) && self.store.find_handle(hash).is_some() {
+                location.holders.push(self.index);
             }
-            placements.push(placement);
+            locations.push(location);
         }
         // An entry of a stored tree is usually not on the tree's holders.
-        let is_large = |p: &&mut Placement| p.handle.size >= LOCATION_THRESHOLD_BYTES;
-        let large: Vec<&mut Placement> = placements.iter_mut().filter(is_large).collect();
-        let hashes: Vec<Hash> = large.iter().map(|placement| placement.handle.hash).collect();
-        let locations = self.replication.locate_objects(None, &hashes).await;
-        for (placement, location) in large.into_iter().zip(locations) {
-            if let Ok(location) = location {
-                placement.holders = location.holders;
+        let is_large = |location: &&mut Location| location.handle.size >= LOCATION_THRESHOLD_BYTES;
+        let large: Vec<&mut Location> = locations.iter_mut().filter(is_large).collect();
+        let hashes: Vec<Hash> = large.iter().map(|location| location.handle.hash).collect();
+        let results = self.replication.locate_objects(None, &hashes).await;
+        for (location, recorded) in large.into_iter().zip(results) {
+            if let Ok(recorded) = recorded {
+                location.holders = recorded.holders;
             }
         }
-        Ok(placements)
+        Ok(locations)
     }
 
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
@@ -127,8 +128,9 @@ impl Node {
         let mut progress =
             self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
         let loading = self.load_records(&mut progress, |_| !request.context.distrusts_records);
-        let (placements, ()) = tokio::join!(biased; self.place_objects(&graph, &request), loading);
-        (0..).zip(placements?).for_each(|(index, placement)| progress.set_object(index, placement));
+        let (locations, ()) =
+            tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
+        (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));
 
         // These edges let a later fault of a thunk reach the steps that used its outcome.
         let edge = StepRecord { parents: vec![request.parent_key], ..StepRecord::default() };

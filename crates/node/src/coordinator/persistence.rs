@@ -1,7 +1,6 @@
 //! Makes a run's outputs durable (I8), at the nodes that produced them.
 
 use super::driver::{Event, RunDriver, RunGoal};
-use super::to_location;
 use crate::Node;
 use crate::rpc::{Persist, Persistence};
 use hashfold_model::{ClusterView, Member, NodeIndex, StepIndex};
@@ -36,8 +35,7 @@ impl PersistenceQueue {
 
 impl Node {
     pub(super) async fn persist_values(&self, request: Persist) -> Vec<Persistence> {
-        let locations = request.values.into_iter().map(to_location).collect();
-        let results = self.replication.persist_objects(request.tenant, locations).await;
+        let results = self.replication.persist_objects(request.tenant, request.values).await;
         let convert = |result| match result {
             Ok(()) => Persistence::Durable,
             Err(PersistError::Missing(handle)) => Persistence::Missing(handle.hash),

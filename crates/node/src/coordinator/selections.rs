@@ -3,10 +3,9 @@
 //! A stored directory's files are spread over the cluster. Only once a selection is resolved does
 //! the planner know where its consumers should run.
 
-use super::{to_location, to_placement};
 use crate::Node;
-use hashfold_model::{Handle, Hash, Kind, Map, StepIndex, Tree};
-use hashfold_replication::{Location, TransferMeter};
+use hashfold_model::{Handle, Hash, Kind, Location, Map, StepIndex, Tree};
+use hashfold_replication::TransferMeter;
 use hashfold_scheduler::Progress;
 
 /// A selection, with the object that the components before `path` lead to.
@@ -24,7 +23,7 @@ impl Node {
         let mut descents = Vec::new();
         for (step, path, source) in progress.list_stored_selections(&graph) {
             descents.push(Descent { step, handle: source.handle, path: Some(path) });
-            sources.entry(source.handle.hash).or_insert_with(|| to_location(source.clone()));
+            sources.entry(source.handle.hash).or_insert_with(|| source.clone());
         }
         while !descents.is_empty() {
             let trees = self.load_trees(std::mem::take(&mut sources)).await;
@@ -41,7 +40,7 @@ impl Node {
                 let Some(Ok(location)) = locations.next() else { return false };
                 match descent.path {
                     Some(_) => drop(sources.insert(descent.handle.hash, location)),
-                    None => progress.apply_selection(descent.step, to_placement(location)),
+                    None => progress.apply_selection(descent.step, location),
                 }
                 descent.path.is_some()
             });

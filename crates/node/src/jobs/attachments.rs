@@ -5,7 +5,7 @@ use crate::Node;
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
-use hashfold_model::{Graph, Hash, Object, TenantId};
+use hashfold_model::{Graph, Hash, Location, Object, TenantId};
 use hashfold_replication::TransferMeter;
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl Node {
             Attachment::Stored(handle) => *handle,
         };
         let holders = self.get_view().select_holders(handle.hash.get_prefix());
-        let location = hashfold_replication::Location { handle, holders };
+        let location = Location { handle, holders };
         self.replication.fetch_objects(vec![location], &TransferMeter::default()).await;
         let store = self.store.clone();
         let object = self.tasks.run_blocking(move || store.read_object(&handle.hash)).await;

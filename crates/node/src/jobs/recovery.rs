@@ -6,8 +6,8 @@
 use super::attachments::Description;
 use crate::Node;
 use hashfold_control::JobEntry;
-use hashfold_model::{Coverage, Graph, Hash, REPLICA_COUNT, StepIndex, TenantId};
-use hashfold_replication::{LocateError, Location};
+use hashfold_model::{Coverage, Graph, Hash, Location, REPLICA_COUNT, StepIndex, TenantId};
+use hashfold_replication::LocateError;
 use std::sync::Arc;
 
 /// The number of a tenant's newest jobs that are searched.

@@ -4,11 +4,11 @@ use super::attachments::Description;
 use super::types::JobSettings;
 use super::{JobError, JobOptions};
 use crate::Node;
-use crate::coordinator::{RunDriver, RunGoal, to_placement};
+use crate::coordinator::{RunDriver, RunGoal};
 use bytes::Bytes;
 use hashfold_control::{Attachment, Command, JobSpec, Lookup};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Set, StepIndex, TenantId};
-use hashfold_replication::{LocateError, Location};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Location, Set, StepIndex, TenantId};
+use hashfold_replication::LocateError;
 use hashfold_scheduler::{Progress, RunContext, ValueId, mark_ancestors};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -246,7 +246,7 @@ fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Re
     let (mut unknown, mut unavailable) = (Vec::new(), None);
     for ((index, hash), result) in locations {
         match result {
-            Ok(location) => progress.set_object(index, to_placement(location)),
+            Ok(location) => progress.set_object(index, location),
             Err(LocateError::NotFound) => unknown.push(hash),
             Err(LocateError::Unavailable) => unavailable = Some(hash),
         }

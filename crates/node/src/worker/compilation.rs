@@ -6,11 +6,9 @@
 
 use super::host::LocalHost;
 use crate::Node;
-use crate::coordinator::to_location;
 use crate::rpc::Compile;
-use hashfold_model::{Abort, Handle, Hash, Map, NodeIndex, Object};
-use hashfold_replication::{Location, TransferMeter};
-use hashfold_scheduler::Placement;
+use hashfold_model::{Abort, Handle, Hash, Location, Map, NodeIndex, Object};
+use hashfold_replication::TransferMeter;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -33,7 +31,7 @@ impl Node {
     }
 
     /// Adds the code of `module` to the engine's cache, unless this node should compile it.
-    pub(super) async fn fetch_code(&self, module: &Placement) {
+    pub(super) async fn fetch_code(&self, module: &Location) {
         let handle = module.handle;
         if handle.size < MIN_MODULE_BYTES || self.engine.is_prepared(&handle.hash) {
             return;
@@ -84,7 +82,7 @@ impl Node {
         };
         let mut code = entry.lock().await;
         if code.is_none_or(|code| self.store.find_handle(&code.hash).is_none()) {
-            self.fetch_unmetered(to_location(module)).await?;
+            self.fetch_unmetered(module).await?;
             self.prepare_module(handle).await.ok()?;
             let cache_code = move || {
                 let object = Object::from_blob(node.engine.get_code_cache()?.load_code(&code_key)?);

@@ -4,13 +4,13 @@ use super::Task;
 use super::execution::{Continuation, Stop};
 use super::recording::CompletedStep;
 use crate::Node;
-use crate::coordinator::{Evaluated, NestedRequest, to_location};
+use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
-    Argument, Handle, Hash, Limit, NodeList, Object, Operation, Outcome, Thunk, Value,
+    Argument, Handle, Hash, Limit, Location, NodeList, Object, Operation, Outcome, Thunk, Value,
 };
 use hashfold_replication::Effort;
-use hashfold_scheduler::{ExecutionMode, Placement, RunContext};
+use hashfold_scheduler::{ExecutionMode, RunContext};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 
@@ -48,7 +48,7 @@ impl Continuation {
         for (thunk, outcome, holders) in &evaluated.outcomes {
             self.awaited.insert(*thunk, *outcome);
             if let Outcome::Value(handle) = *outcome {
-                self.placements.insert(handle.hash, Placement { handle, holders: holders.clone() });
+                self.locations.insert(handle.hash, Location { handle, holders: holders.clone() });
             }
         }
         Ok(())
@@ -67,7 +67,7 @@ impl Node {
         thunk_holders.retain(|holder| *holder != self.index);
         thunk_holders.truncate(3);
         thunk_holders.insert(0, self.index);
-        let handles = (continuation.placements.values().map(|placement| placement.handle))
+        let handles = (continuation.locations.values().map(|location| location.handle))
             .chain(task.values.iter().filter_map(Value::get_handle));
         let distrusts_records = run.context.distrusts_records
             || task.mode == ExecutionMode::Recompute { is_deep: true };
@@ -79,7 +79,7 @@ impl Node {
                 ..run.context
             },
             parent_key: continuation.key,
-            placements: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
+            locations: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
             limits: task.limits,
             meter: run.meter.clone(),
             thunks,
@@ -148,7 +148,7 @@ impl Node {
                     return Err(Stop::Unable);
                 }
                 // The step was never looked up if it was speculative, but executing it is right.
-                let location = to_location(continuation.locate_object(task, handle));
+                let location = continuation.locate_object(task, handle);
                 let results = self.replication.fetch_objects(vec![location], &task.run.meter).await;
                 if results.iter().any(Result::is_err) {
                     return Err(Stop::Missing(handle.hash));
@@ -202,12 +202,12 @@ impl Node {
                     }
                 },
                 Argument::Object(_) | Argument::Reference(_) => {
-                    let placement = match continuation.placements.get(&target) {
-                        Some(placement) => placement.clone(),
+                    let location = match continuation.locations.get(&target) {
+                        Some(location) => location.clone(),
                         None => (self.identify_object(target, hints, meter).await)
                             .ok_or(Stop::Missing(target))?,
                     };
-                    continuation.placements.entry(target).or_insert(placement).handle
+                    continuation.locations.entry(target).or_insert(location).handle
                 }
             };
             values.push(Value::substitute(argument, handle));
@@ -246,7 +246,7 @@ impl Node {
             let holders = outcome.get_value().map(|h| continuation.locate_object(task, h).holders);
             return Ok(Resumption::Known(outcome, holders.unwrap_or_default()));
         }
-        let locations = remote.iter().map(|h| to_location(continuation.locate_object(task, *h)));
+        let locations = remote.iter().map(|h| continuation.locate_object(task, *h));
         // An input that cannot be fetched is reported by the execution, if it reads it.
         let fetching = self.replication.fetch_closures(locations.collect(), &task.run.meter);
         Ok(tokio::join!(biased; self.look_up_reduction(task, continuation), fetching).0)

@@ -4,10 +4,9 @@ use super::execution::Continuation;
 use super::recording::CompletedStep;
 use super::{Task, WorkerRun};
 use crate::Node;
-use crate::coordinator::to_location;
 use crate::rpc::Deliver;
-use hashfold_model::{Abort, Evidence, Hash, Kind, NodeIndex, Outcome, StepRecord};
-use hashfold_replication::{Effort, Location};
+use hashfold_model::{Abort, Evidence, Hash, Kind, Location, NodeIndex, Outcome, StepRecord};
+use hashfold_replication::Effort;
 use hashfold_scheduler::{Delivery, Effects, Fetch, KnownValue, RunId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -78,7 +77,7 @@ impl Node {
     fn start_fetches(&self, fetches: Vec<Fetch<Arc<WorkerRun>>>) {
         let (mut batch, mut batch_bytes): (Vec<Fetch<_>>, u64) = (Vec::new(), 0);
         for fetch in fetches {
-            let size = fetch.placement.handle.size;
+            let size = fetch.location.handle.size;
             if fetch.is_module || size > BATCHED_FETCH_LIMIT_BYTES {
                 self.tasks.spawn(self.clone().fetch_inputs(vec![fetch]));
                 continue;
@@ -98,14 +97,14 @@ impl Node {
 
     /// All of `fetches` belong to one run, and a module is alone.
     async fn fetch_inputs(self, fetches: Vec<Fetch<Arc<WorkerRun>>>) {
-        let Fetch { attachment: run, is_module, placement, .. } = &fetches[0];
-        let locations = fetches.iter().map(|fetch| to_location(fetch.placement.clone())).collect();
+        let Fetch { attachment: run, is_module, location, .. } = &fetches[0];
+        let locations = fetches.iter().map(|fetch| fetch.location.clone()).collect();
         let results = self.replication.fetch_closures(locations, &run.meter).await;
         let mut missing: Vec<_> = results.iter().map(|r| r.as_ref().err().map(|m| m.0)).collect();
         if *is_module && missing[0].is_none() {
-            self.fetch_code(placement).await;
+            self.fetch_code(location).await;
             // After any other error, the execution prepares the module again and reports it.
-            if let Err(Abort::MissingObject(handle)) = self.prepare_module(placement.handle).await {
+            if let Err(Abort::MissingObject(handle)) = self.prepare_module(location.handle).await {
                 missing[0] = Some(handle.hash);
             }
         }
@@ -119,7 +118,7 @@ impl Node {
     fn send_deliveries(&self, deliveries: Vec<Delivery>) {
         let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
         for Delivery { run, consumers, mut value, pushes_bytes } in deliveries {
-            let handle = value.placement.handle;
+            let handle = value.location.handle;
             let total_bytes = handle.size.saturating_mul(consumers.len() as u64);
             let is_small = handle.size <= TINY_VALUE_BYTES || total_bytes <= INLINE_LIMIT_BYTES;
             if pushes_bytes && is_small && handle.kind == Kind::Blob {

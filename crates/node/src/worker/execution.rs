@@ -6,10 +6,10 @@ use super::recording::CompletedStep;
 use super::{State, Task};
 use crate::Node;
 use hashfold_model::{
-    Abort, Argument, Completion, Handle, Hash, Kind, Limit, Limits, Map, NodeList, Operation,
-    Outcome, Thunk, Usage, Value, rules,
+    Abort, Argument, Completion, Handle, Hash, Kind, Limit, Limits, Location, Map, NodeList,
+    Operation, Outcome, Thunk, Usage, Value, rules,
 };
-use hashfold_scheduler::{Charge, ExecutionMode, Placement, StepResult, Ticket};
+use hashfold_scheduler::{Charge, ExecutionMode, StepResult, Ticket};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(crate) struct Continuation {
     pub(super) is_speculative: bool,
     pub(super) awaited: Map<Hash, Outcome>,
     /// Objects that the step learned of at run time.
-    pub(super) placements: Map<Hash, Placement>,
+    pub(super) locations: Map<Hash, Location>,
     pub(super) tail_calls: Vec<TailCall>,
     /// Executions of awaited thunks that the job pays for.
     pub(super) charges: Vec<Charge>,
@@ -82,7 +82,7 @@ impl Continuation {
             usage: Usage::default(),
             is_speculative: task.is_speculative,
             awaited: Map::default(),
-            placements: Map::default(),
+            locations: Map::default(),
             tail_calls: Vec::new(),
             charges: Vec::new(),
             fetch_count: 0,
@@ -102,23 +102,23 @@ impl Continuation {
 
     pub(super) fn remember_handles(&mut self, handles: &[Handle]) {
         for handle in handles {
-            let unlocated = Placement { handle: *handle, holders: NodeList::new() };
-            self.placements.entry(handle.hash).or_insert(unlocated);
+            let unlocated = Location { handle: *handle, holders: NodeList::new() };
+            self.locations.entry(handle.hash).or_insert(unlocated);
         }
     }
 
     /// The nodes that probably hold `handle`. An object that is no argument and was not awaited is
     /// part of a tree, so the holders of the tree arguments are the best guess.
-    pub(super) fn locate_object(&self, task: &Task, handle: Handle) -> Placement {
+    pub(super) fn locate_object(&self, task: &Task, handle: Handle) -> Location {
         let arguments = task.values.iter().map(Value::get_handle).zip(&task.holders);
-        let known = self.placements.get(&handle.hash).map(|placement| &placement.holders);
+        let known = self.locations.get(&handle.hash).map(|location| &location.holders);
         let holders = (known.filter(|holders| !holders.is_empty()))
             .or_else(|| Some(arguments.clone().find(|(value, _)| *value == Some(handle))?.1));
         let holders = holders.cloned().unwrap_or_else(|| {
             let trees = arguments.filter(|(value, _)| value.is_some_and(|h| h.kind == Kind::Tree));
             trees.flat_map(|(_, holders)| holders.iter().copied()).take(4).collect()
         });
-        Placement { handle, holders }
+        Location { handle, holders }
     }
 
     /// Makes `operation` on `values` the current reduction.
@@ -249,7 +249,7 @@ impl Node {
             Argument::Lazy(hash) => Some(Value::Thunk(*hash)),
             Argument::Strict(_) | Argument::Shallow(_) => None,
             Argument::Object(hash) | Argument::Reference(hash) => {
-                let handle = continuation.placements.get(hash)?.handle;
+                let handle = continuation.locations.get(hash)?.handle;
                 let is_usable = !argument.is_readable() && !is_range
                     || self.engine.is_prepared(hash)
                     || self.store.find_handle(hash).is_some();

@@ -5,7 +5,6 @@ use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
 use crate::Node;
-use crate::coordinator::to_location;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Abort, Handle, Hash, Host, Kind, Object, Outcome, Tree, Value};
@@ -87,7 +86,7 @@ impl<'a> NodeHost<'a> {
     /// A tree may name objects that the step received by reference or awaited.
     pub fn may_reach_remote_objects(&self, result: &Handle) -> bool {
         let has_references = self.task.values.iter().any(|v| !matches!(v, Value::Object(_)));
-        result.kind == Kind::Tree && (has_references || !self.continuation.placements.is_empty())
+        result.kind == Kind::Tree && (has_references || !self.continuation.locations.is_empty())
     }
 
     fn block_on<T: Send + 'static>(
@@ -123,7 +122,7 @@ impl<'a> NodeHost<'a> {
         offset: u64,
         length: u64,
     ) -> BoxFuture<'static, Option<Bytes>> {
-        let location = to_location(self.continuation.locate_object(self.task, *blob));
+        let location = self.continuation.locate_object(self.task, *blob);
         let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
         let length = length.min(blob.size - offset);
         let request =
@@ -228,7 +227,7 @@ impl Host for NodeHost<'_> {
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
         LocalHost(self.node).read_tree(tree).or_else(|_| {
-            let location = to_location(self.continuation.locate_object(self.task, *tree));
+            let location = self.continuation.locate_object(self.task, *tree);
             let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
             self.wait_for_data(tree, async move {
                 replication.fetch_objects(vec![location], &meter).await.pop()?.ok()

@@ -203,7 +203,7 @@ impl Node {
             let Some(bytes) = &value.bytes else { continue };
             // A copy, because a slice would keep the whole message in the cache.
             let object = Object::from_blob(bytes.to_vec());
-            if object.handle() == value.placement.handle {
+            if object.handle() == value.location.handle {
                 self.store.insert_cached(object);
             } else {
                 value.bytes = None;

@@ -6,12 +6,11 @@ use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::join_all;
 use hashfold_model::{
-    Evidence, Handle, Hash, JobId, Kind, NodeIndex, NodeList, Origin, Outcome, StepRecord,
-    TenantId, Usage, rules,
+    Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin, Outcome,
+    StepRecord, TenantId, Usage, rules,
 };
-use hashfold_replication::Location;
 use hashfold_scheduler::{
-    Charge, ExecutionMode, FinishedStep, Placement, Report, RunId, StepReport, StepResult, Ticket,
+    Charge, ExecutionMode, FinishedStep, Report, RunId, StepReport, StepResult, Ticket,
 };
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -152,8 +151,7 @@ impl State {
     /// Releases the step's consumers at once. Its record and report follow in a batch.
     pub(super) fn complete_step(&mut self, completed: CompletedStep, is_local: bool) {
         let FinishedStep { key_prefix, outcome, ref holders, .. } = completed.finished;
-        let value =
-            outcome.get_value().map(|handle| Placement { handle, holders: holders.clone() });
+        let value = outcome.get_value().map(|handle| Location { handle, holders: holders.clone() });
         self.queue.finish_step(completed.ticket, key_prefix, value.map(|value| (value, is_local)));
         self.completed.push(completed);
     }

@@ -8,10 +8,10 @@ use clap::{Parser, Subcommand};
 use cluster::Node;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use hashfold_model::{
-    ClusterView, Evidence, Handle, Hash, JobId, Object, Origin, Outcome, StepRecord, TenantId,
-    Usage,
+    ClusterView, Evidence, Handle, Hash, JobId, Location, Object, Origin, Outcome, StepRecord,
+    TenantId, Usage,
 };
-use hashfold_replication::{Effort, Location, ReplicationOptions, TransferMeter};
+use hashfold_replication::{Effort, ReplicationOptions, TransferMeter};
 use std::time::{Duration, Instant};
 
 #[global_allocator]

@@ -9,11 +9,9 @@ use super::ObjectRecord;
 use super::record::Grant;
 use crate::messages::ReclaimObjects;
 use crate::state::{State, log_storage_error};
-use crate::{
-    DeletionPlan, DeletionStatus, LocateError, Location, Revocation, TransferMeter, Unavailable,
-};
+use crate::{DeletionPlan, DeletionStatus, LocateError, Revocation, TransferMeter, Unavailable};
 use futures::future::join_all;
-use hashfold_model::{Hash, Kind, Map, NodeIndex, Set, TenantId};
+use hashfold_model::{Hash, Kind, Location, Map, NodeIndex, Set, TenantId};
 use std::{sync::Arc, time::Duration};
 
 /// Lets an uploader that has just confirmed a copy write its grant, so that it rarely has to fail.

@@ -2,8 +2,8 @@
 
 use super::ObjectRecord;
 use crate::placement::Router;
-use crate::{LocateError, Location, state::State};
-use hashfold_model::{Hash, NodeList, Set, TenantId};
+use crate::{LocateError, state::State};
+use hashfold_model::{Hash, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
 
 /// The recorded holders that are up or, if there are none, those that are down.

@@ -4,8 +4,8 @@ use super::upload::group_by_height;
 use super::{ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::transfer::estimate_length;
-use crate::{Location, PersistError, TransferMeter, state::State};
-use hashfold_model::{ClusterView, Handle, Hash, Map, NodeList, Position, TenantId};
+use crate::{PersistError, TransferMeter, state::State};
+use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position, TenantId};
 use std::sync::Arc;
 
 /// Up to this length, sending the bytes again costs less than asking for a record. Such an object

@@ -1,13 +1,13 @@
 //! Places synced copies of objects on other nodes, and accepts theirs.
 
+use crate::TransferMeter;
 use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas};
 use crate::placement::SegmentCache;
 use crate::quorum::{Acknowledgements, QuorumWrite, split_by_size};
 use crate::state::{State, log_storage_error};
 use crate::transfer::{estimate_length, is_large_blob};
-use crate::{Location, TransferMeter};
 use futures::{StreamExt, stream};
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, Set};
+use hashfold_model::{Handle, Hash, Location, Map, NodeIndex, NodeList, Object, Position, Set};
 use smallvec::smallvec;
 use std::sync::Arc;
 

@@ -1,8 +1,8 @@
 //! Stores uploaded objects that fit in memory.
 
 use super::{ObjectRecord, Offer};
-use crate::{LocateError, Location, StoreError, state::State};
-use hashfold_model::{Handle, Hash, Kind, Map, Object, Position, TenantId, Tree};
+use crate::{LocateError, StoreError, state::State};
+use hashfold_model::{Handle, Hash, Kind, Location, Map, Object, Position, TenantId, Tree};
 use std::sync::Arc;
 
 /// Groups `hashes` so that the entries of each of `trees` are in earlier groups than the tree.

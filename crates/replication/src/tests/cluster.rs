@@ -1,12 +1,12 @@
 //! A simulated cluster whose view the test controls, and generators of test data.
 
 use crate::records::{Record, TableId};
-use crate::{FaultReporter, Location, Replication, ReplicationOptions, TransferMeter};
+use crate::{FaultReporter, Replication, ReplicationOptions, TransferMeter};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_model::{
-    ClusterView, Evidence, Hash, Member, MemberRole, NodeIndex, NodeList, Object, Outcome,
-    StepRecord, TenantId, Tree, TreeEntry,
+    ClusterView, Evidence, Hash, Location, Member, MemberRole, NodeIndex, NodeList, Object,
+    Outcome, StepRecord, TenantId, Tree, TreeEntry,
 };
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
 use hashfold_transport::{Tasks, simulated::SimulatedNetwork, watch};

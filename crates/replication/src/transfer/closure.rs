@@ -1,9 +1,9 @@
 //! Expands trees into the objects that they reach, one batch for each level.
 
 use super::{TransferMeter, estimate_length};
+use crate::Missing;
 use crate::state::{State, log_storage_error};
-use crate::{Location, Missing};
-use hashfold_model::{Handle, Hash, Kind, Map, Set, Tree};
+use hashfold_model::{Handle, Hash, Kind, Location, Map, Set, Tree};
 use std::sync::Arc;
 
 #[derive(Default)]

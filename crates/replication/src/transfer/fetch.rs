@@ -1,13 +1,13 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
 use super::{Download, Progress, TransferMeter, is_large_blob};
+use crate::Missing;
 use crate::messages::{FindObjects, ReadMode};
 use crate::objects::ObjectRecord;
 use crate::records::PackedKeys;
 use crate::state::{State, log_storage_error};
-use crate::{Location, Missing};
 use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, REPLICA_COUNT};
+use hashfold_model::{Handle, Hash, Kind, Location, NodeIndex, NodeList, REPLICA_COUNT};
 use hashfold_transport::watch;
 use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 

@@ -6,13 +6,13 @@
 use super::blob::Opening;
 use super::fetch::SearchStage;
 use super::{TransferMeter, is_large_blob};
+use crate::Missing;
 use crate::messages::ReadMode;
 use crate::state::{State, log_storage_error};
-use crate::{Location, Missing};
 use bytes::{Bytes, BytesMut};
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
-use hashfold_model::{Handle, Hash, NodeIndex, NodeList};
+use hashfold_model::{Handle, Hash, Location, NodeIndex, NodeList};
 use hashfold_store::{CHUNK_BYTES, ChunkHashes};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 

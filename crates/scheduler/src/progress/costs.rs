@@ -1,10 +1,10 @@
 //! Predicts how long a step takes on a node, from the steps of the run that have finished.
 
 use super::Progress;
+use crate::ValueId;
 use crate::planner::{PlanningState, STEP_OVERHEAD_COST};
 use crate::queue::identify_procedure;
-use crate::{Placement, ValueId};
-use hashfold_model::{Map, NodeIndex, Operation, StepIndex};
+use hashfold_model::{Location, Map, NodeIndex, Operation, StepIndex};
 
 /// A node's speed counts as average until it has executed for about this long.
 const SPEED_PRIOR_US: f64 = 20_000.0;
@@ -52,16 +52,16 @@ impl Progress {
     pub(super) fn iterate_unshared_inputs(
         &self,
         step: StepIndex,
-    ) -> impl Iterator<Item = (&Placement, u64)> {
+    ) -> impl Iterator<Item = (&Location, u64)> {
         let operation = self.graph.get_operation(step);
         self.graph.get_edges(step).iter().filter_map(move |edge| {
             let value = ValueId::from_edge(*edge)?;
             match operation {
                 Operation::SelectRange { length, .. } => {
-                    Some((self.find_placement(value)?, *length))
+                    Some((self.find_location(value)?, *length))
                 }
                 _ if !edge.is_readable() || self.topology.is_shared(value) => None,
-                _ => self.find_placement(value).map(|placement| (placement, placement.handle.size)),
+                _ => self.find_location(value).map(|location| (location, location.handle.size)),
             }
         })
     }

@@ -13,11 +13,11 @@ mod stealing;
 
 use crate::WorkerStatus;
 use crate::planner::PlanningState;
-use crate::{Ledger, Placement, PlacementPolicy, RunContext, Topology, ValueId, WorkerCapacity};
+use crate::{Ledger, PlacementPolicy, RunContext, Topology, ValueId, WorkerCapacity};
 use bytes::Bytes;
 use hashfold_model::{
-    Failure, Graph, Hash, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex, StepRecord,
-    Usage,
+    Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex,
+    StepRecord, Usage,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -52,7 +52,7 @@ pub enum CheckPurpose {
 #[derive(Clone, Debug, Default)]
 struct StepState {
     /// The value, once reported. Its holders are empty if they are unknown.
-    value: Option<Placement>,
+    value: Option<Location>,
     /// The failure, once reported.
     failure: Option<Failure>,
     key_prefix: u64,
@@ -91,11 +91,11 @@ struct StepState {
 
 impl StepState {
     fn get_outcome(&self) -> Option<Outcome> {
-        let value = self.value.as_ref().map(|placement| Outcome::Value(placement.handle));
+        let value = self.value.as_ref().map(|location| Outcome::Value(location.handle));
         value.or(self.failure.map(Outcome::Failure))
     }
 
-    fn find_available_value(&self) -> Option<&Placement> {
+    fn find_available_value(&self) -> Option<&Location> {
         self.value.as_ref().filter(|_| !self.is_lost)
     }
 }
@@ -132,7 +132,7 @@ pub struct Progress {
     steps: Vec<StepState>,
     outputs: Vec<StepIndex>,
     /// `None` until the object is located, and again after it is found missing.
-    objects: Vec<Option<Placement>>,
+    objects: Vec<Option<Location>>,
     literals: Map<u32, Bytes>,
     errors: BTreeMap<StepIndex, StepError>,
     diagnostics: Map<StepIndex, String>,
@@ -252,8 +252,8 @@ impl Progress {
         self.now = now;
     }
 
-    pub fn set_object(&mut self, index: u32, placement: Placement) {
-        self.objects[index as usize] = Some(placement);
+    pub fn set_object(&mut self, index: u32, location: Location) {
+        self.objects[index as usize] = Some(location);
         self.needs_replanning |= self.unlocated_objects.remove(&index);
     }
 
@@ -285,7 +285,7 @@ impl Progress {
         }
     }
 
-    pub fn find_value(&self, step: StepIndex) -> Option<&Placement> {
+    pub fn find_value(&self, step: StepIndex) -> Option<&Location> {
         self.steps[step as usize].value.as_ref()
     }
 
@@ -395,7 +395,7 @@ impl WorkerState {
 }
 
 impl PlanningState for Progress {
-    fn find_placement(&self, value: ValueId) -> Option<&Placement> {
+    fn find_location(&self, value: ValueId) -> Option<&Location> {
         match value {
             ValueId::Object(index) => self.objects[index as usize].as_ref(),
             ValueId::Step(step) => self.steps[step as usize].find_available_value(),

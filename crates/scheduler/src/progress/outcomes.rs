@@ -1,10 +1,10 @@
 //! Turns records, reports and faults into settled outcomes and errors.
 
 use super::{CheckPurpose, Progress, StepError};
-use crate::{Charge, FinishedStep, Placement, StepReport, StepResult, ValueId};
+use crate::{Charge, FinishedStep, StepReport, StepResult, ValueId};
 use hashfold_model::{
-    Argument, Edge, Evidence, Graph, Hash, NodeIndex, NodeList, Operation, Origin, Outcome,
-    StepIndex, StepRecord, rules,
+    Argument, Edge, Evidence, Graph, Hash, Location, NodeIndex, NodeList, Operation, Origin,
+    Outcome, StepIndex, StepRecord, rules,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -46,7 +46,7 @@ impl Progress {
     pub fn list_stored_selections<'a>(
         &self,
         graph: &'a Graph,
-    ) -> Vec<(StepIndex, &'a str, &Placement)> {
+    ) -> Vec<(StepIndex, &'a str, &Location)> {
         let describe = |step: &StepIndex| match (graph.get_operation(*step), graph.get_edges(*step))
         {
             (Operation::SelectPath(path), [Edge::Reference(index)]) => {
@@ -58,12 +58,12 @@ impl Progress {
     }
 
     /// Uses the value of a selection that the coordinator resolved itself, with its true holders.
-    pub fn apply_selection(&mut self, step: StepIndex, placement: Placement) {
-        let (outcome, state) = (Outcome::Value(placement.handle), &mut self.steps[step as usize]);
+    pub fn apply_selection(&mut self, step: StepIndex, location: Location) {
+        let (outcome, state) = (Outcome::Value(location.handle), &mut self.steps[step as usize]);
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.is_unconfirmed |= !state.is_settled;
             state.executor.get_or_insert(self.local_node);
-            self.set_outcome(step, outcome, placement.holders);
+            self.set_outcome(step, outcome, location.holders);
             self.settle_step(step, false);
         }
     }
@@ -113,7 +113,7 @@ impl Progress {
     fn set_outcome(&mut self, step: StepIndex, outcome: Outcome, holders: NodeList) {
         let state = &mut self.steps[step as usize];
         match outcome {
-            Outcome::Value(handle) => state.value = Some(Placement { handle, holders }),
+            Outcome::Value(handle) => state.value = Some(Location { handle, holders }),
             Outcome::Failure(failure) => state.failure = Some(failure),
         }
         state.is_lost = false;
@@ -125,8 +125,8 @@ impl Progress {
         let is_assignee = state.worker == Some(node);
         match result {
             StepResult::Finished(finished) => self.handle_finished_step(node, step, finished),
-            StepResult::Disagreement { key_prefix, placement } => {
-                self.record_disagreement(step, key_prefix, &placement);
+            StepResult::Disagreement { key_prefix, location } => {
+                self.record_disagreement(step, key_prefix, &location);
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
             _ if !is_assignee => {}
@@ -282,11 +282,11 @@ impl Progress {
         self.new_records.push((self.hashes[step as usize], record));
     }
 
-    fn record_disagreement(&mut self, step: StepIndex, key_prefix: u64, placement: &Placement) {
+    fn record_disagreement(&mut self, step: StepIndex, key_prefix: u64, location: &Location) {
         if self.compute_resolved_key(step).map(|key| key.get_prefix()) == Some(key_prefix)
-            && let Some(node) = placement.holders.first()
+            && let Some(node) = location.holders.first()
         {
-            let evidence = Evidence { outcome: Outcome::Value(placement.handle), node: *node };
+            let evidence = Evidence { outcome: Outcome::Value(location.handle), node: *node };
             self.record_disagreement_of_outcome(step, evidence);
         }
     }

@@ -229,7 +229,7 @@ struct AssignmentBuilder {
 
 impl AssignmentBuilder {
     fn add_value(&mut self, progress: &Progress, id: ValueId) {
-        let Some(placement) = progress.find_placement(id) else { return };
+        let Some(location) = progress.find_location(id) else { return };
         if progress.topology.count_consumers(id) > 1 && !self.listed_values.insert(id) {
             return;
         }
@@ -237,10 +237,10 @@ impl AssignmentBuilder {
             ValueId::Object(index) => progress.literals.get(&index).cloned(),
             ValueId::Step(_) => None,
         };
-        let (placement, is_shared) = (placement.clone(), progress.topology.is_shared(id));
+        let (location, is_shared) = (location.clone(), progress.topology.is_shared(id));
         self.assignment.values.push(KnownValue {
             id,
-            placement,
+            location,
             is_shared,
             key_prefix: None,
             bytes,

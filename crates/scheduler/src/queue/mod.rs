@@ -9,12 +9,12 @@ mod stages;
 mod transfers;
 
 use crate::{
-    AssignedStep, Assignment, ExecutionMode, KnownValue, Placement, RunContext, RunId, StepReport,
-    ValueId, WorkerStatus,
+    AssignedStep, Assignment, ExecutionMode, KnownValue, RunContext, RunId, StepReport, ValueId,
+    WorkerStatus,
 };
 use fairness::{Account, FairQueue, Priority};
 use hashfold_model::{
-    Edge, Hash, Limits, Map, NodeIndex, NodeList, Operation, Set, StepIndex, Value,
+    Edge, Hash, Limits, Location, Map, NodeIndex, NodeList, Operation, Set, StepIndex, Value,
 };
 use smallvec::SmallVec;
 pub(crate) use stages::identify_procedure;
@@ -60,7 +60,7 @@ pub struct Fetch<R> {
     pub run: RunId,
     pub attachment: R,
     pub value: ValueId,
-    pub placement: Placement,
+    pub location: Location,
     /// The value is a procedure, and should be compiled too.
     pub is_module: bool,
 }
@@ -128,7 +128,7 @@ enum Locality {
 
 #[derive(Default)]
 struct ValueSlot {
-    placement: Option<Placement>,
+    location: Option<Location>,
     key_prefix: Option<u64>,
     locality: Locality,
     is_shared: bool,
@@ -139,7 +139,7 @@ struct ValueSlot {
     reserved_bytes: u64,
     /// The reservation was made before any consumer had all its arguments.
     is_early: bool,
-    /// Steps that may be waiting for the placement or the bytes.
+    /// Steps that may be waiting for the location or the bytes.
     waiters: SmallVec<[StepIndex; 2]>,
 }
 

@@ -3,8 +3,8 @@
 use super::{
     Account, Delivery, Locality, Queue, QueuedStep, Run, Shared, Stage, Task, Ticket, ValueSlot,
 };
-use crate::{KnownValue, MissingInput, Placement, RunId, StepReport, StepResult, ValueId};
-use hashfold_model::{Handle, Hash, Kind, NodeList, Operation, StepIndex, Value};
+use crate::{KnownValue, MissingInput, RunId, StepReport, StepResult, ValueId};
+use hashfold_model::{Handle, Hash, Kind, Location, NodeList, Operation, StepIndex, Value};
 use smallvec::SmallVec;
 
 /// A step with more unshared input than this is worth a lookup before it runs.
@@ -32,25 +32,25 @@ impl<R: Clone, C> Queue<R, C> {
         &mut self,
         ticket: Ticket,
         key_prefix: u64,
-        value: Option<(Placement, bool)>,
+        value: Option<(Location, bool)>,
     ) {
         self.update_run(ticket.run, |editor| {
             editor.run.status.active_count += 1;
             let Some(queued) = editor.remove_step(ticket.step) else { return };
-            let Some((placement, is_local)) = value else { return };
+            let Some((location, is_local)) = value else { return };
             let id = ValueId::Step(ticket.step);
             if !queued.consumers.is_empty() {
                 let QueuedStep { consumers, pushes_bytes, .. } = queued;
-                let (placement, key_prefix) = (placement.clone(), Some(key_prefix));
+                let (location, key_prefix) = (location.clone(), Some(key_prefix));
                 let is_shared = consumers.len() > 4;
-                let value = KnownValue { id, placement, is_shared, key_prefix, bytes: None };
+                let value = KnownValue { id, location, is_shared, key_prefix, bytes: None };
                 let delivery = Delivery { run: ticket.run, consumers, value, pushes_bytes };
                 editor.shared.effects.deliveries.push(delivery);
             }
             // A check must not replace the value that other steps were told to use.
             let slot = editor.run.values.entry(id).or_default();
-            if slot.placement.as_ref().is_none_or(|known| known.handle == placement.handle) {
-                editor.store_value(id, placement, is_local);
+            if slot.location.as_ref().is_none_or(|known| known.handle == location.handle) {
+                editor.store_value(id, location, is_local);
             }
         });
     }
@@ -168,7 +168,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         if !matches!(queued.mode, crate::ExecutionMode::Check { .. })
             && let Some(slot) = self.run.values.get_mut(&ValueId::Step(step))
         {
-            slot.placement = None;
+            slot.location = None;
         }
         for (position, value) in queued.iterate_readable_inputs().enumerate() {
             self.register_reader(value, position == 0);
@@ -178,39 +178,39 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     }
 
     pub fn set_value(&mut self, value: KnownValue) {
-        let KnownValue { id, placement, is_shared, key_prefix, bytes } = value;
+        let KnownValue { id, location, is_shared, key_prefix, bytes } = value;
         let slot = self.run.values.entry(id).or_default();
         slot.is_shared |= is_shared;
-        if let Some(known) = slot.placement.take_if(|known| known.handle != placement.handle) {
+        if let Some(known) = slot.location.take_if(|known| known.handle != location.handle) {
             // The coordinator's value is the recorded one, so it wins over a producer's.
             if key_prefix.is_some() {
-                slot.placement = Some(known);
+                slot.location = Some(known);
                 return;
             }
             slot.locality = Locality::Remote;
             if let (ValueId::Step(step), Some(key_prefix)) = (id, slot.key_prefix) {
-                self.push_report(step, StepResult::Disagreement { key_prefix, placement: known });
+                self.push_report(step, StepResult::Disagreement { key_prefix, location: known });
             }
         }
         let slot = self.run.values.get_mut(&id).expect("the slot was just created");
         slot.key_prefix = key_prefix;
         // A holder of a tree may lack what the tree reaches.
         let is_local = bytes.is_some()
-            || placement.handle.kind == Kind::Blob
-                && placement.holders.contains(&self.shared.options.local_node);
-        self.store_value(id, placement, is_local);
+            || location.handle.kind == Kind::Blob
+                && location.holders.contains(&self.shared.options.local_node);
+        self.store_value(id, location, is_local);
     }
 
-    fn store_value(&mut self, id: ValueId, placement: Placement, is_local: bool) {
+    fn store_value(&mut self, id: ValueId, location: Location, is_local: bool) {
         let slot = self.run.values.get_mut(&id).expect("the caller created the slot");
         let is_usable =
-            !slot.is_module || self.shared.prepared_modules.contains(&placement.handle.hash);
+            !slot.is_module || self.shared.prepared_modules.contains(&location.handle.hash);
         if slot.locality != Locality::Fetching {
-            let was_local = slot.placement.is_some() && slot.locality == Locality::Local;
+            let was_local = slot.location.is_some() && slot.locality == Locality::Local;
             let is_ready = was_local || is_usable && (is_local || slot.is_module);
             slot.locality = if is_ready { Locality::Local } else { Locality::Remote };
         }
-        slot.placement = Some(placement);
+        slot.location = Some(location);
         if slot.is_read {
             self.prefetch_early(id);
         }
@@ -240,11 +240,11 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         while let Some(edge) = queued.edges.get(queued.next_edge as usize) {
             if let Some(id) = ValueId::from_edge(*edge) {
                 let slot = self.run.values.entry(id).or_default();
-                if is_fetching && slot.placement.is_none() {
+                if is_fetching && slot.location.is_none() {
                     return self.restart_step(step);
                 }
                 let is_awaited = is_fetching && edge.is_readable();
-                if slot.placement.is_none() || is_awaited && slot.locality == Locality::Fetching {
+                if slot.location.is_none() || is_awaited && slot.locality == Locality::Fetching {
                     slot.waiters.push(step);
                     return;
                 }
@@ -259,14 +259,14 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         let queued = &self.run.steps[&step];
         let (mut is_local, mut unshared_bytes, mut module) = (true, 0u64, None);
         for id in queued.iterate_readable_inputs() {
-            let ValueSlot { placement, locality, is_shared, .. } = &self.run.values[&id];
+            let ValueSlot { location, locality, is_shared, .. } = &self.run.values[&id];
             // An argument that was lost since it arrived is noticed when the task is created.
-            let Some(placement) = placement else { continue };
+            let Some(location) = location else { continue };
             is_local &= *locality == Locality::Local;
             if module.is_none() {
-                module = Some(placement.handle);
+                module = Some(location.handle);
             } else if !is_shared {
-                unshared_bytes = unshared_bytes.saturating_add(placement.handle.size);
+                unshared_bytes = unshared_bytes.saturating_add(location.handle.size);
             }
         }
         let is_long = |module: Handle| {
@@ -324,9 +324,9 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         let (mut values, mut holders) = (SmallVec::new(), SmallVec::new());
         for edge in &queued.edges {
             if let Some(id) = ValueId::from_edge(*edge) {
-                let placement = self.run.values.get(&id)?.placement.as_ref()?;
-                values.push(Value::substitute(*edge, placement.handle));
-                holders.push(placement.holders.clone());
+                let location = self.run.values.get(&id)?.location.as_ref()?;
+                values.push(Value::substitute(*edge, location.handle));
+                holders.push(location.holders.clone());
             } else {
                 values.push(Value::Thunk(*self.run.lazy_thunks.get(&edge.get_target())?));
                 holders.push(NodeList::new());
@@ -362,23 +362,23 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         let Some(queued) = self.run.steps.get(&step) else { return };
         let inputs = queued.edges.iter().filter_map(|edge| {
             let id = ValueId::from_edge(*edge)?;
-            Some((id, self.run.values.get(&id)?.placement.as_ref()?))
+            Some((id, self.run.values.get(&id)?.location.as_ref()?))
         });
-        let is_direct = inputs.clone().any(|(_, placement)| placement.handle.hash == object);
+        let is_direct = inputs.clone().any(|(_, location)| location.handle.hash == object);
         let is_suspected = |handle: Handle| {
             if is_direct { handle.hash == object } else { handle.kind == Kind::Tree }
         };
-        let inputs: Vec<_> = (inputs.filter(|(_, placement)| is_suspected(placement.handle)))
-            .map(|(id, placement)| (id, placement.holders.clone()))
+        let inputs: Vec<_> = (inputs.filter(|(_, location)| is_suspected(location.handle)))
+            .map(|(id, location)| (id, location.holders.clone()))
             .collect();
         self.report_missing_inputs(step, MissingInput { object, inputs });
     }
 
-    /// Forgets the inputs' placements, so that other steps wait for their recomputation.
+    /// Forgets the inputs' locations, so that other steps wait for their recomputation.
     pub fn report_missing_inputs(&mut self, step: StepIndex, missing: MissingInput) {
         for (id, _) in &missing.inputs {
             if let Some(slot) = self.run.values.get_mut(id) {
-                slot.placement = None;
+                slot.location = None;
             }
         }
         self.fail_step(step, StepResult::Missing(missing));

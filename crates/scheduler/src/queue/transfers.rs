@@ -15,7 +15,7 @@ impl<R: Clone, C> Queue<R, C> {
             if self.shared.prepared_modules.len() >= MAX_REMEMBERED_MODULE_COUNT {
                 self.shared.prepared_modules.clear();
             }
-            self.shared.prepared_modules.insert(fetch.placement.handle.hash);
+            self.shared.prepared_modules.insert(fetch.location.handle.hash);
         }
         self.update_run(fetch.run, |editor| editor.handle_fetch(fetch, missing));
     }
@@ -60,9 +60,9 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         let is_new = is_new_module || !slot.is_read;
         slot.is_read = true;
         slot.is_module |= is_module;
-        let Some(placement) = &slot.placement else { return };
+        let Some(location) = &slot.location else { return };
         if is_new_module && slot.locality != Locality::Fetching {
-            let is_prepared = self.shared.prepared_modules.contains(&placement.handle.hash);
+            let is_prepared = self.shared.prepared_modules.contains(&location.handle.hash);
             slot.locality = if is_prepared { Locality::Local } else { Locality::Remote };
         }
         if is_new && (slot.is_module || slot.is_shared) {
@@ -74,11 +74,11 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     /// module, and within half of the budget if it was just produced for a wide step.
     pub fn prefetch_early(&mut self, id: ValueId) {
         let slot = &self.run.values[&id];
-        let Some(placement) = slot.placement.as_ref().filter(|_| slot.locality == Locality::Remote)
+        let Some(location) = slot.location.as_ref().filter(|_| slot.locality == Locality::Remote)
         else {
             return;
         };
-        let (size, options) = (placement.handle.size, &self.shared.options);
+        let (size, options) = (location.handle.size, &self.shared.options);
         let is_within_budget =
             self.shared.early_bytes.saturating_add(size) < options.prefetch_budget_bytes / 2;
         if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
@@ -91,20 +91,20 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     /// `reservation` is `None` for no charge to the budget, and otherwise whether it is early.
     fn start_fetch(&mut self, id: ValueId, reservation: Option<bool>) {
         let Some(slot) = self.run.values.get_mut(&id) else { return };
-        let (Some(placement), Some((_, attachment))) = (slot.placement.clone(), &self.run.header)
+        let (Some(location), Some((_, attachment))) = (slot.location.clone(), &self.run.header)
         else {
             return;
         };
         slot.locality = Locality::Fetching;
         self.shared.release_reservation(slot);
         if let Some(is_early) = reservation {
-            (slot.is_early, slot.reserved_bytes) = (is_early, placement.handle.size);
+            (slot.is_early, slot.reserved_bytes) = (is_early, location.handle.size);
             let shared = &mut *self.shared;
             let total = if is_early { &mut shared.early_bytes } else { &mut shared.reserved_bytes };
             *total += slot.reserved_bytes;
         }
         let (attachment, is_module) = (attachment.clone(), slot.is_module);
-        let fetch = Fetch { run: self.id, attachment, value: id, placement, is_module };
+        let fetch = Fetch { run: self.id, attachment, value: id, location, is_module };
         self.shared.effects.fetches.push(fetch);
     }
 
@@ -125,10 +125,10 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             options.prefetch_budget_bytes / if is_streamed { STREAMED_BUDGET_DIVISOR } else { 1 };
         for id in inputs {
             let slot = &self.run.values[&id];
-            let (Some(placement), Locality::Remote) = (&slot.placement, slot.locality) else {
+            let (Some(location), Locality::Remote) = (&slot.location, slot.locality) else {
                 continue;
             };
-            let size = placement.handle.size;
+            let size = location.handle.size;
             if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
                 self.start_fetch(id, None);
             } else if size <= remaining_bytes {
@@ -143,16 +143,16 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     fn handle_fetch(&mut self, fetch: &Fetch<R>, missing: Option<Hash>) {
         let Some(slot) = self.run.values.get_mut(&fetch.value) else { return };
         let is_same_object =
-            slot.placement.as_ref().is_some_and(|known| known.handle == fetch.placement.handle);
+            slot.location.as_ref().is_some_and(|known| known.handle == fetch.location.handle);
         slot.locality = Locality::Remote;
         match missing {
             None if is_same_object => slot.locality = Locality::Local,
-            Some(object) if slot.placement.as_ref() == Some(&fetch.placement) => {
+            Some(object) if slot.location.as_ref() == Some(&fetch.location) => {
                 self.shared.release_reservation(slot);
                 // Without a waiting step, the first step that is admitted tries again and reports.
                 for step in std::mem::take(&mut slot.waiters) {
                     if self.run.steps.get(&step).is_some_and(|s| s.stage == Stage::Fetching) {
-                        let inputs = vec![(fetch.value, fetch.placement.holders.clone())];
+                        let inputs = vec![(fetch.value, fetch.location.holders.clone())];
                         self.report_missing_inputs(step, MissingInput { object, inputs });
                     } else {
                         self.advance_step(step);
