@@ -174,22 +174,16 @@ impl Cluster {
         self.network.reconnect_node(index);
         let transport = self.network.attach(index, &tasks);
         let (options, disk) = (self.create_options(index), self.get_disk(index));
-        match Node::start(
-            options,
-            Arc::new(disk.clone()),
-            transport,
-            tasks.clone(),
-            Arc::new(engine),
-        )
-        .await
-        {
-            Ok(node) => self.machines.lock().entry(index).and_modify(|m| m.process = Some(node)),
+        let shared_disk = Arc::new(disk.clone());
+        match Node::start(options, shared_disk, transport, tasks.clone(), Arc::new(engine)).await {
+            Ok(node) => {
+                self.machines.lock().entry(index).and_modify(|m| m.process = Some(node));
+            }
             Err(error) => {
                 tracing::warn!(index, %error, "the node cannot start");
                 stop_processes(&[(tasks, disk)], StopKind::Kill).await;
-                return;
             }
-        };
+        }
     }
 
     /// Stops the nodes at one instant.
