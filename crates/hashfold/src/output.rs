@@ -1,6 +1,6 @@
 //! Standard output, as JSON Lines or as text.
 
-use hashfold_client::api::{Answer, AnswerStatus, JobStatus};
+use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, JobStatus};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use std::borrow::Cow;
@@ -75,9 +75,9 @@ impl Output {
     }
 
     pub fn write_answers(&mut self, answers: &[Answer]) -> io::Result<()> {
-        answers
-            .iter()
-            .try_for_each(|answer| self.write_record(&answer.to_record(), || format_answer(answer)))
+        answers.iter().try_for_each(|answer| {
+            self.write_record(&AnswerRecord::from(answer), || format_answer(answer))
+        })
     }
 
     pub fn write_status(&mut self, status: &JobStatus) -> io::Result<()> {

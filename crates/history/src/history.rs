@@ -1,5 +1,6 @@
 //! What clients sent and received, and what they expected. Times are microseconds on one clock.
 
+pub use hashfold_client::api::JobState;
 use hashfold_model::{Hash, JobId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -102,22 +103,6 @@ pub enum Reply {
     Absent(String),
     /// Anything else. No request of the workload deserves it.
     Unexpected(String),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum JobState {
-    Pending,
-    Running,
-    Succeeded,
-    Failed,
-    Cancelled,
-}
-
-impl JobState {
-    pub fn is_finished(self) -> bool {
-        self > Self::Running
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

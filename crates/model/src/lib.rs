@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O and reads no clock. `docs/encoding.md` specifies every hashed byte.
 
+mod answer;
 mod canonical;
 mod coverage;
 mod execution;
@@ -18,6 +19,7 @@ mod tree;
 mod view;
 pub mod wire;
 
+pub use answer::{Answer, AnswerStatus};
 pub use canonical::EncodingError;
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{

@@ -4,7 +4,7 @@
 //! Python package contains no hashing or encoding of its own.
 
 use bytes::Bytes;
-use hashfold_client::api::{Answer, JobOptions, JobReport, JobReportRecord};
+use hashfold_client::api::{AnswerRecord, Answer, JobOptions, JobReport, JobReportRecord};
 use hashfold_client::graph_file::{GraphFile, Retention};
 use hashfold_client::{Client, ClientError, ClientOptions, ClusterDirectory, Progress};
 use hashfold_model::{Graph, Hash, Kind};
@@ -46,13 +46,13 @@ fn encode_json(value: impl serde::Serialize) -> String {
 }
 
 fn encode_answers(answers: &[Answer]) -> String {
-    encode_json(answers.iter().map(Answer::to_record).collect::<Vec<_>>())
+    encode_json(answers.iter().map(AnswerRecord::from).collect::<Vec<_>>())
 }
 
 fn encode_report(JobReport { status, outputs }: JobReport) -> String {
     encode_json(JobReportRecord {
         status,
-        outputs: outputs.iter().map(Answer::to_record).collect(),
+        outputs: outputs.iter().map(AnswerRecord::from).collect(),
     })
 }
 
@@ -222,7 +222,7 @@ impl Connection {
     ) -> PyResult<String> {
         let hash = parse_identifier(computation)?;
         let request = async |client: Client| client.verify_step(hash, covers_ancestry).await;
-        Ok(encode_json(self.run_request(python, None, request)?.to_record()))
+        Ok(encode_json(AnswerRecord::from(&self.run_request(python, None, request)?)))
     }
 
     fn put_paths(&self, python: Python<'_>, paths: Vec<PathBuf>) -> PyResult<Vec<String>> {

@@ -1,6 +1,7 @@
 //! Bodies of the job, lookup and billing routes.
 
-use hashfold_model::{Handle, Hash, JobId, Kind, NodeIndex};
+pub use hashfold_model::{Answer, AnswerStatus};
+use hashfold_model::{Hash, JobId, Kind, NodeIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,7 +13,7 @@ pub struct JobOptions {
     pub budget: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
     /// Not yet accepted.
@@ -61,50 +62,7 @@ pub struct JobStatus {
     pub waiting_for: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AnswerStatus {
-    Ok(Handle),
-    Failed(String),
-    DeterminismFault(String),
-    NotFound,
-}
-
-/// The result of one output or query. [`AnswerRecord`] is its JSON form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answer {
-    pub name: Option<String>,
-    pub computation: Hash,
-    pub status: AnswerStatus,
-}
-
-impl Answer {
-    pub fn get_result(&self) -> Option<Handle> {
-        match self.status {
-            AnswerStatus::Ok(handle) => Some(handle),
-            _ => None,
-        }
-    }
-
-    pub fn to_record(&self) -> AnswerRecord<'_> {
-        let (status, error) = match &self.status {
-            AnswerStatus::Ok(_) => ("ok", None),
-            AnswerStatus::Failed(error) => ("failed", Some(&**error)),
-            AnswerStatus::DeterminismFault(error) => ("determinism_fault", Some(&**error)),
-            AnswerStatus::NotFound => ("not_found", Some("the tenant has no such computation")),
-        };
-        let result = self.get_result();
-        AnswerRecord {
-            name: self.name.as_deref(),
-            computation: self.computation,
-            status,
-            result: result.map(|handle| handle.hash),
-            size: result.map(|handle| handle.size),
-            kind: result.map(|handle| handle.kind),
-            error,
-        }
-    }
-}
-
+/// The JSON form of an [`Answer`].
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct AnswerRecord<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -125,6 +83,27 @@ pub struct AnswerRecord<'a> {
     /// Present unless the status is `ok`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<&'a str>,
+}
+
+impl<'a> From<&'a Answer> for AnswerRecord<'a> {
+    fn from(answer: &'a Answer) -> Self {
+        let (status, error) = match &answer.status {
+            AnswerStatus::Ok(_) => ("ok", None),
+            AnswerStatus::Failed(error) => ("failed", Some(&**error)),
+            AnswerStatus::DeterminismFault(error) => ("determinism_fault", Some(&**error)),
+            AnswerStatus::NotFound => ("not_found", Some("the tenant has no such computation")),
+        };
+        let result = answer.get_result();
+        Self {
+            name: answer.name.as_deref(),
+            computation: answer.computation,
+            status,
+            result: result.map(|handle| handle.hash),
+            size: result.map(|handle| handle.size),
+            kind: result.map(|handle| handle.kind),
+            error,
+        }
+    }
 }
 
 /// [`JobReportRecord`] is its JSON form.

@@ -1,6 +1,5 @@
 //! Routes that take computation hashes. Auditors may use all of them.
 
-use super::jobs::convert_answer;
 use crate::Gateway;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
@@ -10,7 +9,7 @@ use axum::{Json, body::Body, extract::State};
 use hashfold_client::api::binary::{MAX_HASH_COUNT, encode_value};
 use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, ErrorCode};
 use hashfold_model::Hash;
-use hashfold_node::{self as node, JobError};
+use hashfold_node::JobError;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -45,29 +44,27 @@ async fn lookup_results(
     }
     let answers = gateway.node.lookup_results(caller.tenant, &hashes).await;
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the lookup"))?;
-    let answers = answers.into_iter().map(convert_answer);
     if formats.is_response_binary {
-        let statuses: Vec<_> = answers.map(|answer| answer.status).collect();
+        let statuses: Vec<_> = answers.into_iter().map(|answer| answer.status).collect();
         return Ok(create_binary_response(encode_value(&statuses)));
     }
-    let answers: Vec<_> = answers.collect();
-    Ok(Json(answers.iter().map(Answer::to_record).collect::<Vec<_>>()).into_response())
+    Ok(Json(answers.iter().map(AnswerRecord::from).collect::<Vec<_>>()).into_response())
 }
 
 /// An unknown computation is an error, whichever way the node reports it.
 fn create_answer_response(
     formats: Formats,
     computation: Hash,
-    result: Result<node::Answer, JobError>,
+    result: Result<Answer, JobError>,
 ) -> Result<Response> {
-    let answer = result.map(convert_answer).and_then(|answer| match answer.status {
+    let answer = result.and_then(|answer| match answer.status {
         AnswerStatus::NotFound => Err(JobError::NotFound),
         _ => Ok(answer),
     });
     let answer = answer.map_err(|error| {
         ApiError::from_job_error(error, format_args!("computation {computation}"))
     })?;
-    Ok(formats.create_response(&answer, Answer::to_record))
+    Ok(formats.create_response(&answer, AnswerRecord::from))
 }
 
 /// Find one result that was returned before

@@ -7,7 +7,7 @@ use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
 use bytes::Bytes;
-use hashfold_client::api::{Answer, AnswerStatus, JobReport, JobReportRecord, JobState, JobStatus};
+use hashfold_client::api::{AnswerRecord, JobReport, JobReportRecord, JobState, JobStatus};
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
 use hashfold_control::{JobEntry, JobTotals};
 use hashfold_model::{JobId, TenantId};
@@ -54,16 +54,6 @@ pub fn convert_status(status: node::JobStatus) -> JobStatus {
         submitted_at_ms: status.submitted_at_ms,
         waiting_for: status.waiting_for,
     }
-}
-
-pub fn convert_answer(node::Answer { name, computation, status }: node::Answer) -> Answer {
-    let status = match status {
-        node::AnswerStatus::Ok(handle) => AnswerStatus::Ok(handle),
-        node::AnswerStatus::Failed(error) => AnswerStatus::Failed(error),
-        node::AnswerStatus::DeterminismFault(error) => AnswerStatus::DeterminismFault(error),
-        node::AnswerStatus::NotFound => AnswerStatus::NotFound,
-    };
-    Answer { name, computation, status }
 }
 
 pub fn convert_error(job: JobId) -> impl Fn(JobError) -> ApiError {
@@ -174,7 +164,7 @@ impl GatewayState {
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
             status: convert_status(report.status),
-            outputs: report.outputs.into_iter().map(convert_answer).collect(),
+            outputs: report.outputs,
         };
         if milestone == Milestone::Accepted {
             timeout(duration, self.node.wait_until_accepted(tenant, job))
@@ -194,7 +184,7 @@ impl GatewayState {
 fn create_report_response(formats: Formats, report: &JobReport) -> Response {
     formats.create_response(report, |JobReport { status, outputs }| JobReportRecord {
         status: status.clone(),
-        outputs: outputs.iter().map(Answer::to_record).collect(),
+        outputs: outputs.iter().map(AnswerRecord::from).collect(),
     })
 }
 

@@ -1,7 +1,8 @@
 //! What clients learn about jobs. A `JobReport` is stored, so its layout is versioned.
 
 use hashfold_control::{ControlError, EndState, JobEntry, JobTotals, Rejection};
-use hashfold_model::{Handle, Hash, JobId, NodeIndex, wire};
+pub use hashfold_model::{Answer, AnswerStatus};
+use hashfold_model::{Hash, JobId, NodeIndex, wire};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -118,21 +119,6 @@ impl JobStatus {
             finished_at_ms: entry.end.as_ref().map(|end| end.finished_at_ms),
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AnswerStatus {
-    Ok(Handle),
-    Failed(String),
-    DeterminismFault(String),
-    NotFound,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Answer {
-    pub name: Option<String>,
-    pub computation: Hash,
-    pub status: AnswerStatus,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
