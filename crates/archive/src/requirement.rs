@@ -67,20 +67,10 @@ impl Requirement {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hashfold_model::{Coverage, Member, MemberRole};
+    use hashfold_model::{Coverage, Member};
 
     fn create_view(node_count: u32, up_count: u32) -> ClusterView {
-        let create_member = |index| Member {
-            index,
-            incarnation: 0,
-            address: String::new(),
-            endpoint: String::new(),
-            slot_count: 1,
-            failure_domain: String::new(),
-            role: MemberRole::Voter,
-            is_up: index < up_count,
-            is_suspect: false,
-        };
+        let create_member = |index| Member { is_up: index < up_count, ..Member::new_voter(index) };
         ClusterView::new(1, (0..node_count).map(create_member).collect())
     }
 

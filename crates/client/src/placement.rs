@@ -82,21 +82,10 @@ pub fn plan_positions(objects: &[LocalObject], view: &ClusterView) -> Vec<Positi
 mod tests {
     use super::*;
     use crate::Source;
-    use hashfold_model::{Handle, Kind, Member, MemberRole};
+    use hashfold_model::{Handle, Kind, Member};
 
     fn create_view(node_count: u32) -> ClusterView {
-        let create_member = |index| Member {
-            index,
-            incarnation: 0,
-            address: String::new(),
-            endpoint: String::new(),
-            slot_count: 1,
-            failure_domain: String::new(),
-            role: MemberRole::Voter,
-            is_up: true,
-            is_suspect: false,
-        };
-        ClusterView::new(1, (0..node_count).map(create_member).collect())
+        ClusterView::new(1, (0..node_count).map(Member::new_voter).collect())
     }
 
     fn create_objects(count: u32, size: u64, inputs_per_step: u32) -> Vec<LocalObject> {

@@ -44,6 +44,21 @@ pub struct Member {
 }
 
 impl Member {
+    /// A live voter with one slot and no addresses.
+    pub fn new_voter(index: NodeIndex) -> Self {
+        Self {
+            index,
+            incarnation: 0,
+            address: String::new(),
+            endpoint: String::new(),
+            slot_count: 1,
+            failure_domain: String::new(),
+            role: MemberRole::Voter,
+            is_up: true,
+            is_suspect: false,
+        }
+    }
+
     pub fn can_hold_replicas(&self) -> bool {
         self.is_up && self.role == MemberRole::Voter
     }
@@ -114,10 +129,6 @@ impl ClusterView {
         let segment = self.ring.partition_point(|(point, _)| *point < position);
         let first = segment.checked_sub(1).map_or(0, |previous| self.ring[previous].0 + 1);
         (first, self.ring.get(segment).map_or(Position::MAX, |(point, _)| *point))
-    }
-
-    pub fn segment_count(&self) -> usize {
-        self.ring.len()
     }
 
     /// A position whose preference order starts with `node`. `seed` varies the other holders.

@@ -134,10 +134,6 @@ impl<T> Receiver<T> {
         is_open.then(|| self.shared.version.load(SeqCst) != self.seen_version).ok_or(RecvError)
     }
 
-    pub fn mark_changed(&mut self) {
-        self.seen_version = self.seen_version.wrapping_sub(1);
-    }
-
     pub fn mark_unchanged(&mut self) {
         self.seen_version = self.shared.version.load(SeqCst);
     }

@@ -317,10 +317,6 @@ impl Cluster {
         self.signal_node(index, Signal::SIGSTOP);
     }
 
-    pub fn resume_node(&self, index: usize) {
-        self.signal_node(index, Signal::SIGCONT);
-    }
-
     /// Sends SIGKILL to all of `indexes` at once, and waits until the processes are gone.
     pub fn kill_nodes(&self, indexes: &[usize]) {
         let mut nodes = self.nodes.lock();

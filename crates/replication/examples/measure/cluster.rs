@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
-use hashfold_model::{ClusterView, Hash, Member, MemberRole, NodeIndex, StepRecord};
+use hashfold_model::{ClusterView, Hash, Member, NodeIndex, StepRecord};
 use hashfold_replication::{FaultReporter, Replication, ReplicationOptions};
 use hashfold_store::{ObjectStore, ObjectStoreOptions, RealDisk};
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
@@ -71,17 +71,8 @@ pub fn start_nodes(
             if uses_namespaces { format!("10.77.0.{}", index + 1) } else { "127.0.0.1".into() };
         let listener =
             run_in_namespace(index, uses_namespaces, || Ok(TcpListener::bind((host, 0))?))?;
-        members.push(Member {
-            index,
-            incarnation: 0,
-            address: listener.local_addr()?.to_string(),
-            endpoint: String::new(),
-            slot_count: 1,
-            failure_domain: String::new(),
-            role: MemberRole::Voter,
-            is_up: true,
-            is_suspect: false,
-        });
+        let address = listener.local_addr()?.to_string();
+        members.push(Member { address, ..Member::new_voter(index) });
         listeners.push(listener);
     }
     let view = Arc::new(ClusterView::new(1, members));

@@ -5,8 +5,8 @@ use crate::{FaultReporter, Replication, ReplicationOptions, TransferMeter};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_model::{
-    ClusterView, Evidence, Hash, Location, Member, MemberRole, NodeIndex, NodeList, Object,
-    Outcome, StepRecord, TenantId, Tree, TreeEntry,
+    ClusterView, Evidence, Hash, Location, Member, NodeIndex, NodeList, Object, Outcome,
+    StepRecord, TenantId, Tree, TreeEntry,
 };
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
 use hashfold_transport::{Tasks, simulated::SimulatedNetwork, watch};
@@ -50,7 +50,7 @@ impl TestCluster {
     }
 
     pub fn start_with_options(node_count: u32, options: ReplicationOptions) -> Self {
-        let members = (0..node_count).map(create_member).collect();
+        let members = (0..node_count).map(Member::new_voter).collect();
         let mut cluster = Self {
             network: SimulatedNetwork::new(options.seed),
             nodes: Vec::new(),
@@ -118,7 +118,7 @@ impl TestCluster {
         let index = self.nodes.len() as NodeIndex;
         let node = self.start_node(index, SimulatedDisk::new(index.into()));
         self.nodes.push(node);
-        self.update_members(|members| members.push(create_member(index)));
+        self.update_members(|members| members.push(Member::new_voter(index)));
         index
     }
 
@@ -207,20 +207,6 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         self.nodes.iter().for_each(|node| node.tasks.shut_down());
-    }
-}
-
-fn create_member(index: NodeIndex) -> Member {
-    Member {
-        index,
-        incarnation: 0,
-        address: String::new(),
-        endpoint: String::new(),
-        slot_count: 1,
-        failure_domain: String::new(),
-        role: MemberRole::Voter,
-        is_up: true,
-        is_suspect: false,
     }
 }
 

@@ -39,11 +39,6 @@ impl TransferMeter {
         self.0.load(Relaxed)
     }
 
-    /// Returns the count and resets it to zero.
-    pub fn take_byte_count(&self) -> u64 {
-        self.0.swap(0, Relaxed)
-    }
-
     pub(crate) fn add_bytes(&self, byte_count: usize) {
         self.0.fetch_add(byte_count as u64, Relaxed);
     }

@@ -213,14 +213,6 @@ impl Table {
         self.shared.is_new
     }
 
-    /// An upper bound: it includes replaced and deleted entries that no merge has removed yet.
-    pub fn estimate_entry_count(&self) -> u64 {
-        let state = self.shared.state.read();
-        let frozen_count = state.frozen.as_ref().map_or(0, |table| table.entries.entry_count());
-        let run_count: u64 = state.runs.iter().map(|run| run.entry_count).sum();
-        (state.active.entry_count() + frozen_count) as u64 + run_count
-    }
-
     pub fn get_size_bytes(&self) -> u64 {
         let run_bytes: u64 = self.shared.state.read().runs.iter().map(|r| r.get_size_bytes()).sum();
         run_bytes + self.shared.log.get_size_bytes()
