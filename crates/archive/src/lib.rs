@@ -4,6 +4,8 @@
 //! every node. A job's [`Coverage`] names a manifest of its packs, so the control log needs no
 //! entry for a pack. `docs/storage.md` describes the protocol.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod background;
 mod coding;
 mod expiry;

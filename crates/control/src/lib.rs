@@ -7,6 +7,8 @@
 //!
 //! `docs/control-log.md` describes the protocol.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod applier;
 mod command;
 mod consensus;

@@ -3,6 +3,8 @@
 //! It reaches the outside only through the [`Disk`], [`Transport`] and [`Engine`] that it is
 //! given, so the simulation runs this same code.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod coordinator;
 mod faults;
 mod jobs;

@@ -3,6 +3,8 @@
 //! This crate does not depend on the control log: it follows a [`ClusterView`] and reports
 //! conflicts to a [`FaultReporter`]. `docs/replication.md` describes the protocols.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod messages;
 mod objects;
 mod placement;

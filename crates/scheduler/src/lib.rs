@@ -5,6 +5,8 @@
 //! The run's coordinator holds a [`Progress`], which plans and corrects the placement of steps.
 //! Each node holds one [`Queue`], which orders the steps of all runs assigned to it.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod ledger;
 mod messages;
 mod planner;

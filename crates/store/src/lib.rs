@@ -3,6 +3,8 @@
 //! All three reach the file system only through [`Disk`], so the same code runs on a
 //! [`SimulatedDisk`]. `docs/storage.md` describes the formats and the order of syncs.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod background;
 mod disk;
 mod error;

@@ -33,6 +33,7 @@ impl Node {
         });
         for index in 0..self.options.count_execution_threads() {
             let node = self.clone();
+            #[expect(clippy::disallowed_methods, reason = "a simulated node has returned above")]
             std::thread::Builder::new()
                 .name(format!("execution-{index}"))
                 .stack_size(self.options.execution_stack_bytes)

@@ -1,5 +1,7 @@
 //! A locked directory of the host's file system.
 
+#![allow(clippy::disallowed_types, reason = "the simulation replaces this Disk")]
+
 use super::{Disk, DiskFile};
 use crate::{Error, Result};
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
