@@ -96,7 +96,7 @@ fn identical_undemanded_and_cut_off_steps_do_not_execute() {
 fn failed_steps_report_their_cause_and_other_outputs_finish() {
     let cluster = Cluster::start(3);
     GraphText::new()
-        .add_line(json!({"name": "junk", "text": "not a module"}))
+        .add_line(json!({"name": "not_wasm", "text": "not a module"}))
         .add_step("good", "echo fine", &[])
         .add_step("exit", "exit 7 disk-on-fire", &[])
         .add_step("dependent", "length", &["exit"])
@@ -105,8 +105,8 @@ fn failed_steps_report_their_cause_and_other_outputs_finish() {
         .set_key("limits", json!({"fuel": 50_000_000}))
         .add_step("memory", "allocate 200000000", &[])
         .set_key("limits", json!({"memory_bytes": 16 << 20}))
-        .add_line(json!({"name": "invalid", "procedure": "junk"}))
-        .add_line(json!({"name": "past_end", "select": "junk", "offset": 10, "length": 10}))
+        .add_line(json!({"name": "invalid", "procedure": "not_wasm"}))
+        .add_line(json!({"name": "past_end", "select": "not_wasm", "offset": 10, "length": 10}))
         .write_file(&cluster.workspace, "graph.jsonl");
     let expected_errors = [
         ("exit", "exit status 7"),

@@ -22,7 +22,7 @@ fn list_routes(endpoint: &str) -> Vec<String> {
 }
 
 /// The data of the tenant `alpha`, which has run one job.
-struct Victim {
+struct TenantData {
     token: String,
     job: String,
     input: String,
@@ -30,7 +30,7 @@ struct Victim {
     result: String,
 }
 
-impl Victim {
+impl TenantData {
     fn create(cluster: &Cluster) -> Self {
         let token = cluster.create_token("alpha", "submitter");
         cluster.workspace.write_file("input", "confidential");
@@ -52,7 +52,7 @@ impl Victim {
         }
     }
 
-    /// A request to `route` that names the victim's data wherever it can.
+    /// A request to `route` that names this tenant's data wherever it can.
     fn create_request(&self, cluster: &Cluster, route: &str) -> (String, Vec<u8>) {
         let input: Hash = self.input.parse().unwrap();
         let body = match route {
@@ -95,14 +95,14 @@ const PUBLIC_ROUTES: [&str; 3] = ["GET /v1/health", "GET /v1/ready", "GET /v1/op
 #[test]
 fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
     let cluster = Cluster::start(3);
-    let victim = Victim::create(&cluster);
+    let alpha = TenantData::create(&cluster);
     let (endpoint, other_token) =
         (cluster.get_node(1).endpoint, cluster.create_token("beta", "admin"));
     let routes = list_routes(&endpoint);
     assert!(routes.len() > 20);
     for template in routes.iter().filter(|route| !PUBLIC_ROUTES.contains(&route.as_str())) {
-        let (route, body) = victim.create_request(&cluster, template);
-        for token in [None, Some("wrong"), Some(&*hash_blob(&victim.token))] {
+        let (route, body) = alpha.create_request(&cluster, template);
+        for token in [None, Some("wrong"), Some(&*hash_blob(&alpha.token))] {
             assert_eq!(send_request(&endpoint, token, &route, &body).status, 401, "{route}");
         }
         let response = send_request(&endpoint, Some(&other_token), &route, &body);
@@ -111,9 +111,9 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
             String::from_utf8_lossy(&response.body),
         );
         let secrets = [
-            &*victim.job,
-            &victim.computation,
-            &victim.result,
+            &*alpha.job,
+            &alpha.computation,
+            &alpha.result,
             "confidential",
             "secret-name",
             "alpha",
@@ -138,14 +138,14 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
             _ => {}
         }
     }
-    cluster.run_with_token(&victim.token, &["get", &victim.input]).expect_status(0);
+    cluster.run_with_token(&alpha.token, &["get", &alpha.input]).expect_status(0);
 
     // Uploading the same bytes grants them, and the memo table is global.
     let output = cluster.run_with_token(&other_token, &["run", "graph.jsonl"]).expect_status(0);
-    assert_eq!(output.find_record("secret-name")["result"], victim.result);
+    assert_eq!(output.find_record("secret-name")["result"], alpha.result);
     assert_eq!(output.get_last_record()["execution_count"], 0);
     assert_eq!(
-        cluster.run_with_token(&other_token, &["get", &victim.result]).stdout,
+        cluster.run_with_token(&other_token, &["get", &alpha.result]).stdout,
         b"confidential!"
     );
 }
@@ -153,21 +153,21 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
 #[test]
 fn an_auditor_reads_and_verifies_free_of_charge_and_changes_nothing() {
     let cluster = Cluster::start(3);
-    let victim = Victim::create(&cluster);
+    let alpha = TenantData::create(&cluster);
     let (endpoint, token) =
         (cluster.get_node(0).endpoint, cluster.create_token("alpha", "auditor"));
     let get_total_price = || -> u64 {
         let records =
-            cluster.run_with_token(&victim.token, &["usage"]).expect_status(0).parse_records();
+            cluster.run_with_token(&alpha.token, &["usage"]).expect_status(0).parse_records();
         records.iter().map(|record| get_count(record, "price")).sum()
     };
     let price = get_total_price();
     for command in ["lookup", "eval", "verify"] {
         let output =
-            cluster.run_with_token(&token, &[command, &victim.computation]).expect_status(0);
-        assert_eq!(output.get_last_record()["result"], victim.result);
+            cluster.run_with_token(&token, &[command, &alpha.computation]).expect_status(0);
+        assert_eq!(output.get_last_record()["result"], alpha.result);
     }
-    assert_eq!(cluster.run_with_token(&token, &["get", &victim.input]).stdout, b"confidential");
+    assert_eq!(cluster.run_with_token(&token, &["get", &alpha.input]).stdout, b"confidential");
     assert_eq!(get_total_price(), price);
 
     for template in list_routes(&endpoint) {
@@ -175,7 +175,7 @@ fn an_auditor_reads_and_verifies_free_of_charge_and_changes_nothing() {
             || template.starts_with("POST /v1/computations/")
             || ["POST /v1/lookups", "POST /v1/objects/download"].contains(&&*template);
         if !is_read {
-            let (route, body) = victim.create_request(&cluster, &template);
+            let (route, body) = alpha.create_request(&cluster, &template);
             assert_eq!(send_request(&endpoint, Some(&token), &route, &body).status, 403, "{route}");
         }
     }

@@ -101,7 +101,7 @@ pub enum Reply {
     Indefinite(String),
     /// `not_found` or `unknown_objects`.
     Absent(String),
-    /// Anything else. No request of the workload deserves it.
+    /// Anything else. It is wrong for every request of the workload.
     Unexpected(String),
 }
 

@@ -7,7 +7,7 @@ use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
-/// The transport fails a call to a dead or paused peer much sooner.
+/// The transport fails a call to a stopped or paused peer much sooner.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 macro_rules! define_rpc {

@@ -85,7 +85,7 @@ impl Replication {
 
     /// The state, for a call that background work should yield to.
     fn begin_foreground_work(&self) -> &Arc<State> {
-        self.state.repair.note_foreground_work();
+        self.state.repair.record_foreground_work();
         &self.state
     }
 

@@ -1,6 +1,6 @@
 //! Chooses the nodes that a write or a read contacts.
 //!
-//! Routing combines the control log's view with the transport's local opinion, so it never waits
+//! Routing combines the control log's view with the transport's failure detector, so it never waits
 //! for a node to be marked down.
 
 use hashfold_model::{
@@ -173,7 +173,7 @@ impl Router {
             let nodes = self.view.select_nodes(position, tried_nodes.len() + 1, predicate);
             nodes.into_iter().find(|node| !tried_nodes.contains(node))
         };
-        // Both the view and the transport's opinion may be stale, so neither excludes a voter.
+        // The view and the failure detector may be stale, so neither excludes a voter.
         select(&|member| self.is_preferred(member))
             .or_else(|| select(&|member| is_voting(member) && self.is_live(member.index)))
             .or_else(|| {
@@ -224,7 +224,7 @@ impl Router {
         replica_sets.retain(|set| set.iter().any(|node| self.view.find_member(*node).is_some()));
         let candidates = self.view.select_nodes(position, SEARCH_WIDTH, is_voting);
         for node in replica_sets.iter().flatten().chain(&candidates) {
-            // The transport's opinion may be stale, and a call to an unreachable node fails quickly.
+            // The failure detector may be stale, and a call to an unreachable node fails quickly.
             if !nodes.contains(node) && self.view.is_up(*node) {
                 nodes.push(*node);
             }

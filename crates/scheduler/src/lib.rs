@@ -20,6 +20,6 @@ pub use messages::{
     RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, WorkerCapacity};
-pub use progress::{CheckPurpose, Progress, StepError, Verdict};
+pub use progress::{CheckPurpose, Progress, StepError, StepResolution};
 pub use queue::{Delivery, Effects, Fetch, Queue, QueueOptions, Task, Ticket};
 pub use topology::{Topology, mark_ancestors};

@@ -92,7 +92,7 @@ impl Transport {
         self.core.handlers.insert(handler);
     }
 
-    /// The local opinion: false after a refusal, reset or silence, until `node` answers a probe.
+    /// The failure detector: false after a refusal, reset or silence, until `node` answers a probe.
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
         self.core.is_reachable(node)
     }

@@ -8,7 +8,7 @@
 
 use super::Consensus;
 use super::message::Body;
-use super::quorum::Tally;
+use super::quorum::VoteCount;
 use crate::entry::{Entry, Position};
 use crate::options::REQUEST_TIMEOUT;
 use hashfold_model::{DiskId, Hash, NodeIndex, Set};
@@ -186,11 +186,12 @@ impl Consensus {
             return None;
         }
         let replies = query.last_positions.iter().filter(|(_, reply)| **reply <= last_position);
-        let tally = Tally::from_disks(&self.configuration, replies.clone().map(|(disk, _)| *disk));
+        let votes =
+            VoteCount::from_disks(&self.configuration, replies.clone().map(|(disk, _)| *disk));
         // If the configuration is stale, the entry that changed it is now in the local log.
         let mut tail = self.raft.store().list_entries_after(self.state.position.index);
         let is_valid =
-            tally.is_quorum(&self.configuration) && !tail.any(|entry| entry.is_configuration);
+            votes.is_quorum(&self.configuration) && !tail.any(|entry| entry.is_configuration);
         replies.map(|(_, position)| *position).max().filter(|_| is_valid)
     }
 

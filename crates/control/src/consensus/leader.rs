@@ -3,7 +3,7 @@
 use super::Consensus;
 use super::detector::FailureDetector;
 use super::message::{Body, Heartbeat, HeartbeatReply, LeaseGrant};
-use super::quorum::Tally;
+use super::quorum::VoteCount;
 use super::raft_adapter::{MAX_BATCH_BYTES, create_message, encode_id, export_entry};
 use crate::entry::{Applicant, Entry, Payload, Position, Proposal};
 use hashfold_model::{DiskId, NodeIndex};
@@ -47,7 +47,7 @@ pub struct Leadership {
 struct Round {
     number: u64,
     started_at: Instant,
-    tally: Tally,
+    votes: VoteCount,
     readers: BTreeMap<NodeIndex, u64>,
     /// Takes effect, with a position, once a majority replies.
     grant: Option<LeaseGrant>,
@@ -220,8 +220,8 @@ impl Consensus {
         let (commit, compacted) = (self.get_commit_position(), self.raft.store().compacted);
         let Some(leadership) = &mut self.leadership else { return };
         let readers = std::mem::take(&mut leadership.readers);
-        let tally = Tally::from_disks(&self.configuration, [self.disk].into_iter());
-        let round = Round { number, started_at: now, tally, readers, grant };
+        let votes = VoteCount::from_disks(&self.configuration, [self.disk].into_iter());
+        let round = Round { number, started_at: now, votes, readers, grant };
         leadership.unconfirmed_rounds.push_back(round);
         let applied_index = leadership.detector.get_min_applied_index();
         // A removed member no longer reports, but keeps its lease.
@@ -289,7 +289,7 @@ impl Consensus {
         };
         for round in &mut leadership.unconfirmed_rounds {
             if (previous.round + 1..=reply.round).contains(&round.number) {
-                round.tally.add_disk(&self.configuration, from);
+                round.votes.add_disk(&self.configuration, from);
             }
         }
         self.confirm_rounds();
@@ -314,7 +314,7 @@ impl Consensus {
     fn confirm_rounds(&mut self) {
         while let Some(leadership) = &mut self.leadership
             && let Some(round) = (leadership.unconfirmed_rounds)
-                .pop_front_if(|round| round.tally.is_quorum(&self.configuration))
+                .pop_front_if(|round| round.votes.is_quorum(&self.configuration))
         {
             let (index, term) = self.raft.raft_log.commit_info();
             let position = leadership.first_position.max(Position { term, index });

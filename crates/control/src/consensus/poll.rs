@@ -6,7 +6,7 @@
 
 use super::Consensus;
 use super::message::{Body, PollReply};
-use super::quorum::Tally;
+use super::quorum::VoteCount;
 use crate::entry::Position;
 use crate::state::{Configuration, Membership};
 use hashfold_model::{DiskId, NodeIndex};
@@ -41,7 +41,7 @@ impl Poll {
     fn has_quorum(&self) -> bool {
         let (configuration, replied) = (&self.configuration, self.replied.iter().copied());
         replied.len() > configuration.voters.len() / 2
-            && Tally::from_disks(configuration, replied).is_quorum(configuration)
+            && VoteCount::from_disks(configuration, replied).is_quorum(configuration)
     }
 }
 

@@ -5,16 +5,16 @@ use hashfold_model::DiskId;
 
 /// Counts distinct voters of one configuration.
 #[derive(Clone, Copy, Default)]
-pub struct Tally {
+pub struct VoteCount {
     voter_count: usize,
     outgoing_voter_count: usize,
 }
 
-impl Tally {
+impl VoteCount {
     pub fn from_disks(configuration: &Configuration, disks: impl Iterator<Item = DiskId>) -> Self {
-        let mut tally = Self::default();
-        disks.for_each(|disk| tally.add_disk(configuration, disk));
-        tally
+        let mut votes = Self::default();
+        disks.for_each(|disk| votes.add_disk(configuration, disk));
+        votes
     }
 
     /// The caller adds each disk at most once.

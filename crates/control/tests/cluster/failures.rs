@@ -31,15 +31,15 @@ async fn job_of_a_failed_node_moves_within_a_second() {
     for (is_leader, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = Cluster::start(8).await;
         let followers = cluster.list_followers();
-        let victim = if is_leader { cluster.find_leader().unwrap() } else { followers[0] };
+        let failed_node = if is_leader { cluster.find_leader().unwrap() } else { followers[0] };
         let observer = cluster.get_control(followers[5]).clone();
-        observer.propose(create_start(1, victim, None)).await.unwrap();
+        observer.propose(create_start(1, failed_node, None)).await.unwrap();
         if is_paused {
-            cluster.processes[&victim].tasks.pause();
+            cluster.processes[&failed_node].tasks.pause();
         } else {
-            cluster.crash_node(victim);
+            cluster.crash_node(failed_node);
         }
-        let is_moved = || observer.list_unfinished_jobs()[0].coordinator != victim;
+        let is_moved = || observer.list_unfinished_jobs()[0].coordinator != failed_node;
         let elapsed = wait_until("the job moves", is_moved).await;
         let limit = Duration::from_millis(if is_paused { 1000 } else { 300 });
         assert!(elapsed < limit, "{elapsed:?}, is_leader {is_leader}, is_paused {is_paused}");

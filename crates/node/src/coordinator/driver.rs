@@ -200,7 +200,7 @@ impl RunDriver {
         self.apply_faults();
         self.progress.rebalance();
         self.progress.probe_workers();
-        self.note_lost_holders();
+        self.record_lost_holders();
         if now >= self.next_state_log {
             self.next_state_log = now + STATE_LOG_INTERVAL;
             let job = self.progress.context().job;

@@ -108,11 +108,11 @@ impl RunDriver {
             tokio::time::sleep(delay).await;
             node.cache_lazy_thunks(&graph, &hashes);
             let holders = [node.index][..].into();
-            let place = |(index, object): (u32, Object)| {
+            let locate_literal = |(index, object): (u32, Object)| {
                 (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })
             };
             let literals: Map<u32, Location> =
-                node.cache_literals(&graph).into_iter().map(place).collect();
+                node.cache_literals(&graph).into_iter().map(locate_literal).collect();
             indexes.retain(|index| !literals.contains_key(index));
             let keys: Vec<Hash> = indexes.iter().map(|i| graph.objects()[*i as usize]).collect();
 

@@ -10,7 +10,7 @@ use hashfold_model::{
     StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Charge, Progress, RunContext, StepError, Verdict};
+use hashfold_scheduler::{Charge, Progress, RunContext, StepError, StepResolution};
 use std::sync::Arc;
 
 /// The holders of a smaller object are not worth a lookup before planning.
@@ -205,13 +205,13 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
     for step in progress.outputs() {
         let holders = progress.find_value(*step).map(|value| value.holders.clone());
-        let outcome = match progress.get_verdict(*step) {
-            Verdict::Settled(outcome) => outcome,
+        let outcome = match progress.get_resolution(*step) {
+            StepResolution::Settled(outcome) => outcome,
             // A procedure sees only that the thunk failed, so its argument's failure stands for it.
-            Verdict::Error { error: StepError::Failure { failure, .. }, .. } => {
+            StepResolution::Error { error: StepError::Failure { failure, .. }, .. } => {
                 Outcome::Failure(*failure)
             }
-            Verdict::Error { .. } | Verdict::Pending => return Err(Stop::Unable),
+            StepResolution::Error { .. } | StepResolution::Pending => return Err(Stop::Unable),
         };
         outcomes.push((progress.hashes()[*step as usize], outcome, holders.unwrap_or_default()));
     }

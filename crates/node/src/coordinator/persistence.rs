@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 const BATCH_SIZE: usize = 8192;
 const MAX_CALLS_PER_NODE: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Copying large results takes long. The transport still notices a dead peer at once.
+/// Copying large results takes long. The transport still notices a failed peer at once.
 const PERSIST_TIMEOUT: Duration = Duration::from_secs(1800);
 
 pub(super) struct PersistenceQueue {
@@ -46,7 +46,7 @@ impl Node {
 }
 
 impl RunDriver {
-    pub(super) fn note_lost_holders(&mut self) {
+    pub(super) fn record_lost_holders(&mut self) {
         let (queue, view) = (&mut self.persistence, self.node.get_view());
         if view.version() != queue.view.version() {
             let is_intact = |old: &Member| {
@@ -62,7 +62,7 @@ impl RunDriver {
     /// An output that became durable early in the run may have lost all its holders since. Returns
     /// whether the outputs must be confirmed again.
     pub fn reconfirm_outputs(&mut self) -> bool {
-        self.note_lost_holders();
+        self.record_lost_holders();
         let is_due =
             std::mem::take(&mut self.persistence.has_lost_holder) && self.goal == RunGoal::Return;
         if is_due {

@@ -9,7 +9,7 @@ use crate::Node;
 use crate::coordinator::RunDriver;
 use hashfold_control::{Command, EndState, JobEnd, JobEntry, JobTotals};
 use hashfold_model::{Hash, Outcome, wire};
-use hashfold_scheduler::{CheckPurpose, Progress, Verdict};
+use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -192,8 +192,8 @@ impl Node {
 /// The outcomes that `report` shows and that the tenant has not been given before.
 fn list_new_publications(progress: &Progress, report: &StoredReport) -> Vec<(Hash, Outcome)> {
     let outputs = progress.outputs().iter().zip(&report.outputs);
-    let publish = |(step, answer): (&u32, &super::Answer)| match progress.get_verdict(*step) {
-        Verdict::Settled(outcome) if !progress.is_published(*step) => {
+    let publish = |(step, answer): (&u32, &super::Answer)| match progress.get_resolution(*step) {
+        StepResolution::Settled(outcome) if !progress.is_published(*step) => {
             let is_shown =
                 outcome.get_value().is_none() || matches!(answer.status, AnswerStatus::Ok(_));
             is_shown.then_some((answer.computation, outcome))

@@ -5,7 +5,7 @@ use super::types::StoredReport;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
 use crate::Node;
 use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
-use hashfold_scheduler::{Progress, StepError, Verdict};
+use hashfold_scheduler::{Progress, StepError, StepResolution};
 use std::{cell::LazyCell, fmt::Display, time::Duration};
 use tokio::time::Instant;
 
@@ -180,8 +180,8 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         None => format!("step {}", progress.hashes()[step as usize]),
     };
     let mut diagnostic_count = 0;
-    let mut determine_status = |step: StepIndex| match progress.get_verdict(step) {
-        Verdict::Error { cause, error } => {
+    let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {
+        StepResolution::Error { cause, error } => {
             let mut message =
                 format!("{} failed: {}", name_step(cause), describe_step_error(error));
             if cause != step {
@@ -194,7 +194,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
                 _ => AnswerStatus::Failed(message),
             }
         }
-        Verdict::Settled(Outcome::Failure(failure)) => {
+        StepResolution::Settled(Outcome::Failure(failure)) => {
             let summary = format!("{} failed: {failure}", name_step(step));
             diagnostic_count += 1;
             AnswerStatus::Failed(match diagnostic_count {
@@ -204,7 +204,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
                 _ => summary,
             })
         }
-        Verdict::Settled(Outcome::Value(handle)) if progress.is_output_returnable(step) => {
+        StepResolution::Settled(Outcome::Value(handle)) if progress.is_output_returnable(step) => {
             AnswerStatus::Ok(handle)
         }
         // Only the budget stops a job before its outputs are complete.

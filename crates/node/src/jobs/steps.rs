@@ -9,7 +9,7 @@ use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
 use hashfold_replication::Effort;
-use hashfold_scheduler::{CheckPurpose, Progress, Verdict, mark_ancestors};
+use hashfold_scheduler::{CheckPurpose, Progress, StepResolution, mark_ancestors};
 use std::sync::Arc;
 
 impl Node {
@@ -145,8 +145,8 @@ fn find_verification_error(progress: &Progress, step: StepIndex) -> Option<Answe
         let hash = progress.hashes()[*faulted as usize];
         return Some(AnswerStatus::DeterminismFault(format!("step {hash}: {FAULT_MESSAGE}")));
     }
-    let error = progress.find_abort().or(match progress.get_verdict(step) {
-        Verdict::Error { error, .. } => Some(error),
+    let error = progress.find_abort().or(match progress.get_resolution(step) {
+        StepResolution::Error { error, .. } => Some(error),
         _ => None,
     });
     let reason = error.map(describe_step_error).or_else(|| {

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 /// A smaller module compiles in under a second.
 const MIN_MODULE_BYTES: u64 = 512 << 10;
 const CANDIDATE_COUNT: usize = 4;
-/// The transport fails a call to a dead or paused peer much sooner.
+/// The transport fails a call to a stopped or paused peer much sooner.
 const COMPILE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_SERVED_COUNT: usize = 256;
 

@@ -100,7 +100,7 @@ impl Continuation {
         self.values.first().filter(|_| is_application)?.get_handle().map(|module| module.hash)
     }
 
-    pub(super) fn remember_handles(&mut self, handles: &[Handle]) {
+    pub(super) fn record_handles(&mut self, handles: &[Handle]) {
         for handle in handles {
             let unlocated = Location { handle: *handle, holders: NodeList::new() };
             self.locations.entry(handle.hash).or_insert(unlocated);
@@ -199,7 +199,7 @@ impl Node {
                 let procedure = continuation.find_procedure().unwrap_or_default();
                 let (key, usage) = (continuation.key, execution.usage);
                 continuation.tail_calls.push(TailCall { key, thunk, procedure, usage });
-                continuation.remember_handles(&references);
+                continuation.record_handles(&references);
                 let thunk_limit = task.run.context.thunk_limit;
                 if task.run.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit {
                     let message = Limit::ThunkCount(thunk_limit).to_string();

@@ -253,7 +253,7 @@ impl Host for NodeHost<'_> {
         let unknown: Vec<Hash> =
             thunks.iter().filter(|t| !awaited.contains_key(t)).copied().collect();
         if !unknown.is_empty() {
-            self.continuation.remember_handles(references);
+            self.continuation.record_handles(references);
             let evaluation = self.node.start_evaluation(self.task, self.continuation, unknown);
             let retained = evaluation.clone();
             let ticket = self.task.ticket;

@@ -69,7 +69,7 @@ impl RepairState {
         self.mark_counts.lock().contains_key(hash)
     }
 
-    pub fn note_foreground_work(&self) {
+    pub fn record_foreground_work(&self) {
         if !self.is_busy.load(Relaxed) {
             self.is_busy.store(true, Relaxed);
         }

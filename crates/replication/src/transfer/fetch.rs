@@ -99,7 +99,7 @@ impl State {
         Err(Missing(hash))
     }
 
-    /// A call to a peer that is known to be unreachable fails quickly, so either opinion suffices.
+    /// A call to a peer that is known to be unreachable fails quickly, so either source suffices.
     fn may_answer(&self, node: NodeIndex) -> bool {
         node != self.local_index
             && (self.transport.is_reachable(node) || self.view.borrow().is_up(node))

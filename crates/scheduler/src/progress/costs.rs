@@ -81,7 +81,7 @@ impl Progress {
         self.costs.predict_us(procedure, bytes)
     }
 
-    pub(super) fn learn_duration(&mut self, step: StepIndex, node: NodeIndex, duration_us: u64) {
+    pub(super) fn record_duration(&mut self, step: StepIndex, node: NodeIndex, duration_us: u64) {
         let ((procedure, bytes), duration_us) = (self.describe_work(step), duration_us as f64);
         let costs = &mut self.costs;
         costs.procedures.entry(procedure).or_default().add_sample(duration_us, bytes);

@@ -30,7 +30,7 @@ pub enum StepError {
     DeterminismFault,
 }
 
-pub enum Verdict<'a> {
+pub enum StepResolution<'a> {
     Pending,
     /// The step's own outcome, which may be a failure.
     Settled(Outcome),
@@ -272,16 +272,16 @@ impl Progress {
         std::mem::take(&mut self.missing_objects)
     }
 
-    pub fn get_verdict(&self, step: StepIndex) -> Verdict<'_> {
+    pub fn get_resolution(&self, step: StepIndex) -> StepResolution<'_> {
         let state = &self.steps[step as usize];
         // A published output outlives an error of an ancestor, unless that must be checked too.
         let is_valid_alone = state.is_published && !state.is_lost && !self.context.executes_twice;
         match (state.cause, state.get_outcome()) {
             (Some(cause), _) if cause == step || !is_valid_alone => {
-                Verdict::Error { cause, error: &self.errors[&cause] }
+                StepResolution::Error { cause, error: &self.errors[&cause] }
             }
-            (_, Some(outcome)) if state.is_settled => Verdict::Settled(outcome),
-            _ => Verdict::Pending,
+            (_, Some(outcome)) if state.is_settled => StepResolution::Settled(outcome),
+            _ => StepResolution::Pending,
         }
     }
 
@@ -308,10 +308,10 @@ impl Progress {
 
     /// Whether the output has an error, a settled failure, or a settled value that is ready.
     fn is_output_complete(&self, step: StepIndex) -> bool {
-        match self.get_verdict(step) {
-            Verdict::Pending => false,
-            Verdict::Settled(Outcome::Value(_)) => self.steps[step as usize].is_persisted,
-            Verdict::Settled(Outcome::Failure(_)) | Verdict::Error { .. } => true,
+        match self.get_resolution(step) {
+            StepResolution::Pending => false,
+            StepResolution::Settled(Outcome::Value(_)) => self.steps[step as usize].is_persisted,
+            StepResolution::Settled(Outcome::Failure(_)) | StepResolution::Error { .. } => true,
         }
     }
 

@@ -144,7 +144,7 @@ impl Progress {
     fn handle_finished_step(&mut self, node: NodeIndex, step: StepIndex, finished: FinishedStep) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
         if finished.duration_us > 0 {
-            self.learn_duration(step, node, finished.duration_us);
+            self.record_duration(step, node, finished.duration_us);
         }
         for charge in &finished.charges {
             self.ledger.add_charge(*charge);
