@@ -7,8 +7,7 @@ use super::Task;
 use crate::Node;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-use hashfold_model::{Handle, Hash, Kind, Map, Operation, Value};
-use hashfold_replication::Location;
+use hashfold_model::{Handle, Hash, Kind, Location, Map, Operation, Value};
 use hashfold_store::CHUNK_BYTES;
 use std::collections::VecDeque;
 

@@ -4,12 +4,11 @@
 //! write. A read asks one holder only: after a failure the caller fetches the blob as usual.
 
 use super::TransferMeter;
-use crate::Location;
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_model::{Handle, Kind, NodeIndex};
+use hashfold_model::{Handle, Kind, Location, NodeIndex};
 use std::{collections::BTreeMap, sync::Arc};
 
 impl State {

@@ -2,8 +2,8 @@
 
 use super::Progress;
 use crate::planner::PlanningState;
-use crate::{Placement, ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, StepIndex};
+use crate::{ValueId, WorkerCapacity};
+use hashfold_model::{Location, NodeIndex, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -132,12 +132,12 @@ impl Progress {
         backlog
     }
 
-    fn iterate_large_shared_inputs(&self, step: StepIndex) -> impl Iterator<Item = &Placement> {
+    fn iterate_large_shared_inputs(&self, step: StepIndex) -> impl Iterator<Item = &Location> {
         let edges = self.graph.get_edges(step).iter().filter(|edge| edge.is_readable());
         (edges.filter_map(|edge| ValueId::from_edge(*edge)))
             .filter(|value| self.topology.is_shared(*value))
-            .filter_map(|value| self.find_placement(value))
-            .filter(|placement| placement.handle.size >= LARGE_SHARED_INPUT_BYTES)
+            .filter_map(|value| self.find_location(value))
+            .filter(|location| location.handle.size >= LARGE_SHARED_INPUT_BYTES)
     }
 
     /// The bytes of the step's large shared inputs that `node` probably lacks. They are fetched
@@ -148,7 +148,7 @@ impl Progress {
             return 0;
         }
         let remote = self.iterate_large_shared_inputs(step).filter(|p| !p.holders.contains(&node));
-        remote.map(|placement| placement.handle.size).fold(0, u64::saturating_add)
+        remote.map(|location| location.handle.size).fold(0, u64::saturating_add)
     }
 
     /// Takes steps from the end of the victim's order, which it would reach last. They go to a
@@ -219,7 +219,7 @@ impl Progress {
         };
         if idle_nodes.is_empty() {
             let largest = self.iterate_unshared_inputs(step).max_by_key(|(_, bytes)| *bytes);
-            let largest = (largest.map(|(placement, _)| placement))
+            let largest = (largest.map(|(location, _)| location))
                 .or_else(|| self.iterate_large_shared_inputs(step).next())?;
             let thieves = largest.holders.iter().filter_map(|node| evaluate(*node));
             return thieves.min_by(|a, b| {

@@ -118,7 +118,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
         let inputs: Vec<ValueId> = queued.iterate_readable_inputs().collect();
         let slots = inputs.iter().map(|id| &self.run.values[id]);
         let remote = slots.filter(|slot| slot.locality == Locality::Remote && !slot.is_shared);
-        let sizes = remote.filter_map(|slot| Some(slot.placement.as_ref()?.handle.size));
+        let sizes = remote.filter_map(|slot| Some(slot.location.as_ref()?.handle.size));
         // A step that must stream most of its inputs would only start later with the others cached.
         let is_streamed = sizes.fold(0, u64::saturating_add) / 2 > options.prefetch_budget_bytes;
         let mut remaining_bytes =
