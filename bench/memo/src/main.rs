@@ -61,7 +61,7 @@ struct LookupOptions {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
     thread_count: u32,
     /// At a fixed rate, a request without a reply after this time is also sent to another node.
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 200)]
     hedge_ms: u64,
     /// Kills or pauses a node, mostly the leader, at this interval, for half of the interval.
     #[arg(long)]

@@ -6,10 +6,11 @@ use super::message::{Body, Heartbeat, HeartbeatReply, LeaseGrant};
 use super::quorum::VoteCount;
 use super::raft_adapter::{MAX_BATCH_BYTES, create_message, encode_id, export_entry};
 use crate::entry::{Applicant, Entry, Payload, Position, Proposal};
-use hashfold_model::{DiskId, NodeIndex};
+use hashfold_model::{DiskId, NodeIndex, Set};
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Further proposals are dropped, and their proposers send them again.
@@ -17,6 +18,8 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Uncommitted entries in a small cluster. A large one has a single entry in flight, which lowers
 /// its rate of broadcasts as they become more expensive.
 const MAX_PIPELINED_ENTRY_COUNT: u64 = 8;
+/// Shorter than a request's timeout: a proposer that skipped its entry with a snapshot must retry.
+const DUPLICATE_WINDOW: Duration = Duration::from_secs(3);
 /// The highest rate of rounds, in rounds for each heartbeat interval, when readers wait for one.
 const MAX_ROUNDS_PER_INTERVAL: u32 = 16;
 
@@ -37,6 +40,10 @@ pub struct Leadership {
     readers: BTreeMap<NodeIndex, u64>,
     proposals: VecDeque<Proposal>,
     queued_bytes: usize,
+    /// The proposals that are queued or in `appended_ids`. A retry of one would only add load.
+    known_ids: Set<(NodeIndex, u64)>,
+    /// Recently appended proposals, with the time at which each is forgotten. Oldest first.
+    appended_ids: VecDeque<(Instant, (NodeIndex, u64))>,
     applicants: BTreeMap<NodeIndex, Applicant>,
     /// The latest `Liveness` entry. The next one waits until it is applied.
     liveness_index: u64,
@@ -68,6 +75,8 @@ impl Leadership {
             readers: BTreeMap::new(),
             proposals: VecDeque::new(),
             queued_bytes: 0,
+            known_ids: Set::default(),
+            appended_ids: VecDeque::new(),
             applicants: BTreeMap::new(),
             liveness_index: 0,
             examined_index: 0,
@@ -88,9 +97,14 @@ impl Leadership {
         self.readers.insert(node, query_id);
     }
 
-    pub fn queue_proposals(&mut self, proposals: Vec<Proposal>) {
+    pub fn queue_proposals(&mut self, now: Instant, proposals: Vec<Proposal>) {
+        while let Some((_, id)) = self.appended_ids.pop_front_if(|(expiry, _)| *expiry <= now) {
+            self.known_ids.remove(&id);
+        }
         for proposal in proposals {
-            if self.queued_bytes < MAX_QUEUED_BYTES {
+            if self.queued_bytes < MAX_QUEUED_BYTES
+                && self.known_ids.insert((proposal.proposer, proposal.id))
+            {
                 self.queued_bytes += proposal.command.len();
                 self.proposals.push_back(proposal);
             }
@@ -101,12 +115,13 @@ impl Leadership {
         self.applicants.insert(applicant.index, applicant);
     }
 
-    fn take_batch(&mut self) -> Vec<Proposal> {
+    fn take_batch(&mut self, now: Instant) -> Vec<Proposal> {
         let (mut batch, mut size_bytes) = (Vec::new(), 0);
         while let Some(proposal) = self.proposals.pop_front_if(|next| {
             size_bytes == 0 || size_bytes + next.command.len() <= MAX_BATCH_BYTES
         }) {
             size_bytes += proposal.command.len();
+            self.appended_ids.push_back((now + DUPLICATE_WINDOW, (proposal.proposer, proposal.id)));
             batch.push(proposal);
         }
         self.queued_bytes -= size_bytes;
@@ -141,7 +156,7 @@ impl Consensus {
             && !leadership.proposals.is_empty()
             && self.raft.raft_log.last_index() - self.raft.raft_log.committed < window
         {
-            let payload = Payload::Commands(leadership.take_batch());
+            let payload = Payload::Commands(leadership.take_batch(self.now));
             self.append_payload(&payload);
             self.raft.bcast_append();
         }

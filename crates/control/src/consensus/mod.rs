@@ -409,7 +409,7 @@ impl Consensus {
                 if let Some(leadership) =
                     self.leadership.as_mut().filter(|_| term == self.raft.term)
                 {
-                    leadership.queue_proposals(proposals);
+                    leadership.queue_proposals(self.now, proposals);
                 }
             }
             Body::Admit(applicant) => {

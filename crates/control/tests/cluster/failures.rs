@@ -184,3 +184,15 @@ async fn leader_with_a_failing_disk_is_replaced_and_recovers() {
     cluster.wait_until_settled().await;
     cluster.assert_published(0..100).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_slow_proposal_adds_no_entry() {
+    let cluster = Cluster::start(3).await;
+    let follower = cluster.list_followers()[0];
+    cluster.publish_range(follower, 0..1).await;
+    let initial_index = cluster.get_control(follower).get_status().applied_index;
+    cluster.disks.values().for_each(|disk| disk.set_sync_latency(Duration::from_secs(2)));
+    cluster.publish_range(follower, 1..2).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.get_control(follower).get_status().applied_index, initial_index + 1);
+}

@@ -1,0 +1,45 @@
+# Lookups that do not wait for a leader
+
+## Problem
+
+200,000 lookups a second, 10% of them misses, with p99 under 10 ms while the leader is killed or
+paused every 20 s. A paused leader costs 0.4 s, which is 2% of the time, and nearly every batch of
+100 keys has a miss. So a miss that needs a leader cannot meet the target.
+
+## Options for a miss
+
+| option | why not, or result |
+| --- | --- |
+| Raft's read index | Stalls for each election. Kept for more than 24 members, where asking a majority costs too many messages. |
+| A leader's clock-based lease | The same stall, and a longer one. |
+| Ask a majority for the ends of their logs, and wait until that is applied | With a running job, the lost leader often leaves an uncommitted entry, which applies only after the election. |
+| The same, but wait only if an unapplied entry names a missing key | Chosen. |
+
+The first three were rejected by this reasoning, not measured. A barrier goes first to the peers
+that completed the previous one, so it takes 4 messages on 5 nodes, as a read index through a
+follower takes at least.
+
+Hits need no message. Their lease is renewed by heartbeats, which must be equal for all followers
+to be relayed. So a heartbeat cannot echo each follower's timestamp; it lists the few followers
+whose reply to an earlier round came too late, and each of the others uses the time of its own reply.
+
+## Each change by itself
+
+Other work kept the machine's 32 cores saturated (load average 45 to 90), so CPU time is the measure.
+
+| change | before | after |
+| --- | --- | --- |
+| A cache of 131,072 hits; 5 million keys, batches of 100, alternating runs | 8.3, 5.4, 8.2 µs of node CPU a key | 5.0, 3.7, 5.5 µs |
+| Searching a run's block index from the expected position; 50 million keys | 9.3% of node CPU | 2.8% |
+| The client sends a second request after 200 ms instead of 3 ms; batches of 10, 30 s with faults | p99 31 ms | p99 4.8 ms |
+
+The last was a wrong guess. We expected the target to need early hedging against a paused node. On a
+busy machine half the requests were then sent twice, and single lookups collapsed to a p50 of 387 ms.
+Choosing the node with the fewest outstanding requests is enough: a paused node gets a handful.
+The 4.8 ms did not hold for 10 minutes: that run, at a load average near 85, had a p99 of 24 ms.
+
+## What remains
+
+A single lookup costs about 50 µs of node CPU on this machine, half of it in the kernel, and the rest
+spread over the HTTP stack with no item above 4%. The table read is a small part. Going further needs
+several requests for each system call, by HTTP/2 or pipelining; batches already give that.
