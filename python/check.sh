@@ -13,5 +13,6 @@ pip install --quiet './python[test]'
 
 ruff format --check .
 ruff check .
-mypy --config-file python/pyproject.toml python/hashfold python/tests python/examples bench/peers
+mypy --config-file python/pyproject.toml python/{hashfold,tests,examples} bench \
+    crates/sandbox/conformance
 pytest python/tests "$@"

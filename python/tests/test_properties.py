@@ -148,9 +148,9 @@ def test_sums_are_correctly_rounded(data: st.DataObject) -> None:
     values = data.draw(numpy_strategies.arrays(np.float64, shape, elements=numbers))
     # Cancellation exposes any lost low-order bit.
     values = np.concatenate([values, -values[: data.draw(st.integers(0, shape[0]))]])
-    array = xr.DataArray(convert_to_lazy(values)).chunk(
-        draw_chunk_shape(data, values.shape), chunked_array_type="hashfold"
-    )
+    array = xr.DataArray(convert_to_lazy(values))
+    chunks = dict(zip(array.dims, draw_chunk_shape(data, values.shape), strict=True))
+    array = array.chunk(chunks, chunked_array_type="hashfold")
     sums = xr.Dataset({"columns": array.sum("dim_0"), "total": array.sum()}).compute()
     assert sums.columns.values.tolist() == [round_exact_sum(column) for column in values.T]
     assert sums.total.item() == round_exact_sum(values.flat)

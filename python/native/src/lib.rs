@@ -4,7 +4,7 @@
 //! Python package contains no hashing or encoding of its own.
 
 use bytes::Bytes;
-use hashfold_client::api::{AnswerRecord, Answer, JobOptions, JobReport, JobReportRecord};
+use hashfold_client::api::{Answer, AnswerRecord, JobOptions, JobReport, JobReportRecord};
 use hashfold_client::graph_file::{GraphFile, Retention};
 use hashfold_client::{Client, ClientError, ClientOptions, ClusterDirectory, Progress};
 use hashfold_model::{Graph, Hash, Kind};
