@@ -96,8 +96,12 @@ def measure_run_time_thunks(options: argparse.Namespace) -> None:
             step = {"name": "step", "args": ["countdown", "500"]}
             path = cluster.write_graph("chain", "recursion", [step])
             summary, seconds = cluster.run_graph(path, "done")
-            executing_us = cluster.run_command("status", summary["job"])[0][0]["time"]["executing_us"]
-            print(f"500 tail calls: {executing_us / 1000:.1f} ms of execution, {seconds:.3f} s in all")
+            executing_us = cluster.run_command("status", summary["job"])[0][0]["time"][
+                "executing_us"
+            ]
+            print(
+                f"500 tail calls: {executing_us / 1000:.1f} ms of execution, {seconds:.3f} s in all"
+            )
     with start_cluster(options, 1) as cluster:
         steps: list[Record] = [
             {"name": "gate", "args": ["await-each", "300"]},
@@ -174,7 +178,10 @@ def measure_transfer(cluster: Cluster, name: str, source: Path, byte_count: int)
 
 def measure_transfers(options: argparse.Namespace) -> None:
     """The limits are plain copies of the same files: synced for `put`, and not for `get`."""
-    for name, file_count, size in [("1 x 2 GiB", 1, 2048 * MIB), ("200,000 x 4 KiB", 200_000, 4096)]:
+    for name, file_count, size in [
+        ("1 x 2 GiB", 1, 2048 * MIB),
+        ("200,000 x 4 KiB", 200_000, 4096),
+    ]:
         with start_cluster(options, 8) as cluster:
             source = cluster.directory / "source"
             for index in range(file_count):
