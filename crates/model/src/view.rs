@@ -145,12 +145,16 @@ impl ClusterView {
         predicate: impl Fn(&Member) -> bool,
     ) -> NodeList {
         let (before, after) = self.ring.split_at(self.find_segment(position));
-        let count = count.min(self.members.len());
+        let mut count = count.min(self.members.len());
         let mut selected: SmallVec<[&Member; 4]> = SmallVec::new();
         for requires_new_domain in [self.has_failure_domains, false] {
             let limit = if requires_new_domain { DOMAIN_SEARCH_LENGTH } else { usize::MAX };
-            for (_, offset) in after.iter().chain(before).take(limit) {
-                if selected.len() == count {
+            for (distance, (_, offset)) in after.iter().chain(before).take(limit).enumerate() {
+                // On a node that is cut off, fewer than `count` members may qualify.
+                if distance == 2 * self.members.len() {
+                    count = count.min(self.members.iter().filter(|m| predicate(m)).count());
+                }
+                if selected.len() >= count {
                     break;
                 }
                 let member = &self.members[*offset as usize];

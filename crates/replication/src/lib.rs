@@ -106,6 +106,18 @@ impl Replication {
         }
     }
 
+    /// Like a thorough read of one record, but silence is an error unless the record satisfies
+    /// `is_sufficient`.
+    pub async fn search_step_record(
+        &self,
+        key: Hash,
+        is_sufficient: impl Fn(&StepRecord) -> bool,
+    ) -> Result<Option<StepRecord>, Unavailable> {
+        let state = self.begin_foreground_work();
+        let (record, conclusion) = state.search_records(&[key], is_sufficient).await.remove(0);
+        conclusion.map(|()| record)
+    }
+
     /// Syncs each record on three replicas (I6, I8), and returns the union of their sets. A
     /// conflict is reported before it returns.
     pub async fn write_step_records(

@@ -6,9 +6,8 @@ use super::{Answer, AnswerStatus, JobError, JobOptions};
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
+    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, StepRecord, TenantId,
 };
-use hashfold_replication::Effort;
 use hashfold_scheduler::{CheckPurpose, Progress, StepResolution, mark_ancestors};
 use std::sync::Arc;
 
@@ -19,11 +18,14 @@ impl Node {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<(Arc<Graph>, StepIndex), JobError> {
-        let mut records =
-            self.replication.read_step_records(&[computation], Effort::Thorough).await;
-        let Some(origin) = records.pop().flatten().and_then(|record| record.find_origin(tenant))
+        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
+        let search = self.replication.search_step_record(computation, has_origin).await;
+        let is_inconclusive = search.is_err();
+        let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant))
         else {
-            if self.may_have_lost_replicas() {
+            let publication = self.control.read_local_publications(tenant, &[computation])?;
+            let is_published = matches!(publication[0], hashfold_control::Lookup::Found(_));
+            if is_inconclusive || is_published || self.may_have_lost_replicas() {
                 let message = format!("the record of {computation} may be on nodes that are down");
                 let step = self.search_recent_jobs(tenant, computation).await;
                 return step.ok_or(JobError::Unavailable(message));
