@@ -1,21 +1,25 @@
 //! Listening sockets, and the HTTP server on them.
 
 use anyhow::{Context, Result};
-use axum::serve::{Listener, ListenerExt};
-use futures::future::BoxFuture;
-use futures::{StreamExt, stream::FuturesUnordered};
+use axum::{Router, serve::Listener};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::{TlsAcceptor, rustls::ServerConfig, server::TlsStream};
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 /// Every node of a large cluster may connect at once.
 const BACKLOG: i32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// Closes a connection that sends no complete request head. Clients drop idle connections sooner.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener> {
     let bind = || -> io::Result<_> {
@@ -33,52 +37,67 @@ pub fn bind_listener(address: SocketAddr) -> Result<std::net::TcpListener> {
 pub async fn serve_api(
     listener: std::net::TcpListener,
     tls: Option<ServerConfig>,
-    router: axum::Router,
-    shutdown: impl Future<Output = ()> + Send + 'static,
+    router: Router,
+    shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    // A failure only means that the connection has closed.
-    let listener = TcpListener::from_std(listener)?.tap_io(|socket| drop(socket.set_nodelay(true)));
-    match tls {
-        None => axum::serve(listener, router).with_graceful_shutdown(shutdown).await,
-        Some(config) => {
-            let acceptor = Arc::new(config).into();
-            let listener = TlsListener { listener, acceptor, handshakes: FuturesUnordered::new() };
-            axum::serve(listener, router).with_graceful_shutdown(shutdown).await
-        }
-    }
-}
-
-type TlsConnection = (TlsStream<TcpStream>, SocketAddr);
-
-/// Runs handshakes concurrently, so that a slow client delays no other.
-struct TlsListener<L> {
-    listener: L,
-    acceptor: TlsAcceptor,
-    handshakes: FuturesUnordered<BoxFuture<'static, io::Result<TlsConnection>>>,
-}
-
-impl<L: Listener<Io = TcpStream, Addr = SocketAddr>> Listener for TlsListener<L> {
-    type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> TlsConnection {
-        loop {
-            let has_capacity = self.handshakes.len() < MAX_PENDING_HANDSHAKES;
-            tokio::select! {
-                biased;
-                Some(result) = self.handshakes.next() => match result {
-                    Ok(connection) => return connection,
-                    Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
-                },
-                (socket, address) = self.listener.accept(), if has_capacity => {
-                    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-                    self.handshakes.push(Box::pin(async move { Ok((handshake.await??, address)) }));
-                }
+    let mut listener = TcpListener::from_std(listener)?;
+    let acceptor = tls.map(|config| TlsAcceptor::from(Arc::new(config)));
+    let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
+    loop {
+        let (socket, client) = tokio::select! {
+            biased;
+            () = &mut shutdown => break,
+            // Axum's method retries after an error.
+            connection = Listener::accept(&mut listener) => connection,
+        };
+        let serving = serve_socket(socket, acceptor.clone(), router.clone(), connections.watcher());
+        tokio::spawn(async move {
+            if let Err(error) = serving.await {
+                tracing::debug!(%client, %error, "a client's connection failed");
             }
-        }
+        });
     }
+    drop(listener);
+    connections.shutdown().await;
+    Ok(())
+}
 
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+async fn serve_socket(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+) -> Result<()> {
+    socket.set_nodelay(true)?;
+    let Some(acceptor) = acceptor else { return serve_requests(socket, router, watcher).await };
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    serve_requests(stream, router, watcher).await
+}
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    router: Router,
+    watcher: Watcher,
+) -> Result<()> {
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    Ok(watcher.watch(connection).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_request_head_times_out() {
+        let (mut client, server) = tokio::io::duplex(1024);
+        client.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+        let connections = GracefulShutdown::new();
+        let error = serve_requests(server, Router::new(), connections.watcher()).await.unwrap_err();
+        assert!(error.downcast_ref::<hyper::Error>().unwrap().is_timeout());
+        assert_eq!(client.read(&mut [0; 64]).await.unwrap(), 0);
     }
 }
