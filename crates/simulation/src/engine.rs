@@ -176,6 +176,8 @@ impl Engine for FakeEngine {
         } else {
             self.run_procedure(request, host)
         };
+        let Application { args, salt, .. } = request.application;
+        tracing::debug!(procedure = args[0], salt, ?result, inputs = ?request.arguments, "executed");
         let usage = Usage { fuel: fuel.min(limit), ..Usage::default() };
         Execution { result, usage, diagnostic: String::new() }
     }

@@ -82,7 +82,10 @@ impl CompletedStep {
                 outcome,
                 holders,
                 executor,
-                was_executed: !continuation.tail_calls.is_empty(),
+                // Only a first attempt takes the last reduction from the memo table. Its report may
+                // arrive once the step is to be checked, and must not count as the check.
+                was_executed: !continuation.tail_calls.is_empty()
+                    && task.mode != ExecutionMode::First,
                 is_durable: false,
                 duration_us: 0,
                 charges: continuation.charges.into(),
