@@ -3,8 +3,9 @@
 use super::persistence::PersistenceQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
-use hashfold_model::{Hash, Location, NodeIndex, StepIndex, StepRecord};
+use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex, StepRecord};
 use hashfold_scheduler::{Progress, Report, RunId, WorkerStatus};
+use hashfold_store::PinGuard;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -59,6 +60,8 @@ pub(crate) struct RunDriver {
     records: Vec<(Hash, StepRecord)>,
     last_record_write: Instant,
     record_write_count: u32,
+    /// Objects that were found missing. A full disk would drop a literal or a thunk again.
+    pub(super) pins: Map<Hash, PinGuard>,
     pub(super) is_locating: bool,
     pub(super) location_attempt_count: u32,
 }
@@ -86,6 +89,7 @@ impl RunDriver {
             records: Vec::new(),
             last_record_write: now,
             record_write_count: 0,
+            pins: Map::default(),
             is_locating: false,
             location_attempt_count: 0,
         };

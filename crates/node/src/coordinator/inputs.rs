@@ -104,6 +104,9 @@ impl RunDriver {
         let delay = RETRY_DELAY * self.location_attempt_count.min(MAX_RETRY_FACTOR);
         self.location_attempt_count += 1;
         self.is_locating = true;
+        for hash in &missing {
+            self.pins.entry(*hash).or_insert_with(|| node.store.pin(*hash));
+        }
         self.spawn_event(async move {
             tokio::time::sleep(delay).await;
             node.cache_lazy_thunks(&graph, &hashes);

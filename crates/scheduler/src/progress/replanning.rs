@@ -125,7 +125,11 @@ impl Progress {
         state.miss_count = state.miss_count.saturating_add(1);
         // The node itself may be unable to keep objects, if its disk is full.
         if state.miss_count > MAX_EXPLAINED_MISS_COUNT && state.check.is_none() {
-            self.exclusions.insert(step, [node][..].into());
+            let exclusions = self.exclusions.entry(step).or_default();
+            if exclusions.len() > self.capacities.len() / 2 {
+                exclusions.clear();
+            }
+            exclusions.push(node);
         }
         if !is_explained || state.miss_count > MAX_EXPLAINED_MISS_COUNT {
             state.loss_count = state.loss_count.saturating_add(1);
