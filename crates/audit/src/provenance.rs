@@ -5,9 +5,7 @@
 //! so its consumers use only the selected entry.
 
 use crate::receipt::get_argument_name;
-use hashfold_model::{
-    Edge, Graph, Handle, Hash, Kind, Label, Map, Operation, Set, StepIndex, Tree,
-};
+use hashfold_model::{Edge, Graph, Handle, Hash, Kind, Label, Map, Selector, Set, StepIndex, Tree};
 
 /// The objects that graphs name, and the trees that they reach.
 #[derive(Default)]
@@ -63,7 +61,9 @@ impl<'a> Provenance<'a> {
     }
 
     fn select_entry(&self, step: StepIndex) -> Option<Handle> {
-        let Operation::SelectPath(path) = self.graph.get_operation(step) else { return None };
+        let Selector::Path(path) = self.graph.get_operation(step).get_selector()? else {
+            return None;
+        };
         let root = self.find_stored_object(self.graph.get_edges(step)[0])?;
         path.split('/')
             .try_fold(root, |tree, name| self.objects.trees.get(&tree.hash)?.find_entry(name))

@@ -51,7 +51,12 @@ pub(crate) fn get_argument_name(operation: &Operation, index: usize) -> &str {
         (Operation::Apply(_), None) => "procedure",
         (Operation::Apply(application), Some(index)) => &application.paths[index],
         (Operation::Collect(names), _) => &names[index],
-        (Operation::SelectPath(_) | Operation::SelectRange { .. }, _) => "source",
+        (
+            Operation::SelectPath(_)
+            | Operation::SelectRange { .. }
+            | Operation::SaltedSelect { .. },
+            _,
+        ) => "source",
     }
 }
 
@@ -67,6 +72,12 @@ pub(crate) fn describe_operation(operation: &Operation) -> Value {
         Operation::SelectPath(path) => json!({"type": "selection", "path": path}),
         Operation::SelectRange { offset, length } => {
             json!({"type": "selection", "offset": offset, "length": length})
+        }
+        Operation::SaltedSelect { selector, salt } => {
+            let unsalted = Operation::from_selector(selector.clone(), String::new());
+            let mut description = describe_operation(&unsalted);
+            description["salt"] = json!(salt);
+            description
         }
         Operation::Collect(_) => json!({"type": "collection"}),
     }

@@ -89,6 +89,19 @@ fn equivalent_spellings_are_one_step_with_the_largest_limits() {
 }
 
 #[test]
+fn a_selection_is_identified_by_its_normalized_path_and_its_salt() {
+    let hashes = compute_hashes(&format!(
+        r#"{PRELUDE}{{"name": "plain", "select": "a", "path": "x/y"}}
+        {{"name": "redundant", "select": "a", "path": "./x//y/", "salt": ""}}
+        {{"name": "first_salt", "select": "a", "path": "x/y", "salt": "1"}}
+        {{"name": "second_salt", "select": "a", "path": "x/y", "salt": "2"}}"#
+    ));
+    assert_eq!(hashes["redundant"], hashes["plain"]);
+    assert_ne!(hashes["first_salt"], hashes["plain"]);
+    assert_ne!(hashes["first_salt"], hashes["second_salt"]);
+}
+
+#[test]
 fn line_order_blank_lines_crlf_and_a_byte_order_mark_change_nothing() {
     let text = format!(r#"{PRELUDE}{{"name": "s", "procedure": "p", "inputs": ["a"]}}"#);
     let lines: Vec<_> = text.lines().rev().collect();
@@ -144,7 +157,8 @@ fn errors_name_the_line_and_the_cause() {
         (r#"{"name": "x", "select": "a", "offset": 1}"#, r#""offset" and "length""#),
         (r#"{"name": "x", "select": "a", "offset": -1, "length": 1}"#, "key `offset`"),
         (r#"{"name": "x", "select": "a", "offset": 0, "length": 1.5}"#, "key `length`"),
-        (r#"{"name": "x", "select": "a", "path": "b//c"}"#, r#"invalid name """#),
+        (r#"{"name": "x", "select": "a", "path": "b/../c"}"#, r#"path "b/../c": invalid name"#),
+        (r#"{"name": "x", "select": "a", "path": "./"}"#, r#"path "./": invalid name"#),
         (r#"{"name": "x", "procedure": "p", "inputs": ["b"]}"#, r#""x": unknown name "b""#),
         (r#"{"name": "a", "text": "2"}"#, r#"duplicate name "a", first defined on line 2"#),
         (r#"{"name": "x", "procedure": "x"}"#, r#"cycle: "x" -> "x""#),

@@ -32,7 +32,7 @@ pub use identifiers::{JobId, NodeIndex, TenantId};
 pub use object::{Handle, Kind, Location, Object};
 pub use outcome::{Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, Origin, StepRecord};
-pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Thunk};
+pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};
 pub use view::{ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT};
 

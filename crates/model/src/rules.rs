@@ -2,7 +2,7 @@
 
 use crate::{
     Abort, Argument, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind, Limit,
-    Limits, Object, Operation, Outcome, Request, Tree, TreeEntry, Usage, Value,
+    Limits, Object, Operation, Outcome, Request, Selector, Tree, TreeEntry, Usage, Value,
 };
 use bytes::Bytes;
 
@@ -82,8 +82,12 @@ pub fn reduce(reduction: &Reduction<'_>, engine: &dyn Engine, host: &mut dyn Hos
             };
             return engine.execute(&request, host);
         }
-        Operation::SelectPath(path) => select_path(take_source(), path, host),
-        Operation::SelectRange { offset, length } => {
+        Operation::SelectPath(path)
+        | Operation::SaltedSelect { selector: Selector::Path(path), .. } => {
+            select_path(take_source(), path, host)
+        }
+        Operation::SelectRange { offset, length }
+        | Operation::SaltedSelect { selector: Selector::Range { offset, length }, .. } => {
             select_range(take_source(), *offset, *length, limits, host)
         }
         Operation::Collect(names) => collect_entries(names, handles, host),

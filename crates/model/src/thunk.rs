@@ -91,9 +91,44 @@ pub enum Operation {
     },
     /// The tree whose entry with the `i`-th of these sorted names is argument `i`.
     Collect(Vec<String>),
+    /// A selection whose hash also covers `salt`, which is not empty.
+    SaltedSelect {
+        selector: Selector,
+        salt: String,
+    },
+}
+
+/// The part of its argument that a selection yields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selector<Path = String> {
+    Path(Path),
+    Range { offset: u64, length: u64 },
 }
 
 impl Operation {
+    /// The canonical selection for `selector` and `salt`, which may be empty.
+    pub fn from_selector(selector: Selector, salt: String) -> Self {
+        match selector {
+            _ if !salt.is_empty() => Self::SaltedSelect { selector, salt },
+            Selector::Path(path) => Self::SelectPath(path),
+            Selector::Range { offset, length } => Self::SelectRange { offset, length },
+        }
+    }
+
+    /// The selector of a selection, with or without a salt.
+    pub fn get_selector(&self) -> Option<Selector<&str>> {
+        match self {
+            Self::SelectPath(path) | Self::SaltedSelect { selector: Selector::Path(path), .. } => {
+                Some(Selector::Path(path))
+            }
+            &(Self::SelectRange { offset, length }
+            | Self::SaltedSelect { selector: Selector::Range { offset, length }, .. }) => {
+                Some(Selector::Range { offset, length })
+            }
+            Self::Apply(_) | Self::Collect(_) => None,
+        }
+    }
+
     /// Checks that the operation is canonical and fits `arguments`.
     pub fn validate<T: Copy>(&self, arguments: &[Argument<T>]) -> Result<(), EncodingError> {
         self.validate_fields()?;
@@ -104,8 +139,13 @@ impl Operation {
     pub fn validate_fields(&self) -> Result<(), EncodingError> {
         match self {
             Self::Apply(application) => application.validate_fields(),
-            Self::SelectPath(path) => path.split('/').try_for_each(validate_entry_name),
-            Self::SelectRange { .. } => Ok(()),
+            Self::SaltedSelect { salt, .. } if salt.is_empty() => {
+                Err(EncodingError("the salt of a salted selection is empty".into()))
+            }
+            Self::SelectPath(path) | Self::SaltedSelect { selector: Selector::Path(path), .. } => {
+                validate_components(path, path)
+            }
+            Self::SelectRange { .. } | Self::SaltedSelect { .. } => Ok(()),
             Self::Collect(names) => {
                 validate_order(names.iter())?;
                 names.iter().try_for_each(|name| validate_entry_name(name))
@@ -119,7 +159,7 @@ impl Operation {
     ) -> Result<(), EncodingError> {
         let expected_count = match self {
             Self::Apply(application) => 1 + application.paths.len(),
-            Self::SelectPath(_) | Self::SelectRange { .. } => 1,
+            Self::SelectPath(_) | Self::SelectRange { .. } | Self::SaltedSelect { .. } => 1,
             Self::Collect(names) => names.len(),
         };
         let is_reference = |argument: &Argument<T>| {
@@ -153,18 +193,29 @@ impl Operation {
                 write_string(output, &application.salt);
                 output.push(application.result as u8);
             }
-            Self::SelectPath(path) => {
-                output.push(1);
-                write_string(output, path);
-            }
-            Self::SelectRange { offset, length } => {
-                output.push(2);
-                output.extend(offset.to_le_bytes());
-                output.extend(length.to_le_bytes());
+            Self::SelectPath(_) | Self::SelectRange { .. } => self.encode_selector(output),
+            Self::SaltedSelect { salt, .. } => {
+                output.push(4);
+                write_string(output, salt);
+                self.encode_selector(output);
             }
             Self::Collect(names) => {
                 output.push(3);
                 write_strings(output, names);
+            }
+        }
+    }
+
+    fn encode_selector(&self, output: &mut Vec<u8>) {
+        match self.get_selector().expect("the operation is a selection") {
+            Selector::Path(path) => {
+                output.push(1);
+                write_string(output, path);
+            }
+            Selector::Range { offset, length } => {
+                output.push(2);
+                output.extend(offset.to_le_bytes());
+                output.extend(length.to_le_bytes());
             }
         }
     }
@@ -198,13 +249,19 @@ impl Application {
             let relative_path = path
                 .strip_prefix('/')
                 .ok_or_else(|| EncodingError(format!("mount path {path:?} is not absolute")))?;
-            relative_path.split('/').try_for_each(validate_entry_name)?;
+            validate_components(relative_path, path)?;
             if relative_path.split('/').next() == Some("out") {
                 return Err(EncodingError(format!("mount path {path:?} is reserved for output")));
             }
         }
         Ok(())
     }
+}
+
+/// Checks the `/`-separated names of `relative_path`. An error quotes `path`.
+fn validate_components(relative_path: &str, path: &str) -> Result<(), EncodingError> {
+    let result = relative_path.split('/').try_for_each(validate_entry_name);
+    result.map_err(|error| EncodingError(format!("path {path:?}: {error}")))
 }
 
 fn encode_arguments(output: &mut Vec<u8>, arguments: impl ExactSizeIterator<Item = Argument>) {
@@ -279,9 +336,19 @@ fn decode_operation(reader: &mut Reader<'_>) -> Result<Operation, EncodingError>
                 tag => return Err(EncodingError(format!("unknown result mode {tag}"))),
             },
         }),
-        1 => Operation::SelectPath(reader.read_string()?),
-        2 => Operation::SelectRange { offset: reader.read_u64()?, length: reader.read_u64()? },
         3 => Operation::Collect(reader.read_list(Reader::read_string)?),
-        tag => return Err(EncodingError(format!("unknown operation tag {tag}"))),
+        4 => {
+            let (salt, tag) = (reader.read_string()?, reader.read_u8()?);
+            Operation::SaltedSelect { selector: decode_selector(tag, reader)?, salt }
+        }
+        tag => Operation::from_selector(decode_selector(tag, reader)?, String::new()),
     })
+}
+
+fn decode_selector(tag: u8, reader: &mut Reader<'_>) -> Result<Selector, EncodingError> {
+    match tag {
+        1 => Ok(Selector::Path(reader.read_string()?)),
+        2 => Ok(Selector::Range { offset: reader.read_u64()?, length: reader.read_u64()? }),
+        _ => Err(EncodingError(format!("unknown operation tag {tag}"))),
+    }
 }

@@ -5,7 +5,8 @@
 
 use hashfold_model::Argument::{self, Lazy, Reference, Shallow, Strict};
 use hashfold_model::{
-    Application, Handle, Hash, Object, Operation, ResultMode, Thunk, Tree, TreeEntry, Value, rules,
+    Application, Handle, Hash, Object, Operation, ResultMode, Selector, Thunk, Tree, TreeEntry,
+    Value, rules,
 };
 
 fn create_blob(text: &'static str) -> Handle {
@@ -68,6 +69,20 @@ fn create_thunks() -> [Thunk; 5] {
 #[track_caller]
 fn check_hash(hash: Hash, expected: &str) {
     assert_eq!(hash.to_string(), expected);
+}
+
+#[test]
+fn a_salted_selection_prefixes_the_unsalted_encoding() {
+    let [path, range, ..] = create_thunks();
+    let selectors = [Selector::Path("é/10".into()), Selector::Range { offset: 1, length: 2 }];
+    for (unsalted, selector) in [path, range].into_iter().zip(selectors) {
+        let operation = Operation::from_selector(selector, "s".into());
+        let salted = Thunk::new(operation, unsalted.arguments.clone()).unwrap();
+        let suffix = &unsalted.encode()[1..];
+        assert_eq!(salted.encode(), [b"\x01\x04\x01\0\0\0s", suffix].concat());
+        assert_eq!(Thunk::decode(&salted.encode()).unwrap(), salted);
+        assert!(Thunk::decode(&[b"\x01\x04\0\0\0\0", suffix].concat()).is_err());
+    }
 }
 
 #[test]

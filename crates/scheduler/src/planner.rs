@@ -4,7 +4,7 @@
 //! each level of the graph, because steps of different levels may not be able to run together.
 
 use crate::{Topology, ValueId};
-use hashfold_model::{Graph, Location, Map, NodeIndex, NodeList, Operation, StepIndex};
+use hashfold_model::{Graph, Location, Map, NodeIndex, NodeList, Operation, Selector, StepIndex};
 use smallvec::SmallVec;
 
 pub(crate) const STEP_OVERHEAD_COST: u64 = 256 << 10;
@@ -148,9 +148,9 @@ impl<S: PlanningState> Planner<'_, S> {
                 (None, ValueId::Object(_)) => 0,
             };
             let consumer_count = u64::from(self.topology.count_consumers(value));
-            let weight = match operation {
-                Operation::SelectRange { length, .. } => size.min(*length),
-                Operation::SelectPath(_) => (size / consumer_count).max(STEP_OVERHEAD_COST),
+            let weight = match operation.get_selector() {
+                Some(Selector::Range { length, .. }) => size.min(length),
+                Some(Selector::Path(_)) => (size / consumer_count).max(STEP_OVERHEAD_COST),
                 _ if !edge.is_readable() => 0,
                 _ if self.topology.is_shared(value) => return Some((value, size / consumer_count)),
                 _ => size,

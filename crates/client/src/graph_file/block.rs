@@ -1,7 +1,9 @@
 //! Parses a run of consecutive lines, independently of the rest of the file.
 
 use super::syntax::{Entries, Fields, Integer, Text};
-use hashfold_model::{Application, Argument, Hash, Limits, Operation, validate_entry_name};
+use hashfold_model::{
+    Application, Argument, Hash, Limits, Operation, Selector, validate_entry_name,
+};
 use std::{borrow::Cow, collections::HashMap};
 
 pub enum Definition<'a> {
@@ -113,13 +115,14 @@ impl<'a> BlockParser<'a> {
         } else {
             let Text(name) = fields.select.take().expect("one key defines the line");
             self.block.dependencies.push(Dependency { name, access: Access::Reference });
-            match (fields.path.take(), fields.offset, fields.length) {
-                (Some(path), None, None) => Operation::SelectPath(path),
+            let selector = match (fields.path.take(), fields.offset, fields.length) {
+                (Some(path), None, None) => Selector::Path(normalize_path(path)),
                 (None, Some(Integer(offset)), Some(Integer(length))) => {
-                    Operation::SelectRange { offset, length }
+                    Selector::Range { offset, length }
                 }
                 _ => return Err(r#""select" needs either "path", or "offset" and "length""#.into()),
-            }
+            };
+            Operation::from_selector(selector, fields.salt.take().unwrap_or_default())
         };
         let operation = self.intern_operation(operation)?;
         let limits = fields.limits.as_ref().map(|limits| Box::new(limits.to_limits()));
@@ -193,6 +196,15 @@ impl<'a> BlockParser<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Removes empty and `.` components, as in `./a` and `a/`. A path without others stays invalid.
+fn normalize_path(path: String) -> String {
+    let is_name = |component: &&str| !matches!(*component, "" | ".");
+    match path.split('/').filter(is_name).collect::<Vec<_>>() {
+        names if names.is_empty() => path,
+        names => names.join("/"),
     }
 }
 

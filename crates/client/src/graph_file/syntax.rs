@@ -152,7 +152,7 @@ impl<'a> Fields<'a> {
             ("mounts", self.mounts.is_some(), is_application),
             ("references", self.references.is_some(), is_application),
             ("thunks", self.thunks.is_some(), is_application),
-            ("salt", self.salt.is_some(), is_application),
+            ("salt", self.salt.is_some(), is_step),
             ("result", self.result.is_some(), is_application),
             ("path", self.path.is_some(), is_selection),
             ("offset", self.offset.is_some(), is_selection),

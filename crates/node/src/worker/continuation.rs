@@ -7,7 +7,7 @@ use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
-    Argument, Handle, Hash, Limit, Location, NodeList, Object, Operation, Outcome, Thunk, Value,
+    Argument, Handle, Hash, Limit, Location, NodeList, Object, Outcome, Selector, Thunk, Value,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::{ExecutionMode, RunContext};
@@ -231,8 +231,8 @@ impl Node {
                 !self.engine.is_prepared(&h.hash) && self.store.find_handle(&h.hash).is_none()
             })
             .collect();
-        let remote_bytes = match *continuation.operation {
-            Operation::SelectRange { length, .. } => length,
+        let remote_bytes = match continuation.operation.get_selector() {
+            Some(Selector::Range { length, .. }) => length,
             _ => remote.iter().fold(0u64, |total, handle| total.saturating_add(handle.size)),
         };
         if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_AWAIT_DEPTH / 2 {

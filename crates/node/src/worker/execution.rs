@@ -7,7 +7,7 @@ use super::{State, Task};
 use crate::Node;
 use hashfold_model::{
     Abort, Argument, Completion, Handle, Hash, Kind, Limit, Limits, Location, Map, NodeList,
-    Operation, Outcome, Thunk, Usage, Value, rules,
+    Operation, Outcome, Selector, Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, StepResult, Ticket};
 use smallvec::SmallVec;
@@ -244,7 +244,7 @@ impl Node {
     ) -> Option<(Operation, SmallVec<[Value; 5]>)> {
         let object = self.store.read_object(thunk).ok()??;
         let Thunk { operation, arguments } = Thunk::decode(object.bytes()).ok()?;
-        let is_range = matches!(operation, Operation::SelectRange { .. });
+        let is_range = matches!(operation.get_selector(), Some(Selector::Range { .. }));
         let resolve_argument = |argument: &Argument| match argument {
             Argument::Lazy(hash) => Some(Value::Thunk(*hash)),
             Argument::Strict(_) | Argument::Shallow(_) => None,

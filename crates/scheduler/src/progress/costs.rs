@@ -4,7 +4,7 @@ use super::Progress;
 use crate::ValueId;
 use crate::planner::{PlanningState, STEP_OVERHEAD_COST};
 use crate::queue::identify_procedure;
-use hashfold_model::{Location, Map, NodeIndex, Operation, StepIndex};
+use hashfold_model::{Location, Map, NodeIndex, Selector, StepIndex};
 
 /// A node's speed counts as average until it has executed for about this long.
 const SPEED_PRIOR_US: f64 = 20_000.0;
@@ -56,10 +56,8 @@ impl Progress {
         let operation = self.graph.get_operation(step);
         self.graph.get_edges(step).iter().filter_map(move |edge| {
             let value = ValueId::from_edge(*edge)?;
-            match operation {
-                Operation::SelectRange { length, .. } => {
-                    Some((self.find_location(value)?, *length))
-                }
+            match operation.get_selector() {
+                Some(Selector::Range { length, .. }) => Some((self.find_location(value)?, length)),
                 _ if !edge.is_readable() || self.topology.is_shared(value) => None,
                 _ => self.find_location(value).map(|location| (location, location.handle.size)),
             }

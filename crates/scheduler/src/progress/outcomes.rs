@@ -4,7 +4,7 @@ use super::{CheckPurpose, Progress, StepError};
 use crate::{Charge, FinishedStep, StepReport, StepResult, ValueId};
 use hashfold_model::{
     Argument, Edge, Evidence, Graph, Hash, Location, NodeIndex, NodeList, Operation, Origin,
-    Outcome, StepIndex, StepRecord, rules,
+    Outcome, Selector, StepIndex, StepRecord, rules,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -47,10 +47,12 @@ impl Progress {
         &self,
         graph: &'a Graph,
     ) -> Vec<(StepIndex, &'a str, &Location)> {
-        let describe = |step: &StepIndex| match (graph.get_operation(*step), graph.get_edges(*step))
-        {
-            (Operation::SelectPath(path), [Edge::Reference(index)]) => {
-                Some((*step, &path[..], self.objects[*index as usize].as_ref()?))
+        let describe = |step: &StepIndex| match (
+            graph.get_operation(*step).get_selector(),
+            graph.get_edges(*step),
+        ) {
+            (Some(Selector::Path(path)), [Edge::Reference(index)]) => {
+                Some((*step, path, self.objects[*index as usize].as_ref()?))
             }
             _ => None,
         };

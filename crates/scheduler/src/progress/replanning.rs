@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::planner::Planner;
 use crate::{MissingInput, ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, Operation, Set, StepIndex};
+use hashfold_model::{NodeIndex, Selector, Set, StepIndex};
 use std::time::Duration;
 
 /// How long a worker that failed a call receives no steps, if there are others.
@@ -110,7 +110,10 @@ impl Progress {
                     // A selection, or a step that is lost repeatedly, may pass a stored object on.
                     is_intermediate |= is_value
                         && state.is_some_and(|state| state.loss_count == 0)
-                        && !matches!(self.graph.get_operation(input), Operation::SelectPath(_));
+                        && !matches!(
+                            self.graph.get_operation(input).get_selector(),
+                            Some(Selector::Path(_))
+                        );
                     // Different holders mean that the value was recomputed in the meantime.
                     if value.is_some_and(|value| value.holders == tried_holders) {
                         self.mark_value_lost(input, is_recomputation);
