@@ -62,6 +62,31 @@ fn a_graph_matches_the_evaluator_and_is_memoized() {
 }
 
 #[test]
+fn a_salt_changes_the_hash_of_a_selection_but_not_its_result() {
+    let cluster = Cluster::start(3);
+    cluster.workspace.write_file("data/entry", "kelvin");
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "data", "file": "data"}));
+    for salt in ["", "1"] {
+        let (entry, range) = (format!("entry{salt}"), format!("range{salt}"));
+        graph
+            .add_line(json!({"name": entry, "select": "data", "path": "entry", "salt": salt}))
+            .add_line(
+                json!({"name": range, "select": "entry", "offset": 1, "length": 3, "salt": salt}),
+            );
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl", "--retain", "all"]);
+    for (name, expected) in [("entry", "kelvin"), ("range", "elv")] {
+        let (plain, salted) = (output.find_record(name), output.find_record(&format!("{name}1")));
+        assert_ne!(salted["computation"], plain["computation"]);
+        assert_eq!(get_text(&salted, "result"), hash_blob(expected));
+        cluster.expect_success(&["export", get_text(&salted, "computation"), "-o", "bundle"]);
+        cluster.workspace.run_command(&["replay", "bundle"]).expect_status(0);
+    }
+}
+
+#[test]
 fn an_uploaded_graph_runs_without_its_files() {
     let cluster = Cluster::start(3);
     write_mixed_graph(&cluster);

@@ -189,6 +189,16 @@ fn an_auditor_reads_and_verifies_free_of_charge_and_changes_nothing() {
 }
 
 #[test]
+fn a_new_token_is_json_without_the_json_option() {
+    let cluster = Cluster::start(1);
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_hashfold"));
+    command.env_clear().env("HASHFOLD_CLUSTER", cluster.workspace.get_path("cluster"));
+    let output = common::run_command(command.args(["token", "create", "--role", "auditor"]), b"");
+    let record = output.expect_status(0).get_last_record();
+    cluster.run_with_token(get_text(&record, "token"), &["usage"]).expect_status(0);
+}
+
+#[test]
 fn a_revoked_token_is_refused_by_every_node() {
     let cluster = Cluster::start(3);
     let admin = cluster.create_token("alpha", "admin");

@@ -91,7 +91,9 @@ impl<'a> From<&'a Answer> for AnswerRecord<'a> {
             AnswerStatus::Ok(_) => ("ok", None),
             AnswerStatus::Failed(error) => ("failed", Some(&**error)),
             AnswerStatus::DeterminismFault(error) => ("determinism_fault", Some(&**error)),
-            AnswerStatus::NotFound => ("not_found", Some("the tenant has no such computation")),
+            AnswerStatus::NotFound => {
+                ("not_found", Some("no result of this computation was returned to the tenant"))
+            }
         };
         let result = answer.get_result();
         Self {

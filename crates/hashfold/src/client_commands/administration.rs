@@ -54,10 +54,12 @@ pub enum TenantCommand {
 }
 
 fn format_token(record: &TokenRecord) -> String {
-    record.token.clone().unwrap_or_else(|| {
-        let state = if record.is_revoked { "revoked" } else { "active" };
-        format!("{}  {}  {}  {state}", record.id, record.tenant, record.role.as_str())
-    })
+    // A new token is JSON with or without `--json`: scripts parse it.
+    if let Some(token) = &record.token {
+        return serde_json::json!({ "token": token }).to_string();
+    }
+    let state = if record.is_revoked { "revoked" } else { "active" };
+    format!("{}  {}  {}  {state}", record.id, record.tenant, record.role.as_str())
 }
 
 fn format_tenant(TenantRecord { name, quotas, job_count, price, .. }: &TenantRecord) -> String {

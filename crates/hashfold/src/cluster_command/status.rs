@@ -19,6 +19,9 @@ use std::time::Duration;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only `--json` prints these, so that a counter in the text always needs attention.
+const USAGE_COUNTERS: [&str; 5] =
+    ["durable_bytes", "durable_object_count", "received_bytes", "repair_bytes", "sent_bytes"];
 
 #[derive(Default, Serialize)]
 struct NodeRecord {
@@ -54,7 +57,10 @@ impl NodeRecord {
             self.is_leader.then(|| "leader".into()),
             self.is_suspect.then(|| "suspect".into()),
         ];
-        let counters = self.health.iter().filter(|(_, count)| **count > 0);
+        let counters = self
+            .health
+            .iter()
+            .filter(|(name, count)| **count > 0 && !USAGE_COUNTERS.contains(&name.as_str()));
         let counters = counters.map(|(name, count)| format!("{name} {count}"));
         let notes: Vec<_> = notes.into_iter().flatten().chain(counters).collect();
         format!("node {index:<4} {state:<11} {endpoint}  {}", notes.join(", ")).trim_end().into()
