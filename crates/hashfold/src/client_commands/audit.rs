@@ -11,8 +11,10 @@ use indicatif::HumanBytes;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-/// The objects that an export holds in memory at once.
-const EXPORT_BATCH_LENGTH: usize = 32;
+/// An export downloads objects in batches of this size, which only a single object exceeds.
+const EXPORT_BATCH_BYTES: u64 = 32 << 20;
+/// The size that is assumed for an object that no tree describes.
+const ASSUMED_OBJECT_BYTES: u64 = 1 << 20;
 
 #[derive(Subcommand)]
 pub enum AuditCommand {
@@ -124,18 +126,20 @@ impl Context {
 
     async fn export_closures(
         &self,
-        mut pending: Vec<Hash>,
+        roots: Vec<Hash>,
         writer: &mut BundleWriter<impl Write>,
     ) -> Result<()> {
-        let mut visited: Set<Hash> = pending.iter().copied().collect();
+        let mut visited: Set<Hash> = roots.iter().copied().collect();
+        let mut pending: Vec<_> = roots.iter().map(|hash| (*hash, ASSUMED_OBJECT_BYTES)).collect();
         while !pending.is_empty() {
-            let batch = pending.split_off(pending.len().saturating_sub(EXPORT_BATCH_LENGTH));
+            let batch = take_batch(&mut pending);
             for object in self.client.get_objects(&batch).await? {
                 writer.write_object(&object).context("cannot write the bundle")?;
                 if object.handle().kind == Kind::Tree {
                     let tree = Tree::decode(object.bytes())?;
-                    let hashes = tree.entries().iter().map(|entry| entry.handle.hash);
-                    pending.extend(hashes.filter(|hash| visited.insert(*hash)));
+                    let entries =
+                        tree.entries().iter().map(|entry| (entry.handle.hash, entry.handle.size));
+                    pending.extend(entries.filter(|(hash, _)| visited.insert(*hash)));
                 }
             }
         }
@@ -143,6 +147,33 @@ impl Context {
     }
 }
 
+/// Removes the last object of `pending`, and as many more as fit in `EXPORT_BATCH_BYTES`.
+fn take_batch(pending: &mut Vec<(Hash, u64)>) -> Vec<Hash> {
+    let (mut batch, mut byte_count) = (Vec::new(), 0u64);
+    while let Some(&(hash, size)) = pending.last() {
+        byte_count = byte_count.saturating_add(size);
+        if byte_count > EXPORT_BATCH_BYTES && !batch.is_empty() {
+            break;
+        }
+        batch.push(hash);
+        pending.pop();
+    }
+    batch
+}
+
 fn has_value(answer: &Answer) -> bool {
     answer.get_result().is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_are_bounded_by_size_and_never_empty() {
+        let sizes = [1, u64::MAX, EXPORT_BATCH_BYTES - 1, 1, 0];
+        let mut pending = sizes.map(|size| (Hash::default(), size)).to_vec();
+        let lengths = [(); 3].map(|()| take_batch(&mut pending).len());
+        assert_eq!((lengths, pending.len()), ([3, 1, 1], 0));
+    }
 }
