@@ -102,6 +102,9 @@ ROUNDED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
     "monthly quantile": lambda data: data.tas.groupby("time.month").quantile(0.9),
     "median": lambda data: data.tas.median(("lat", "lon")),
     "dense regridding": lambda data: xr.dot(data.tas.fillna(0), DENSE_WEIGHTS),
+    "correlation": lambda data: xr.corr(
+        data.tas.astype("f8"), data.tas.shift(time=1).astype("f8"), "time"
+    ),
     "polyfit": lambda data: data.tas.fillna(288).polyfit("lon", 1).polyfit_coefficients,
 }
 REFUSED_OPERATIONS: dict[str, Callable[[Any], Any]] = {

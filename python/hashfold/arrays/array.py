@@ -155,6 +155,9 @@ class LazyArray(NDArrayOperatorsMixin):
     def copy(self) -> Self:
         return self
 
+    def conj(self) -> Self:
+        return self
+
     def __deepcopy__(self, _memo: Any) -> Self:
         return self
 
