@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a part of the harness")]
 
 pub mod browser;
+pub mod disk;
 pub mod graph;
 pub mod oracle;
 
@@ -315,6 +316,10 @@ impl Cluster {
 
     pub fn pause_node(&self, index: usize) {
         self.signal_node(index, Signal::SIGSTOP);
+    }
+
+    pub fn resume_node(&self, index: usize) {
+        self.signal_node(index, Signal::SIGCONT);
     }
 
     /// Sends SIGKILL to all of `indexes` at once, and waits until the processes are gone.

@@ -4,9 +4,10 @@ use crate::common::{Workspace, send_request, wait_for, wait_until};
 use crate::network::{API_PORT, Network, PEER_PORT};
 use hashfold_client::{ClientOptions, CredentialsDirectory};
 use hashfold_history::{AuditScope, Recorder, check_history};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{SigHandler, Signal, kill, signal};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::Value;
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -27,6 +28,8 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(node_count: usize, seed: u64) -> Self {
+        // SAFETY: ignoring a signal installs no handler. Nodes inherit it for `limit_file_size`.
+        unsafe { signal(Signal::SIGXFSZ, SigHandler::SigIgn) }.unwrap();
         let (workspace, network) = (Workspace::create(), Network::start(node_count));
         workspace.run_command(&["cluster", "create-credentials", "credentials"]).expect_status(0);
         let credentials = CredentialsDirectory(workspace.get_path("credentials"));
@@ -139,6 +142,16 @@ impl Fixture {
             let process = processes[*node].as_mut().expect("the node runs");
             assert_eq!(process.try_wait().unwrap(), None, "node {node} ended");
             kill(Pid::from_raw(process.id() as i32), signal).unwrap();
+        }
+    }
+
+    /// Makes writes beyond `limit_bytes` of any file fail, much as a full disk does.
+    pub fn limit_file_size(&self, nodes: &[usize], limit_bytes: Option<u64>) {
+        self.log_action(&format!("file size limit {limit_bytes:?} on {nodes:?}"));
+        for node in nodes {
+            let pid = self.processes.lock()[*node].as_ref().map(rustix::process::Pid::from_child);
+            let limit = Rlimit { current: limit_bytes, maximum: None };
+            prlimit(Some(pid.expect("the node runs")), Resource::Fsize, limit).unwrap();
         }
     }
 

@@ -6,11 +6,10 @@
 
 #[path = "../common/mod.rs"]
 mod common;
-mod disk;
 mod fixture;
 mod network;
 
-use common::wait_until;
+use common::{disk, wait_until};
 use fixture::{Fixture, RETRY_TIMEOUT};
 use hashfold_history::{AuditScope, FaultClass, GraphSpecification, JobState, Milestone, Workload};
 use nix::sys::signal::Signal;
@@ -181,6 +180,23 @@ fn promises_hold_with_flipped_and_truncated_bytes_on_disk() {
         fixture.kill_nodes(nodes);
         directories.iter().for_each(|directory| disk::truncate_files(directory, get_seed()));
         fixture.restart_nodes();
+    });
+}
+
+#[test]
+fn promises_hold_while_disks_refuse_writes() {
+    check_scenario(5, |fixture| {
+        let nodes = find_coordinator_and_leader(fixture);
+        fixture.limit_file_size(&nodes, Some(0));
+        sleep(FAULT_DURATION);
+        wait_for_progress(fixture);
+        fixture.limit_file_size(&nodes, None);
+        fixture.restart_nodes();
+        wait_for_progress(fixture);
+        // What the two nodes acknowledged must be on their disks.
+        fixture.kill_nodes(&[0, 1, 2, 3, 4]);
+        let started_nodes = nodes.iter().copied().chain(fixture.list_other_nodes(&nodes));
+        started_nodes.take(3).for_each(|node| fixture.start_node(node, &[]));
     });
 }
 
