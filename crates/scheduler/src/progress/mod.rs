@@ -80,6 +80,8 @@ struct StepState {
     is_lost: bool,
     is_persisted: bool,
     is_charged: bool,
+    /// A published step demands it, so executing it is a free recomputation, even without a record.
+    is_paid: bool,
     is_shipped: bool,
     /// The step's producers may not know its worker, so the coordinator forwards their values.
     needs_forwarding: bool,

@@ -37,6 +37,7 @@ impl Progress {
 
     /// Uses an outcome that was returned to the tenant before. Call it before `apply_record`.
     pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
+        self.mark_paid(step);
         self.steps[step as usize].is_published = true;
         self.set_outcome(step, outcome, NodeList::new());
         self.settle_step(step, false);
@@ -70,6 +71,15 @@ impl Progress {
         }
     }
 
+    fn mark_paid(&mut self, step: StepIndex) {
+        let mut stack = vec![step];
+        while let Some(step) = stack.pop() {
+            if !std::mem::replace(&mut self.steps[step as usize].is_paid, true) {
+                stack.extend(self.graph.iterate_demands(step));
+            }
+        }
+    }
+
     /// Notes that the tenant can already find the step by its hash.
     pub fn apply_known_origin(&mut self, step: StepIndex) {
         self.steps[step as usize].has_origin = true;
@@ -78,7 +88,7 @@ impl Progress {
     /// Counts an execution that an earlier coordinator of the job recorded. While the value of a
     /// demand is unknown, the computation hash stands for the resolved key.
     fn restore_charge(&mut self, step: StepIndex, record: &StepRecord) {
-        if self.steps[step as usize].is_charged {
+        if self.steps[step as usize].is_charged || self.steps[step as usize].is_paid {
             return;
         }
         // Under any other key, a step with the same resolved key would be charged again.
@@ -148,11 +158,11 @@ impl Progress {
         if finished.duration_us > 0 {
             self.record_duration(step, node, finished.duration_us);
         }
-        for charge in &finished.charges {
-            self.ledger.add_charge(*charge);
-        }
         let state = &mut self.steps[step as usize];
-        state.is_charged |= !finished.charges.is_empty();
+        if !state.is_paid {
+            finished.charges.iter().for_each(|charge| self.ledger.add_charge(*charge));
+            state.is_charged |= !finished.charges.is_empty();
+        }
         let is_assignee = state.worker == Some(node);
         if state.check.is_some() && is_assignee {
             self.unassign_step(step, Some(node));
