@@ -4,13 +4,15 @@
 //! cut link holds its bytes until it heals, as TCP does while packets are lost.
 
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, tcp};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 pub const PEER_PORT: u16 = 7400;
 pub const API_PORT: u16 = 7401;
@@ -23,42 +25,93 @@ pub struct Network {
     /// The second and third byte of every address, which keep concurrent tests apart.
     subnet: [u8; 2],
     cut_links: watch::Sender<Links>,
-    /// By node index.
-    pids: Arc<Mutex<Vec<u32>>>,
+    owners: Arc<Mutex<SocketOwners>>,
 }
 
-/// The index of the process in `pids` that owns the socket from `source` to `target`.
-fn find_owner(source: SocketAddr, target: SocketAddr, pids: &[u32]) -> Option<usize> {
-    let format_address = |address| match address {
-        SocketAddr::V4(address) => {
-            format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
+/// Finds the node at the other end of a connection to a proxy.
+struct SocketOwners {
+    /// By node index.
+    pids: Vec<u32>,
+    /// Node indexes, by local and remote address as /proc/net/tcp formats them.
+    nodes: BTreeMap<String, usize>,
+}
+
+fn format_address(address: SocketAddr) -> String {
+    let SocketAddr::V4(address) = address else { unreachable!("the proxies listen on IPv4") };
+    format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
+}
+
+impl SocketOwners {
+    /// It is slow, so one call serves all connections.
+    fn read_sockets(&mut self) {
+        let mut nodes_by_target = BTreeMap::new();
+        for (node, pid) in self.pids.iter().enumerate() {
+            let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+            let targets = files.filter_map(|file| fs::read_link(file.path()).ok());
+            nodes_by_target.extend(targets.map(|target| (target.into_os_string(), node)));
         }
-        SocketAddr::V6(_) => unreachable!("the proxies listen on IPv4"),
-    };
-    let addresses = format!("{} {}", format_address(source), format_address(target));
-    let table = std::fs::read_to_string("/proc/net/tcp").ok()?;
-    let inode = table.lines().find(|line| line.contains(&addresses))?.split_whitespace().nth(9)?;
-    let socket = std::path::PathBuf::from(format!("socket:[{inode}]"));
-    pids.iter().position(|pid| {
-        let mut files =
-            std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.any(|file| std::fs::read_link(file.path()).is_ok_and(|target| target == socket))
-    })
+        for line in fs::read_to_string("/proc/net/tcp").unwrap().lines() {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            if let Some(node) = nodes_by_target.get(OsStr::new(&format!("socket:[{}]", fields[9])))
+            {
+                self.nodes.insert(fields[1..3].join(" "), *node);
+            }
+        }
+    }
+
+    /// `None` if the socket is closed.
+    fn take_owner(&mut self, addresses: &str) -> Option<usize> {
+        // A read of the table can miss a line while the table changes.
+        for _ in 0..2 {
+            if !self.nodes.contains_key(addresses) {
+                self.read_sockets();
+            }
+        }
+        self.nodes.remove(addresses)
+    }
+}
+
+/// A connection from a node to the proxy of node `target`.
+struct PeerConnection {
+    addresses: String,
+    target: usize,
+    source: OnceCell<Option<usize>>,
+    owners: Arc<Mutex<SocketOwners>>,
+    cut_links: watch::Receiver<Links>,
+}
+
+impl PeerConnection {
+    /// Returns `None` if the connection has ended.
+    async fn wait_until_open(&self, is_inbound: bool) -> Option<()> {
+        if self.cut_links.borrow().is_empty() {
+            return Some(());
+        }
+        let find_source = || async {
+            let (owners, addresses) = (self.owners.clone(), self.addresses.clone());
+            tokio::task::spawn_blocking(move || owners.lock().take_owner(&addresses)).await.ok()?
+        };
+        let source = (*self.source.get_or_init(find_source).await)?;
+        let link = if is_inbound { (source, self.target) } else { (self.target, source) };
+        self.cut_links.clone().wait_for(|links| !links.contains(&link)).await.ok().map(drop)
+    }
 }
 
 async fn forward_bytes(
     mut reader: tcp::ReadHalf<'_>,
     mut writer: tcp::WriteHalf<'_>,
-    link: Option<(usize, usize)>,
-    mut cut_links: watch::Receiver<Links>,
-) {
+    peer: Option<&PeerConnection>,
+    is_inbound: bool,
+) -> Option<()> {
     let mut buffer = vec![0; 64 << 10];
     loop {
         let length = reader.read(&mut buffer).await.unwrap_or(0);
-        let _ = cut_links.wait_for(|links| link.is_none_or(|link| !links.contains(&link))).await;
-        if length == 0 || writer.write_all(&buffer[..length]).await.is_err() {
-            return;
+        if let Some(peer) = peer {
+            peer.wait_until_open(is_inbound).await?;
         }
+        if length == 0 {
+            return None;
+        }
+        writer.write_all(&buffer[..length]).await.ok()?;
     }
 }
 
@@ -70,7 +123,10 @@ impl Network {
             runtime: runtime.unwrap(),
             subnet: [rand::random_range(1..255), rand::random()],
             cut_links: watch::Sender::default(),
-            pids: Arc::new(Mutex::new(vec![0; node_count])),
+            owners: Arc::new(Mutex::new(SocketOwners {
+                pids: vec![0; node_count],
+                nodes: BTreeMap::new(),
+            })),
         };
         for node in 0..node_count {
             network.start_proxy(node, PEER_PORT);
@@ -88,7 +144,7 @@ impl Network {
     }
 
     pub fn set_pid(&self, node: usize, pid: u32) {
-        self.pids.lock()[node] = pid;
+        self.owners.lock().pids[node] = pid;
     }
 
     /// Holds the bytes from `sources` to `targets`. Clients still reach every node.
@@ -105,28 +161,27 @@ impl Network {
         let address = SocketAddr::from((self.get_advertised_address(node), port));
         let listener = self.runtime.block_on(TcpListener::bind(address)).unwrap();
         let upstream = (self.get_listen_address(node), port);
-        let (cut_links, pids) = (self.cut_links.subscribe(), self.pids.clone());
+        let (cut_links, owners) = (self.cut_links.subscribe(), self.owners.clone());
         self.runtime.spawn(async move {
             loop {
                 let Ok((mut client, source)) = listener.accept().await else {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                     continue;
                 };
-                let (cut_links, pids) = (cut_links.clone(), pids.lock().clone());
+                let peer = (port == PEER_PORT).then(|| PeerConnection {
+                    addresses: [source, address].map(format_address).join(" "),
+                    target: node,
+                    source: OnceCell::new(),
+                    owners: owners.clone(),
+                    cut_links: cut_links.clone(),
+                });
                 tokio::spawn(async move {
                     let mut server = TcpStream::connect(upstream).await.ok()?;
-                    let mut peer = None;
-                    if port == PEER_PORT {
-                        // A read of the socket table can miss a line while the table changes.
-                        let find = move || (0..3).find_map(|_| find_owner(source, address, &pids));
-                        peer = Some(tokio::task::spawn_blocking(find).await.ok()??);
-                    }
                     client.set_nodelay(true).and(server.set_nodelay(true)).ok()?;
                     let (client, server) = (client.split(), server.split());
-                    let (inbound, outbound) = peer.map(|peer| ((peer, node), (node, peer))).unzip();
                     tokio::select! {
-                        () = forward_bytes(client.0, server.1, inbound, cut_links.clone()) => None,
-                        () = forward_bytes(server.0, client.1, outbound, cut_links) => Some(()),
+                        end = forward_bytes(client.0, server.1, peer.as_ref(), true) => end,
+                        end = forward_bytes(server.0, client.1, peer.as_ref(), false) => end,
                     }
                 });
             }
