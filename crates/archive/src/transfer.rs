@@ -19,6 +19,7 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Up to this size, relaying a fragment costs less than a connection to its holder.
 const MAX_RELAYED_BYTES: usize = 2048;
 const ATTEMPT_COUNT: usize = 3;
+const MAX_REENCODED_BYTES: usize = 256 << 20;
 /// Requests in flight beyond the number of missing fragments, so one slow node delays nothing.
 const SPARE_REQUEST_COUNT: usize = 1;
 
@@ -109,9 +110,13 @@ impl State {
         pieces: Vec<Piece>,
     ) -> Result<(Hash, PackStatus)> {
         let pieces = Arc::new(pieces);
+        let payload_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
         let mut targets = self.list_available_disks(requirement);
-        for _ in 0..ATTEMPT_COUNT {
+        for attempt in 0..ATTEMPT_COUNT {
             let Some(data_count) = requirement.choose_data_count(targets.len()) else { break };
+            if attempt > 0 && !is_affordable(payload_bytes, data_count, targets.len()) {
+                break;
+            }
             let renewed_at_ms = self.get_renewal_time_ms();
             let mut status = PackStatus { data_count, holders: targets, renewed_at_ms };
             let (pieces, planned_status) = (pieces.clone(), status.clone());
@@ -223,6 +228,12 @@ impl State {
     }
 }
 
+/// A pack is sized for the nodes that were available. If barely a majority of them acknowledged it,
+/// encoding it for those would take up to a full copy each, so the caller must make smaller packs.
+fn is_affordable(payload_bytes: usize, data_count: usize, fragment_count: usize) -> bool {
+    payload_bytes / data_count * fragment_count <= MAX_REENCODED_BYTES
+}
+
 /// Returns the pack's name, and one fragment for each of `status.holders`.
 fn encode_pack(pieces: &[Piece], status: &PackStatus) -> Option<(Hash, Vec<Object>)> {
     let payload = encode_pieces(pieces);
@@ -235,4 +246,16 @@ fn encode_pack(pieces: &[Piece], status: &PackStatus) -> Option<(Hash, Vec<Objec
         payload_length: payload.len(),
     };
     Some((pack, layout.encode_fragments(payload)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packer::BATCH_BYTES;
+
+    #[test]
+    fn a_full_pack_is_not_encoded_again_for_a_bare_majority_of_1000_nodes() {
+        assert!(is_affordable(BATCH_BYTES as usize, 270, 800));
+        assert!(!is_affordable(BATCH_BYTES as usize, 5, 505));
+    }
 }
