@@ -74,3 +74,21 @@ async fn cancelled_job_ends_without_outputs() {
     let report = cluster.wait_for_report(job).await;
     assert_eq!((report.status.state, report.outputs.len()), (JobState::Cancelled, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_job_is_free_after_every_replica_of_some_records_is_lost() {
+    let mut cluster = Cluster::start(7).await;
+    let mut lines = create_reduction(256, |index| format!("sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    let (graph, options) =
+        (parse_graph(&lines), JobOptions { execute_twice: true, ..JobOptions::default() });
+    let job = cluster.submit_graph(&graph, options.clone()).await;
+    cluster.get_gateway().wait_until_accepted(TENANT, job).await.unwrap();
+    assert!(cluster.wait_for_report(job).await.status.totals.price > 0);
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let job = cluster.submit_graph(&graph, options).await;
+    let report = cluster.wait_for_report(job).await;
+    cluster.assert_answers(&lines, &report);
+    assert_eq!((report.status.totals.price, report.usage.len()), (0, 0));
+}
