@@ -50,21 +50,11 @@ impl State {
         self.get_clock_ms().max(self.control.get_pack_horizon_ms())
     }
 
-    /// Holds the state weakly, since it owns the transport that owns the handler.
     pub fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
         self: &Arc<Self>,
         handler: fn(Arc<Self>, R) -> F,
     ) {
-        let state = Arc::downgrade(self);
-        self.transport.register(move |_, request| {
-            let reply = state.upgrade().map(|state| handler(state, request));
-            async move {
-                match reply {
-                    Some(reply) => reply.await,
-                    None => std::future::pending().await,
-                }
-            }
-        });
+        self.transport.register_weakly(self, move |state, _, request| handler(state, request));
     }
 }
 

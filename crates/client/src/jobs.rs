@@ -3,7 +3,7 @@
 use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
 use crate::api::{
     Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobReport, JobState, JobStatus,
-    JobUsage, Timeline,
+    JobUsage, Milestone, Timeline,
 };
 use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
 use crate::{Client, Progress, Result};
@@ -15,12 +15,6 @@ use std::time::Duration;
 /// A new job's ID. The client chooses it, so that a retried submission is one job.
 fn create_job_id() -> JobId {
     JobId(rand::random())
-}
-
-#[derive(Clone, Copy)]
-enum Milestone {
-    Accepted,
-    Finished,
 }
 
 impl Milestone {

@@ -143,20 +143,12 @@ impl Node {
         }
     }
 
-    /// Holds the node weakly, since the node owns the transport that owns the handler.
     fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
         &self,
         handler: fn(Node, NodeIndex, R) -> F,
     ) {
-        let services = Arc::downgrade(&self.0);
-        self.transport.register(move |from, request: R| {
-            let reply = services.upgrade().map(|services| handler(Node(services), from, request));
-            async move {
-                match reply {
-                    Some(reply) => reply.await,
-                    None => std::future::pending().await,
-                }
-            }
+        self.transport.register_weakly(&self.0, move |services, from, request| {
+            handler(Node(services), from, request)
         });
     }
 }

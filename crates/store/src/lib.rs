@@ -17,6 +17,6 @@ pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};
 pub use objects::{
     BlobWriter, CHUNK_BYTES, ChunkHashes, ObjectStore, ObjectStoreOptions, PinGuard, Replica,
-    Retention, StoreUsage,
+    Retention, StoreUsage, is_large_blob,
 };
 pub use table::{Table, TableOptions, Update};

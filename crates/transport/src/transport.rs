@@ -92,6 +92,29 @@ impl Transport {
         self.core.handlers.insert(handler);
     }
 
+    /// Like [`Self::register`], for a `state` that owns this transport and so must be held weakly.
+    /// Once it is dropped, calls get no reply.
+    pub fn register_weakly<S, R, F>(
+        &self,
+        state: &Arc<S>,
+        handler: impl Fn(Arc<S>, NodeIndex, R) -> F + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Rpc,
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let state = Arc::downgrade(state);
+        self.register(move |from, request| {
+            let reply = state.upgrade().map(|state| handler(state, from, request));
+            async move {
+                match reply {
+                    Some(reply) => reply.await,
+                    None => std::future::pending().await,
+                }
+            }
+        });
+    }
+
     /// The failure detector: false after a refusal, reset or silence, until `node` answers a probe.
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
         self.core.is_reachable(node)

@@ -31,7 +31,8 @@ pub enum GraphFileError {
 }
 
 /// Which steps a job returns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Retention {
     /// The steps marked `output`, or else those that nothing consumes.
     #[default]

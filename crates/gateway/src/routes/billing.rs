@@ -1,6 +1,6 @@
 //! Estimates before a job, and the bill after it.
 
-use super::jobs::{PageParameters, RetainedSteps, convert_status};
+use super::jobs::{PageParameters, convert_status};
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Query};
@@ -8,6 +8,7 @@ use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
 use futures::StreamExt;
 use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage, StepEstimate};
+use hashfold_client::graph_file::Retention;
 use hashfold_control::JobEntry;
 use hashfold_model::{Graph, GraphError};
 use hashfold_node as node;
@@ -26,7 +27,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
 #[into_params(parameter_in = Query)]
 struct EstimateParameters {
     #[param(inline)]
-    retain: Option<RetainedSteps>,
+    retain: Option<Retention>,
 }
 
 /// Find which steps of a graph are answered, and estimate the price of the rest

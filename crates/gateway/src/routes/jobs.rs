@@ -7,7 +7,9 @@ use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
 use bytes::Bytes;
-use hashfold_client::api::{AnswerRecord, JobReport, JobReportRecord, JobState, JobStatus};
+use hashfold_client::api::{
+    AnswerRecord, JobReport, JobReportRecord, JobState, JobStatus, Milestone,
+};
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
 use hashfold_control::{JobEntry, JobTotals};
 use hashfold_model::{JobId, TenantId};
@@ -15,7 +17,7 @@ use hashfold_node::{self as node, JobError, JobOptions};
 use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::timeout;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
@@ -58,22 +60,6 @@ pub fn convert_status(status: node::JobStatus) -> JobStatus {
 
 pub fn convert_error(job: JobId) -> impl Fn(JobError) -> ApiError {
     move |error| ApiError::from_job_error(error, format_args!("job {job}"))
-}
-
-/// What a request waits for.
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum Milestone {
-    Accepted,
-    Finished,
-}
-
-/// The steps that a JSON Lines graph returns.
-#[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum RetainedSteps {
-    Outputs,
-    All,
 }
 
 /// A graph that a client sent.
@@ -130,7 +116,7 @@ impl GatewayState {
         &self,
         body: Body,
         formats: Formats,
-        retain: Option<RetainedSteps>,
+        retain: Option<Retention>,
     ) -> Result<Submission> {
         if formats.is_request_binary {
             let (description, _reservation) =
@@ -138,10 +124,7 @@ impl GatewayState {
             return Ok(Submission { description, graph_file: None, _reservation });
         }
         let (bytes, _reservation) = self.read_body(body, self.options.max_graph_file_bytes).await?;
-        let retention = match retain {
-            Some(RetainedSteps::All) => Retention::All,
-            Some(RetainedSteps::Outputs) | None => Retention::Outputs,
-        };
+        let retention = retain.unwrap_or_default();
         let encode_graph = move |file: GraphFile<'_>| match file.step_count() {
             0 => {
                 Err(GraphFileError::File(r#"the graph has no "procedure" or "select" line"#.into()))
@@ -201,7 +184,7 @@ struct SubmissionParameters {
     /// When to respond with the current state instead. The default is 60000.
     timeout_ms: Option<u64>,
     #[param(inline)]
-    retain: Option<RetainedSteps>,
+    retain: Option<Retention>,
     /// Executes every step on two nodes before anything is returned.
     execute_twice: Option<bool>,
     /// The price in credits at which the job stops.

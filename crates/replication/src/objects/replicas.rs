@@ -5,9 +5,10 @@ use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas};
 use crate::placement::SegmentCache;
 use crate::quorum::{Acknowledgements, QuorumWrite, split_by_size};
 use crate::state::{State, log_storage_error};
-use crate::transfer::{estimate_length, is_large_blob};
+use crate::transfer::estimate_length;
 use futures::{StreamExt, stream};
 use hashfold_model::{Handle, Hash, Location, Map, NodeIndex, NodeList, Object, Position, Set};
+use hashfold_store::is_large_blob;
 use smallvec::smallvec;
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
-use super::{Download, Progress, TransferMeter, is_large_blob};
+use super::{Download, Progress, TransferMeter};
 use crate::Missing;
 use crate::messages::{FindObjects, ReadMode};
 use crate::objects::ObjectRecord;
@@ -8,6 +8,7 @@ use crate::records::PackedKeys;
 use crate::state::{State, log_storage_error};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Handle, Hash, Kind, Location, NodeIndex, NodeList, REPLICA_COUNT};
+use hashfold_store::is_large_blob;
 use hashfold_transport::watch;
 use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 

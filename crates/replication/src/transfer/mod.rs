@@ -16,7 +16,7 @@ pub use server::register_handlers;
 
 use crate::messages::ReadMode;
 use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex};
-use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes};
+use hashfold_store::{BlobWriter, ChunkHashes};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -42,11 +42,6 @@ impl TransferMeter {
     pub(crate) fn add_bytes(&self, byte_count: usize) {
         self.0.fetch_add(byte_count as u64, Relaxed);
     }
-}
-
-/// A large blob moves in chunks. Any other object moves whole.
-pub fn is_large_blob(handle: &Handle) -> bool {
-    handle.kind == Kind::Blob && handle.size > CHUNK_BYTES
 }
 
 pub fn estimate_length(handle: &Handle) -> u64 {

@@ -3,9 +3,9 @@
 //! A read moves only the chunks that cover it. Once a reader continues where its last read ended,
 //! the following chunks are requested ahead of it, so that a sequential reader fills the link.
 
+use super::TransferMeter;
 use super::blob::Opening;
 use super::fetch::SearchStage;
-use super::{TransferMeter, is_large_blob};
 use crate::Missing;
 use crate::messages::ReadMode;
 use crate::state::{State, log_storage_error};
@@ -13,7 +13,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 use hashfold_model::{Handle, Hash, Location, NodeIndex, NodeList};
-use hashfold_store::{CHUNK_BYTES, ChunkHashes};
+use hashfold_store::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 const MAX_READ_AHEAD_CHUNK_COUNT: u64 = 8;

@@ -1,11 +1,12 @@
 //! Serves objects and chunks to other nodes, also while they are still arriving here.
 
-use super::{Progress, estimate_length, is_large_blob};
+use super::{Progress, estimate_length};
 use crate::messages::{Content, FindObjects, ReadChunk, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::select_all;
 use hashfold_model::{Hash, Kind, NodeIndex};
+use hashfold_store::is_large_blob;
 use hashfold_transport::watch;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;

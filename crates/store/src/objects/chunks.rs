@@ -18,7 +18,7 @@ pub(super) fn count_chunks(size: u64) -> u64 {
     size.div_ceil(CHUNK_BYTES).max(1)
 }
 
-pub(super) fn is_large_blob(handle: &Handle) -> bool {
+pub fn is_large_blob(handle: &Handle) -> bool {
     handle.kind == Kind::Blob && handle.size > CHUNK_BYTES
 }
 

@@ -18,7 +18,7 @@ mod segments;
 mod write;
 
 pub use blob_writer::BlobWriter;
-pub use chunks::{CHUNK_BYTES, ChunkHashes};
+pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 
 use crate::background::{Shutdown, ShutdownGuard};
 use crate::{Disk, Result};
