@@ -28,7 +28,6 @@ pub struct Ledger {
     keys: Set<u64>,
     procedures: BTreeMap<u64, ProcedureTotals>,
     price: u64,
-    is_waived: bool,
     /// Kept only by a nested run, which passes its charges to the awaiting step.
     charges: Option<Vec<Charge>>,
 }
@@ -38,13 +37,8 @@ impl Ledger {
         Self { charges: keeps_charges.then(Vec::new), ..Self::default() }
     }
 
-    /// Ignores all later charges.
-    pub fn waive_charges(&mut self) {
-        self.is_waived = true;
-    }
-
     pub fn add_charge(&mut self, charge: Charge) {
-        if self.is_waived || !self.keys.insert(charge.key_prefix) {
+        if !self.keys.insert(charge.key_prefix) {
             return;
         }
         let price = charge.usage.compute_price();

@@ -204,7 +204,6 @@ impl Node {
                 progress.apply_publication(step, outcome);
             }
         }
-        progress.waive_charges_if_published();
         (0..)
             .zip(is_covered)
             .filter(|(_, is_covered)| *is_covered)

@@ -43,14 +43,6 @@ impl Progress {
         self.settle_step(step, false);
     }
 
-    /// Makes the run free if all its outputs were returned before. The records that prevent a
-    /// second charge for a step may be lost, but publications survive any minority.
-    pub fn waive_charges_if_published(&mut self) {
-        if self.outputs().iter().all(|step| self.is_published(*step)) {
-            self.ledger.waive_charges();
-        }
-    }
-
     /// The demanded selections of a path from a located object. `graph` is the run's graph.
     pub fn list_stored_selections<'a>(
         &self,
