@@ -52,7 +52,6 @@ and gateway for leaks between tenants and for unbounded memory. Every fix has a 
 - Compilation has no limit of time or memory, and concurrent steps' memory is not added up.
 - A started job counts toward `queued_step_count` by its labels, so unlabelled steps of a binary graph
   count only at submission.
-- `axum::serve` sets no timeout for request headers, so idle connections without a token hold descriptors.
 - `CLOCK_MONOTONIC` stops during a system suspend, so a lease can outlast it. `docs/guarantees.md` says so.
 - A pipe receives a large blob before the client's own check. Verifying each chunk would need the chunk
   hashes in the download protocol. `docs/cli.md` says so.

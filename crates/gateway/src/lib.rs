@@ -1,7 +1,7 @@
 //! A node's HTTP API. `docs/http-api.md` describes it, and `/v1/openapi.json` lists its routes.
 //!
 //! The gateway keeps no durable state, so any node answers any request. Every route that is not
-//! explicitly public passes through [`authentication::authenticate_request`], and every call into
+//! explicitly public passes through `authentication::authenticate_request`, and every call into
 //! the node names the caller's tenant.
 
 mod authentication;
