@@ -61,8 +61,8 @@ after an unrelated commit, and the bug returned in a third.
 
 About 29,000 seeds ran on earlier harnesses. On the final one, each batch of 5,000 used the newest build:
 
-| First seed | 100k | 105k | 110k | 115k | 120k | 125k | 130k | 135k |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Failed | 8 | 6 | 0 | 2 | 1 | 1 | 1 | 0 |
+| First seed | 100k | 105k | 110k | 115k | 120k | 125k | 130k | 135k | 140k | 145k | 150k |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Failed | 8 | 6 | 0 | 2 | 1 | 1 | 1 | 0 | 0 | 0 | 0 |
 
 The failures are in the table above, apart from one error of the checker.
