@@ -48,7 +48,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
         disable_huge_pages();
     }
     // Executions have their own threads. These move, hash and encrypt their data.
-    let worker_count = configuration.slot_count.max(2).min(get_core_count());
+    // With only one, a busy coordinator would keep the API from answering.
+    let worker_count = configuration.slot_count.min(get_core_count()).max(2);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count as usize)
         .thread_name("runtime")

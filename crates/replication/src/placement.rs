@@ -20,6 +20,9 @@ const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
 const MAX_PREVIOUS_VIEW_COUNT: usize = 3;
 /// How long writes avoid a node that was slow or could not store a batch.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
+/// If more nodes seem slow, this node is the slow one, and avoiding them all would make every choice
+/// of a substitute walk the whole ring.
+const MAX_AVOIDED_COUNT: usize = 32;
 /// The live nodes that a search asks: the holders, and the substitutes for six failures.
 const SEARCH_WIDTH: usize = 3 * REPLICA_COUNT;
 
@@ -44,6 +47,9 @@ impl PlacementHistory {
 
     pub fn avoid_node(&mut self, node: NodeIndex) {
         self.avoided_nodes.retain(|(avoided, _)| *avoided != node);
+        if self.avoided_nodes.len() == MAX_AVOIDED_COUNT {
+            self.avoided_nodes.remove(0);
+        }
         self.avoided_nodes.push((node, Instant::now() + AVOIDANCE_DURATION));
     }
 
@@ -136,7 +142,7 @@ impl Router {
 
     /// Makes this router pass over `node` while other nodes remain.
     pub fn avoid_node(&mut self, node: NodeIndex) {
-        if !self.avoided_nodes.contains(&node) {
+        if self.avoided_nodes.len() < MAX_AVOIDED_COUNT && !self.avoided_nodes.contains(&node) {
             self.avoided_nodes.push(node);
         }
     }

@@ -6,7 +6,7 @@
 use crate::placement::{Router, SegmentCache};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT};
+use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use std::{collections::BTreeMap, future::Future, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -18,6 +18,7 @@ const MAX_ATTEMPTS_PER_ITEM: usize = 24;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node is slow when it has not answered for this long after the others have.
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const MIN_HEDGED_NODE_COUNT: usize = 8;
 /// Sets timeouts and hedge delays in proportion to the bytes that a message moves.
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 
@@ -130,7 +131,13 @@ impl QuorumWrite {
             };
             let can_retry = acknowledged_at.unwrap_or(started_at).elapsed() < PROGRESS_TIMEOUT;
             let Some((id, rejected_offsets)) = reply else {
-                for message in messages.values_mut().filter(|message| !message.is_hedged) {
+                let awaited = messages.values().filter(|message| !message.is_hedged);
+                let slow_count = awaited.map(|message| message.node).collect::<Set<_>>().len();
+                // Hedging against many nodes would multiply the load of a writer that is itself slow.
+                let is_isolated = slow_count <= MIN_HEDGED_NODE_COUNT.max(windows.len() / 8);
+                for message in
+                    messages.values_mut().filter(|message| is_isolated && !message.is_hedged)
+                {
                     state.avoid_node(message.node);
                     self.finish_message(message, None, true);
                     message.is_hedged = true;

@@ -20,6 +20,8 @@ const SMALL_RUN_STEP_COUNT: usize = 4;
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 /// Computation records are written when this many have settled, or nothing else will.
 const RECORD_BATCH_SIZE: usize = 8192;
+/// With this many workers, the coordinator of a large run has no time to execute steps.
+const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 128;
 const RECORD_DELAY: Duration = Duration::from_millis(500);
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -60,6 +62,8 @@ pub(crate) struct RunDriver {
     records: Vec<(Hash, StepRecord)>,
     last_record_write: Instant,
     record_write_count: u32,
+    /// An assignment has failed since the last tick, so values may be lost.
+    has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
     pub(super) pins: Map<Hash, PinGuard>,
     pub(super) is_locating: bool,
@@ -89,6 +93,7 @@ impl RunDriver {
             records: Vec::new(),
             last_record_write: now,
             record_write_count: 0,
+            has_failed_call: false,
             pins: Map::default(),
             is_locating: false,
             location_attempt_count: 0,
@@ -128,7 +133,7 @@ impl RunDriver {
                 }
                 continue;
             }
-            let receiving = self.receiver.recv_many(&mut events, 64);
+            let receiving = self.receiver.recv_many(&mut events, usize::MAX);
             tokio::time::timeout_at(self.next_tick, receiving).await.ok();
         }
     }
@@ -176,9 +181,7 @@ impl RunDriver {
             }
             Event::AssignmentReply(node, status) => {
                 self.progress.handle_assignment_reply(node, status);
-                if status.is_none() {
-                    self.update_workers(true);
-                }
+                self.has_failed_call |= status.is_none();
             }
             Event::RecordsWritten => self.record_write_count -= 1,
             Event::Persisted(node, results) => self.handle_persistence(node, results),
@@ -193,14 +196,21 @@ impl RunDriver {
 
     fn update_workers(&mut self, is_loss_likely: bool) {
         let view = self.node.get_view();
-        let is_changed = self.progress.set_workers(self.node.list_workers(&view));
+        let mut workers = self.node.list_workers(&view);
+        if workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT
+            && self.progress.graph().step_count() >= 16 * workers.len()
+        {
+            workers.retain(|worker| worker.node != self.node.index);
+        }
+        let is_changed = self.progress.set_workers(workers);
         if is_changed || is_loss_likely {
             self.progress.discard_unreachable_values(|node| self.node.is_reachable(&view, node));
         }
     }
 
     fn tick(&mut self, now: Instant) {
-        self.update_workers(false);
+        let has_failed_call = std::mem::take(&mut self.has_failed_call);
+        self.update_workers(has_failed_call);
         self.apply_faults();
         self.progress.rebalance();
         self.progress.probe_workers();
@@ -218,7 +228,8 @@ impl RunDriver {
             + if is_small {
                 SMALL_NESTED_RUN_TICK
             } else {
-                interval + TICK_PER_WORKER * node_count
+                // Ticks take at most a quarter of the time, however long they are.
+                (interval + TICK_PER_WORKER * node_count).max(4 * now.elapsed())
             };
     }
 

@@ -13,6 +13,8 @@ const MINIMUM_GAIN_US: f64 = 4_000.0;
 /// less than its transfer is not worth moving.
 const LINK_BYTES_PER_US: f64 = 50.0;
 const MINIMUM_STRAGGLER_US: f64 = 400_000.0;
+/// Busy workers of a larger cluster report less often.
+const REPORT_LAG_US_PER_NODE: f64 = 2_000.0;
 /// A worker straggles when it finishes nothing for this many times its next step's prediction.
 const STRAGGLER_FACTOR: f64 = 3.0;
 /// A smaller shared input reaches every node about as soon as a move would.
@@ -91,8 +93,10 @@ impl Progress {
         let worker = &self.workers[&node];
         let status = worker.status.unwrap_or_default();
         let stalled_us = self.now.saturating_sub(worker.last_progress).as_micros() as f64;
+        let straggler_us =
+            MINIMUM_STRAGGLER_US + REPORT_LAG_US_PER_NODE * self.capacities.len() as f64;
         // Until a step has finished, a short stall is the start-up cost that every worker pays.
-        let is_unmeasured = self.costs.is_empty() && stalled_us >= MINIMUM_STRAGGLER_US;
+        let is_unmeasured = self.costs.is_empty() && stalled_us >= straggler_us;
         let predict = |step: &StepIndex| {
             (*step, if is_unmeasured { stalled_us } else { self.predict_step_us(*step) })
         };
@@ -110,7 +114,7 @@ impl Progress {
         backlog.is_straggler = self.context.depth == 0
             && status.suspended_count == 0
             && !self.costs.is_empty()
-            && stalled_us >= MINIMUM_STRAGGLER_US.max(STRAGGLER_FACTOR * first_step_us);
+            && stalled_us >= straggler_us.max(STRAGGLER_FACTOR * first_step_us);
         let total_us: f64 = backlog.steps.iter().map(|(_, step_us)| step_us).sum();
         let elapsed_us = stalled_us.min(first_step_us * backlog.slowdown);
         let parallelism = backlog.slot_count.min(backlog.steps.len().max(1) as f64);
