@@ -129,18 +129,3 @@ fn foreground_nodes_form_a_cluster_from_shared_settings_and_serve_tls() {
     let records = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     assert!(Vec::from_iter(records).iter().any(|record| record["message"] == "stopping"), "{log}");
 }
-
-#[cfg(feature = "fault-injection")]
-#[test]
-fn injected_corruption_is_a_determinism_fault() {
-    let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_FAULT", "corrupt-output=1")]);
-    let mut graph = GraphText::new();
-    graph.add_step("blob", "generate 1000000 1", &[]).set_key("output", true);
-    graph.add_step("tree", "split 3", &["toolbox"]).set_key("result", "directory");
-    graph.set_key("output", true).write_file(&cluster.workspace, "graph");
-    let output = cluster.run_command(&["run", "graph"]);
-    for name in ["blob", "tree"] {
-        let record = output.find_record(name);
-        cluster.run_command(&["verify", get_text(&record, "computation")]).expect_status(3);
-    }
-}

@@ -52,3 +52,17 @@ fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
     let output = cluster.run_with_token(&other_token, &["lookup", source]).expect_status(0);
     assert_eq!(output.get_last_record()["status"], "not_found");
 }
+
+#[test]
+fn injected_corruption_is_a_determinism_fault() {
+    let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_FAULT", "corrupt-output=1")]);
+    let mut graph = GraphText::new();
+    graph.add_step("blob", "generate 1000000 1", &[]).set_key("output", true);
+    graph.add_step("tree", "split 3", &["toolbox"]).set_key("result", "directory");
+    graph.set_key("output", true).write_file(&cluster.workspace, "graph");
+    let output = cluster.run_command(&["run", "graph"]);
+    for name in ["blob", "tree"] {
+        let record = output.find_record(name);
+        cluster.run_command(&["verify", get_text(&record, "computation")]).expect_status(3);
+    }
+}
