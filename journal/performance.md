@@ -3,6 +3,25 @@
 `docs/performance.md` has the hardware, the commands and the current figures. "Loaded" figures come
 from the same kind of machine at a load average of 40 to 80, and only their ratios mean anything.
 
+## The first version
+
+The tag `first-version` is `f60322ba63143a6568adcf79c407f3074855f960`. Medians of three runs that
+alternated with `1c4f733`, on 8 nodes with 2 slots:
+
+| case | `first-version` | `1c4f733` |
+| --- | --- | --- |
+| `statistics`, 200,000 steps of 1 KiB | 1.05 s | 0.96 s |
+| `audit`, 200,000 steps over 1 GB | 2.29 s | 2.02 s |
+| its unchanged graph | 0.24 s | 0.20 s |
+| its next night | 0.54 s | 0.59 s |
+| chain of 500 steps | 35 ms | 32 ms |
+| one-step job | 7.6 ms | 6.2 ms |
+
+These cases were near their targets from the start. The work below went to the two that were not. Their
+"before" figures are single runs of `16ee041`, shortly after the tag.
+
+The target for a one-step job came from Ray's 8 ms in an earlier measurement. Side by side, Ray took 3.2 ms.
+
 ## A wide reduce fetched one input at a time
 
 **Problem.** The sum of 2,000 inputs of 1 MiB took 4.2 s against a roofline of 0.14 s, and 0.76 s with
@@ -48,7 +67,7 @@ Three alternating runs each, on the idle machine, in the order of the rows.
 | thin LTO | 0.96, 0.94, 1.06 s | 2.11, 1.83, 1.86 s |
 | `MIMALLOC_PURGE_DELAY=10000` | 0.95, 0.92, 0.84 s | 2.27, 2.02, 1.78 s |
 
-Every system got faster from run to run, by more than the variants differ. Thin LTO saved 7 to 12% of
+Every system got faster from run to run, by more than the variants differ. Thin LTO saved 10 to 13% of
 the CPU time at the median, and a clean build took 146 s instead of 137 s, but its median makespans are
 inside the default's range. The purge delay may gain a tenth on `statistics`, and makes an idle node
 keep freed memory ten times as long. Both deserve more runs.
