@@ -44,3 +44,25 @@ timeout of 25 s).
 | no pack | `protect_objects` returns `Coverage::Empty` | minority loss | 34: `Completion`, `Durability` |
 
 SIGKILL keeps the page cache, so only a power loss shows a missing sync.
+A build whose `RealDisk` skips `fdatasync` lost power on nine machines, and gave 733 violations of
+`Durability` and `Completion`: the nodes did not serve again.
+
+## Runs
+
+On one machine, all eight scenarios passed with seeds 4 to 10, and with seed 1 on the final code. They
+take 45 to 60 s together.
+
+On 16 one-core virtual machines, with an unoptimized build:
+
+| faults | requests | violations |
+| --- | --- | --- |
+| In 90 s: a power loss of the first node and two of all nodes, a partition of 5 and 11, two full disks, a pause, two destroyed nodes | 28,477 | 4 |
+| Five more nodes destroyed under load, 7 of 16 in all; audit of accepted jobs | 4,058 | 0 |
+
+**Open: the rest of finding 1.** All four violations were `not_found` or `unknown_objects` from the
+side of 11, for uploads that the side of 5 had acknowledged during the partition. The audit read them
+all afterwards. The writer passes over any number of unreachable nodes, but the reader counts silent
+ones only among the first nine, and ignores those marked down. A minority of three nodes or more is
+needed, which no local scenario has. Either fix has a cost that we have not measured: acknowledge an
+upload only after a read barrier, or answer `unavailable` for every unknown hash while three nodes are
+unreachable, which in a large cluster is often.
