@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::planner::PlanningState;
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{Location, NodeIndex, StepIndex};
+use hashfold_model::{Location, NodeIndex, Selector, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -217,8 +217,13 @@ impl Progress {
                 self.iterate_unshared_inputs(step).filter(|(p, _)| !p.holders.contains(&node));
             let transfer_us =
                 remote.map(|(_, bytes)| bytes as f64).sum::<f64>() / LINK_BYTES_PER_US;
-            let is_worthwhile = victim.is_straggler
-                || transfer_us <= (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0);
+            // A holder sends the whole chunks around a range, which costs it more than selecting.
+            let selector = self.graph.get_operation(step).get_selector();
+            let max_transfer_us = match selector {
+                Some(Selector::Range { .. }) => 0.0,
+                _ => (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0),
+            };
+            let is_worthwhile = victim.is_straggler || transfer_us <= max_transfer_us;
             (is_worthwhile && finish_us + transfer_us < limit_us).then_some((node, transfer_us))
         };
         if idle_nodes.is_empty() {
