@@ -66,3 +66,7 @@ About 29,000 seeds ran on earlier harnesses. On the final one, each batch of 5,0
 | Failed | 8 | 6 | 0 | 2 | 1 | 1 | 1 | 0 | 0 | 0 | 0 |
 
 The failures are in the table above, apart from one error of the checker.
+
+Seeds 200,000 to 223,999 then ran on one build, and one failed. A coordinator's disk hung in an idle
+cluster. No entry needed its sync, so it was never marked down, and its outputs never became durable.
+A job that runs for a minute now proposes an empty entry, which the hung node fails to sync.

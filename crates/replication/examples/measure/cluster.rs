@@ -68,7 +68,7 @@ pub fn start_nodes(
     let (mut listeners, mut members) = (Vec::new(), Vec::new());
     for index in 0..node_count {
         let host =
-            if uses_namespaces { format!("10.77.0.{}", index + 1) } else { "127.0.0.1".into() };
+            if uses_namespaces { format!("192.0.2.{}", index + 1) } else { "127.0.0.1".into() };
         let listener =
             run_in_namespace(index, uses_namespaces, || Ok(TcpListener::bind((host, 0))?))?;
         let address = listener.local_addr()?.to_string();

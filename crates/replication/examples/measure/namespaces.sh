@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs COMMAND with CLUSTER_SIZE network namespaces /run/netns/host-INDEX, at 10.77.0.(INDEX + 1).
+# Runs COMMAND with CLUSTER_SIZE network namespaces /run/netns/host-INDEX, at 192.0.2.(INDEX + 1).
 # Each link is capped at MBIT_PER_SECOND both ways, and that of SLOW_NODE at a tenth of it.
 # Everything is created inside private network and mount namespaces, and ends with COMMAND.
 set -euo pipefail
@@ -20,7 +20,7 @@ for ((index = 0; index < node_count; index++)); do
   [[ $index == "${SLOW_NODE:-}" ]] && link_rate=$((rate / 10))
   ip netns add "$node"
   ip link add name "$node" up master switch type veth peer name eth0 netns "$node"
-  ip -n "$node" address add "10.77.0.$((index + 1))/24" dev eth0
+  ip -n "$node" address add "192.0.2.$((index + 1))/24" dev eth0
   ip -n "$node" link set eth0 up
   ip -n "$node" link set lo up
   tc qdisc add dev "$node" root tbf rate "${link_rate}mbit" burst 256k latency 50ms
