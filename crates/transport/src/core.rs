@@ -141,6 +141,10 @@ impl Core {
         self.state.lock().liveness.is_reachable(node)
     }
 
+    pub fn get_grid_width(&self) -> Option<NodeIndex> {
+        self.state.lock().grid.get_width()
+    }
+
     pub fn get_silence_timeout(&self) -> Duration {
         Timeouts::for_cluster(self.state.lock().grid.get_node_count()).get_silence_timeout()
     }

@@ -31,6 +31,11 @@ impl Grid {
         self.members.len()
     }
 
+    /// The number of columns, or `None` in a cluster that needs no relays.
+    pub fn get_width(&self) -> Option<NodeIndex> {
+        (self.members.len() > MAX_NODE_COUNT_WITHOUT_RELAYS).then(|| self.max_index.isqrt() + 1)
+    }
+
     pub fn bypass_relays(&mut self, target: NodeIndex) {
         self.bypass_deadlines.insert(target, Instant::now() + BYPASS_DURATION);
     }
@@ -42,13 +47,12 @@ impl Grid {
         target: NodeIndex,
         is_reachable: impl Fn(NodeIndex) -> bool,
     ) -> Option<NodeIndex> {
-        if self.members.len() <= MAX_NODE_COUNT_WITHOUT_RELAYS
-            || !is_reachable(target)
+        let width = self.get_width()?;
+        if !is_reachable(target)
             || self.bypass_deadlines.get(&target).is_some_and(|end| Instant::now() < *end)
         {
             return None;
         }
-        let width = self.max_index.isqrt() + 1;
         let find_corner =
             |row: NodeIndex, column: NodeIndex| (row - row % width).saturating_add(column % width);
         let corners = [find_corner(origin, target), find_corner(target, origin)];

@@ -160,6 +160,17 @@ impl SimulatedNetwork {
         state.isolated_nodes.clear();
     }
 
+    /// The running nodes that `node` has connected to, or that have connected to it.
+    pub fn list_peers(&self, node: NodeIndex) -> BTreeSet<NodeIndex> {
+        let state = self.state.lock();
+        let Some(process) = state.processes.get(&node) else { return BTreeSet::new() };
+        let address = Address { node, process_id: process.id };
+        let servers = state.processes.iter().filter(|(_, peer)| peer.clients.contains(&address));
+        let clients = process.clients.iter().map(|client| client.node);
+        let clients = clients.filter(|client| state.processes.contains_key(client));
+        servers.map(|(server, _)| *server).chain(clients).collect()
+    }
+
     pub fn get_packet_count(&self) -> u64 {
         self.state.lock().event_count
     }

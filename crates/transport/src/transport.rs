@@ -120,6 +120,12 @@ impl Transport {
         self.core.is_reachable(node)
     }
 
+    /// In a large cluster, node `index` is in column `index % width` of a grid, and should contact
+    /// only its row and its column.
+    pub fn get_grid_width(&self) -> Option<NodeIndex> {
+        self.core.get_grid_width()
+    }
+
     /// Yields a node each time that it becomes unreachable.
     pub fn subscribe_disconnections(&self) -> broadcast::Receiver<NodeIndex> {
         self.core.disconnections.subscribe()
