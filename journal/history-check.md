@@ -59,10 +59,27 @@ On 16 one-core virtual machines, with an unoptimized build:
 | In 90 s: a power loss of the first node and two of all nodes, a partition of 5 and 11, two full disks, a pause, two destroyed nodes | 28,477 | 4 |
 | Five more nodes destroyed under load, 7 of 16 in all; audit of accepted jobs | 4,058 | 0 |
 
-**Open: the rest of finding 1.** All four violations were `not_found` or `unknown_objects` from the
-side of 11, for uploads that the side of 5 had acknowledged during the partition. The audit read them
-all afterwards. The writer passes over any number of unreachable nodes, but the reader counts silent
-ones only among the first nine, and ignores those marked down. A minority of three nodes or more is
-needed, which no local scenario has. Either fix has a cost that we have not measured: acknowledge an
-upload only after a read barrier, or answer `unavailable` for every unknown hash while three nodes are
-unreachable, which in a large cluster is often.
+## False absences
+
+All four violations on 16 machines were `not_found` or `unknown_objects` from the side of 11, for
+uploads that the side of 5 had acknowledged during the partition. The writer passed over any number of
+unreachable nodes, but the reader counted silent ones only among the first nine, and ignored those
+marked down. It needs a minority of three nodes, which no local scenario had.
+
+CI then failed once with the same reply in the scenario with old data directories, which had passed
+eight times. A rolled-back node took its own old view for current and answered "no record", while the
+third holder was still marked down.
+
+The first fix of finding 1 had patched a case. The rule now follows from a count: an acknowledged record
+is on three of nine known nodes, so absence needs fewer than three of them in doubt.
+
+| option | verdict |
+| --- | --- |
+| Acknowledge an upload only after a read barrier | Unsound: the three substitutes can be cut off just after the barrier. |
+| `unavailable` while any three nodes are down | Sound, but nearly permanent at 1,000 nodes. |
+| Confine writes to the first 24 nodes, up or down | With 499 of 1,000 down, about one ring segment would be unwritable, against P4. |
+| Confine them to the first nine that the view calls up | Chosen. With 1% of the nodes down, about 1 unknown hash in 10,000 is `unavailable`. |
+
+The confinement first broke the restore after the loss of 49 of 99, which ran before the nodes were
+marked down. A failed write now waits up to 10 s for a new view. One unit test expected `not_found`
+with three of seven nodes down; it now expects `unavailable`.

@@ -315,7 +315,7 @@ impl Driver {
             expires_at: consensus.get_lease_expiry().filter(|_| shared.table.is_complete()),
             propagated_index: consensus.get_propagated_index(),
         };
-        shared.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
+        shared.publish_lease(lease);
         let progress = consensus.get_barrier_progress();
         shared.barrier.send_if_modified(|known| {
             let is_newer = progress.replicated_ticket > known.replicated_ticket

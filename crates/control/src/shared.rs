@@ -42,6 +42,8 @@ pub struct Shared {
     pub table: LocalTable,
     /// The default value until the node is a member. The table is never behind it.
     pub state: watch::Sender<State>,
+    /// Empty until the node's first lease. An old copy of its disk would otherwise act as a replica
+    /// of a membership that has moved on (I5).
     pub view: watch::Sender<Arc<ClusterView>>,
     pub faults: watch::Sender<Arc<Faults>>,
     /// Every fault in `faults` was committed before this time.
@@ -79,6 +81,22 @@ impl Shared {
         self.lease.borrow().is_valid()
     }
 
+    fn has_view(&self) -> bool {
+        !self.view.borrow().members().is_empty()
+    }
+
+    fn publish_view(&self) {
+        let view = self.state.borrow().membership.create_view();
+        self.view.send_replace(Arc::new(view));
+    }
+
+    pub fn publish_lease(&self, lease: LeaseStatus) {
+        if !self.has_view() && lease.is_valid() {
+            self.publish_view();
+        }
+        self.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
+    }
+
     pub fn publish_state(&self, state: &State) {
         // Faults go first, so a reader that sees the new state also sees its faults.
         if !Arc::ptr_eq(&self.faults.borrow(), &state.faults) {
@@ -89,8 +107,8 @@ impl Shared {
         }
         let previous = self.state.send_replace(state.clone());
         let has_new_members = previous.membership.version != state.membership.version;
-        if has_new_members {
-            self.view.send_replace(Arc::new(state.membership.create_view()));
+        if has_new_members && self.has_view() {
+            self.publish_view();
         }
         if has_new_members || !Arc::ptr_eq(&previous.unfinished_jobs, &state.unfinished_jobs) {
             self.jobs.send_replace(());

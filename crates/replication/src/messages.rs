@@ -20,7 +20,7 @@ macro_rules! declare_rpcs {
 
 declare_rpcs! {
     200: WriteRecords => PackedEntries,
-    201: ReadRecords => PackedEntries,
+    201: ReadRecords => FoundRecords,
     202: CompareRecords => Comparison,
     210: StoreReplicas => Vec<u32>,
     211: WriteUploadChunk => (),
@@ -42,11 +42,18 @@ pub struct WriteRecords {
     pub records: PackedEntries,
 }
 
-/// The reply lists the records that exist.
 #[derive(Serialize, Deserialize)]
 pub struct ReadRecords {
     pub table: TableId,
     pub keys: PackedKeys,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FoundRecords {
+    /// The records that exist.
+    pub entries: PackedEntries,
+    /// The replica lost data recently, so it may have acknowledged others.
+    pub is_incomplete: bool,
 }
 
 /// Compares the records whose keys are in `first_key..=last_key`.

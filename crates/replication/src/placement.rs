@@ -23,8 +23,8 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 /// If more nodes seem slow, this node is the slow one, and avoiding them all would make every choice
 /// of a substitute walk the whole ring.
 const MAX_AVOIDED_COUNT: usize = 32;
-/// The live nodes that a search asks: the holders, and the substitutes for six failures.
-const SEARCH_WIDTH: usize = 3 * REPLICA_COUNT;
+/// The nodes that a search asks: the holders, and the substitutes for six failures.
+pub const SEARCH_WIDTH: usize = 3 * REPLICA_COUNT;
 
 /// What this node remembers in addition to the current view.
 pub struct PlacementHistory {
@@ -74,6 +74,7 @@ impl PlacementHistory {
             previous_views: self.previous_views.iter().map(|(view, _)| view.clone()).collect(),
             avoided_nodes: self.avoided_nodes.iter().map(|(node, _)| *node).collect(),
             transport,
+            is_confined: false,
         }
     }
 }
@@ -83,48 +84,35 @@ pub struct Router {
     previous_views: SmallVec<[Arc<ClusterView>; MAX_PREVIOUS_VIEW_COUNT]>,
     avoided_nodes: NodeList,
     transport: Transport,
+    /// Writes use only the nodes that a search asks.
+    is_confined: bool,
 }
 
-/// The nodes to ask before a key is reported absent.
-#[derive(Clone)]
-pub struct Search {
-    pub holders: NodeList,
-    /// The live nodes that may have the record as substitutes or previous holders.
-    pub other_nodes: NodeList,
-    /// Sets that may hold the only replicas. Absence needs an answer from one node of each.
-    pub replica_sets: SmallVec<[NodeList; 2]>,
-    /// The first voters in the order, up or down. A writer may have used any three of them.
-    pub candidates: NodeList,
-}
-
-impl Search {
-    /// Whether a key that none of the answering nodes has was never acknowledged.
-    pub fn proves_absence(
-        &self,
-        view: &ClusterView,
-        has_failed: impl Fn(&NodeIndex) -> bool,
-    ) -> bool {
-        let has_answered = |node: &NodeIndex| {
-            (self.holders.contains(node) || self.other_nodes.contains(node)) && !has_failed(node)
-        };
-        let silent_nodes = || self.candidates.iter().filter(|node| !has_answered(node));
-        // This node may be the one that is cut off, while writers on the other side use substitutes.
-        // Nodes that the control log calls down may never return, so they alone block no answer.
-        let may_be_partitioned =
-            silent_nodes().count() >= REPLICA_COUNT && silent_nodes().any(|node| view.is_up(*node));
-        !may_be_partitioned
-            && !self.replica_sets.is_empty()
-            && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
-    }
-}
-
-fn is_voting(member: &Member) -> bool {
+pub fn is_voting(member: &Member) -> bool {
     member.role != MemberRole::Learner
 }
 
 impl Router {
     pub fn view(&self) -> &Arc<ClusterView> {
         &self.view
+    }
+
+    /// The current view, and then the recently replaced ones.
+    pub fn iterate_views(&self) -> impl Iterator<Item = &Arc<ClusterView>> {
+        std::iter::once(&self.view).chain(&self.previous_views)
+    }
+
+    /// Keeps writes within the first [`SEARCH_WIDTH`] nodes that the view calls up. A minority that
+    /// is cut off cannot change the view, so it acknowledges nothing that a search would overlook.
+    pub fn confine_writes(mut self) -> Self {
+        self.is_confined = self.view.members().len() > SEARCH_WIDTH;
+        self
+    }
+
+    /// The only nodes that a write to `position` may use, or `None` for all.
+    fn select_write_window(&self, position: Position) -> Option<NodeList> {
+        let select = || self.view.select_nodes(position, SEARCH_WIDTH, Member::can_hold_replicas);
+        self.is_confined.then(select).filter(|window| window.len() == SEARCH_WIDTH)
     }
 
     pub fn is_development_cluster(&self) -> bool {
@@ -155,7 +143,15 @@ impl Router {
 
     /// The first nodes in the order that are expected to acknowledge promptly. May be fewer than 3.
     pub fn select_write_targets(&self, position: Position) -> NodeList {
-        self.view.select_nodes(position, REPLICA_COUNT, |member| self.is_preferred(member))
+        let mut targets =
+            self.view.select_nodes(position, REPLICA_COUNT, |member| self.is_preferred(member));
+        if self.is_confined
+            && targets != self.view.select_holders(position)
+            && let Some(window) = self.select_write_window(position)
+        {
+            targets.retain(|node| window.contains(node));
+        }
+        targets
     }
 
     /// Adds a previous holder where no target was one, so that a write meets the earlier record.
@@ -174,6 +170,11 @@ impl Router {
         position: Position,
         tried_nodes: &[NodeIndex],
     ) -> Option<NodeIndex> {
+        if let Some(window) = self.select_write_window(position) {
+            let untried = window.into_iter().filter(|node| !tried_nodes.contains(node));
+            return untried
+                .min_by_key(|node| (!self.is_live(*node), self.avoided_nodes.contains(node)));
+        }
         let select = |predicate: &dyn Fn(&Member) -> bool| {
             // Selecting past the tried nodes keeps their failure domains out of the choice.
             let nodes = self.view.select_nodes(position, tried_nodes.len() + 1, predicate);
@@ -200,8 +201,7 @@ impl Router {
         if nodes.iter().any(|node| !self.avoided_nodes.contains(node)) {
             nodes.retain(|node| !self.avoided_nodes.contains(node));
         }
-        let holder_sets = std::iter::once(&self.view).chain(&self.previous_views);
-        for holders in holder_sets.map(|view| view.select_holders(position)) {
+        for holders in self.iterate_views().map(|view| view.select_holders(position)) {
             if nodes.iter().any(|node| holders.contains(node)) {
                 nodes.retain(|node| holders.contains(node));
             }
@@ -211,34 +211,6 @@ impl Router {
             return Some(local);
         }
         nodes.get(local as usize % nodes.len().max(1)).copied()
-    }
-
-    pub fn plan_search(&self, position: Position) -> Search {
-        let is_reachable = |node| self.transport.is_reachable(node);
-        let mut nodes = self.view.select_nodes(position, SEARCH_WIDTH, |member| {
-            is_voting(member) && member.is_up && is_reachable(member.index)
-        });
-        let mut replica_sets: SmallVec<[NodeList; 2]> = SmallVec::new();
-        replica_sets.push(self.view.select_nodes(position, REPLICA_COUNT, |_| true));
-        for view in std::iter::once(&self.view).chain(&self.previous_views) {
-            let holders = view.select_holders(position);
-            if !replica_sets.contains(&holders) {
-                replica_sets.push(holders);
-            }
-        }
-        // Nodes that left the cluster handed over their records first.
-        replica_sets.retain(|set| set.iter().any(|node| self.view.find_member(*node).is_some()));
-        let candidates = self.view.select_nodes(position, SEARCH_WIDTH, is_voting);
-        for node in replica_sets.iter().flatten().chain(&candidates) {
-            // The failure detector may be stale, and a call to an unreachable node fails quickly.
-            if !nodes.contains(node) && self.view.is_up(*node) {
-                nodes.push(*node);
-            }
-        }
-        let mut holders = self.view.select_holders(position);
-        holders.retain(|node| nodes.contains(node));
-        nodes.retain(|node| !holders.contains(node));
-        Search { holders, other_nodes: nodes, replica_sets, candidates }
     }
 }
 

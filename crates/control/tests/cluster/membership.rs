@@ -77,6 +77,24 @@ async fn rolled_back_disk_is_detected_even_after_every_node_restarts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rolled_back_disk_never_shows_its_old_view() {
+    let mut cluster = Cluster::start(5).await;
+    let node = cluster.list_followers()[0];
+    cluster.publish_range(node, 0..2).await;
+    let snapshot = cluster.disks[&node].take_snapshot();
+    for number in 2..7 {
+        cluster.publish_range(node, number..number + 1).await;
+    }
+    cluster.crash_node(node);
+    cluster.disks[&node].roll_back(&snapshot);
+    cluster.start_node(node).await;
+    while cluster.get_view(node).members().is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(cluster.get_view(node).find_member(node).unwrap().incarnation, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn wiped_node_does_not_complete_a_majority_that_lacks_an_entry() {
     let mut cluster = Cluster::start(3).await;
     cluster.crash_node(2);

@@ -1,15 +1,19 @@
 //! The record of a durable object.
 
 use super::Offer;
+use crate::placement::SEARCH_WIDTH;
 use crate::records::{Record, TableId};
 use crate::{Unavailable, state::State};
 use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
 /// Concurrent writers of different placements stop overriding each other after this many rounds.
 const MAX_WRITE_ROUND_COUNT: usize = 4;
+/// Covers an election and the detection of failures in a cluster of 3,000 nodes.
+const VIEW_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectRecord {
@@ -128,6 +132,25 @@ impl Record for ObjectRecord {
 }
 
 impl State {
+    /// The view confines where a record may go. After many nodes fail at once, some records have too
+    /// few live nodes until the control log marks the others down.
+    async fn write_records_across_views(
+        self: &Arc<Self>,
+        records: &[(Hash, ObjectRecord)],
+    ) -> Result<Vec<ObjectRecord>, Unavailable> {
+        let (mut views, deadline) = (self.view.clone(), Instant::now() + VIEW_CHANGE_TIMEOUT);
+        loop {
+            let is_confined = views.borrow_and_update().members().len() > SEARCH_WIDTH;
+            let result = self.write_records(records.to_vec()).await;
+            if result.is_ok()
+                || !is_confined
+                || !matches!(timeout_at(deadline, views.changed()).await, Ok(Ok(())))
+            {
+                return result;
+            }
+        }
+    }
+
     /// Makes the placements and grants of `records` current. A new record takes one round; one
     /// that an earlier placement or deletion overrides takes two.
     ///
@@ -144,7 +167,7 @@ impl State {
             if records.is_empty() {
                 break;
             }
-            let merged_records = self.write_records(records.clone()).await?;
+            let merged_records = self.write_records_across_views(&records).await?;
             let written = take(&mut records).into_iter().zip(take(&mut offsets));
             for (((hash, mut record), offset), merged) in written.zip(merged_records) {
                 if record.override_merged(&merged) {

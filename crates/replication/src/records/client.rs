@@ -1,13 +1,14 @@
 //! Writes records to three replicas, and reads them from one or several.
 
-use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record};
+use super::search::{Doubts, Search};
+use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record, TableId};
 use crate::Unavailable;
-use crate::messages::{ReadRecords, WriteRecords};
+use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::placement::SegmentCache;
 use crate::quorum::QuorumWrite;
 use crate::state::State;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use hashfold_model::{Hash, Map, NodeIndex, REPLICA_COUNT, Set};
+use hashfold_model::{Hash, Map, NodeIndex, REPLICA_COUNT};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -82,7 +83,12 @@ impl State {
             let items = encoded.keys.iter().enumerate().map(|(index, key)| {
                 (key.get_prefix(), (size_of::<Hash>() + encoded.get_value(index).len()) as u64)
             });
-            (QuorumWrite::new(state.create_router(), items, true), Arc::new(encoded), records)
+            let router = match R::TABLE {
+                // An upload is acknowledged without the control log, so also by a minority.
+                TableId::Objects => state.create_router().confine_writes(),
+                TableId::Steps => state.create_router(),
+            };
+            (QuorumWrite::new(router, items, true), Arc::new(encoded), records)
         };
         let (write, encoded, records) = self.run_work(size_bytes, prepare_write).await;
 
@@ -138,7 +144,7 @@ impl State {
             }
             let stall_timeout =
                 if attempt < REPLICA_COUNT { READ_STALL_TIMEOUT } else { Duration::MAX };
-            let failures =
+            let (failures, _) =
                 self.query_replicas(keys, assignments, stall_timeout, &mut records).await;
             if failures.is_empty() {
                 break;
@@ -158,9 +164,9 @@ impl State {
     ) -> Vec<(Option<R>, Result<(), Unavailable>)> {
         let router = self.create_router();
         let mut searches =
-            SegmentCache::new(router.view(), |position| router.plan_search(position));
+            SegmentCache::new(router.view(), |position| Search::new(&router, position));
         let mut records: Vec<Option<R>> = vec![None; keys.len()];
-        let mut failed_nodes = Set::default();
+        let mut doubts = Doubts::default();
         // A handoff copies to the holders before it drops, so reading them last cannot miss it.
         for asks_holders in [false, true] {
             let mut assignments = Assignments::default();
@@ -170,30 +176,30 @@ impl State {
                     assignments.entry(*node).or_default().push(index);
                 }
             }
-            failed_nodes.extend(
-                self.query_replicas(keys, assignments, Duration::MAX, &mut records)
-                    .await
-                    .into_keys(),
-            );
+            let (failures, incomplete_nodes) =
+                self.query_replicas(keys, assignments, Duration::MAX, &mut records).await;
+            doubts.failed_nodes.extend(failures.into_keys());
+            doubts.incomplete_nodes.extend(incomplete_nodes);
         }
         let results = keys.iter().zip(records).map(|(key, record)| {
             let search = searches.get(key.get_prefix());
-            let is_conclusive = record.as_ref().is_some_and(&is_sufficient)
-                || search.proves_absence(router.view(), |node| failed_nodes.contains(node));
+            let is_conclusive =
+                record.as_ref().is_some_and(&is_sufficient) || search.proves_absence(&doubts);
             (record, if is_conclusive { Ok(()) } else { Err(Unavailable) })
         });
         results.collect()
     }
 
-    /// Merges the replies into `records`, and returns the assignments that failed or stalled.
+    /// Merges the replies into `records`. Returns the assignments that failed or stalled, and the
+    /// nodes that have lost records recently.
     async fn query_replicas<R: Record>(
         self: &Arc<Self>,
         keys: &[Hash],
         assignments: Assignments,
         stall_timeout: Duration,
         records: &mut [Option<R>],
-    ) -> Assignments {
-        let mut unanswered = Vec::new();
+    ) -> (Assignments, Vec<NodeIndex>) {
+        let (mut unanswered, mut incomplete_nodes) = (Vec::new(), Vec::new());
         let mut replies = FuturesUnordered::new();
         for (node, indexes) in &assignments {
             for indexes in indexes.chunks(MAX_KEYS_PER_READ) {
@@ -204,8 +210,9 @@ impl State {
             }
         }
         while let Ok(Some((id, reply))) = timeout(stall_timeout, replies.next()).await {
-            let Some(reply) = reply else { continue };
-            unanswered[id] = None;
+            let Some((reply, is_incomplete)) = reply else { continue };
+            let assignment = unanswered[id].take();
+            incomplete_nodes.extend(assignment.filter(|_| is_incomplete).map(|(node, _)| node));
             for (index, record) in reply {
                 merge_into(&mut records[index], record);
                 if let Some(conflict) = records[index].as_ref().and_then(R::find_conflict) {
@@ -217,7 +224,7 @@ impl State {
         for (node, indexes) in unanswered.into_iter().flatten() {
             failures.entry(node).or_default().extend(indexes);
         }
-        failures
+        (failures, incomplete_nodes)
     }
 
     async fn query_replica<R: Record>(
@@ -225,11 +232,14 @@ impl State {
         node: NodeIndex,
         keys: &[Hash],
         indexes: &[u32],
-    ) -> Option<Vec<(usize, R)>> {
+    ) -> Option<(Vec<(usize, R)>, bool)> {
         let keys = indexes.iter().map(|index| &keys[*index as usize]).collect();
         let size_bytes = indexes.len() as u64 * ESTIMATED_RECORD_BYTES;
-        let reply = self.call(node, ReadRecords { table: R::TABLE, keys }, size_bytes).await?;
+        let FoundRecords { entries, is_incomplete } =
+            self.call(node, ReadRecords { table: R::TABLE, keys }, size_bytes).await?;
         let indexes = indexes.to_vec();
-        self.run_work(reply.size_bytes(), move |_| decode_reply(&reply, &indexes)).await
+        let records =
+            self.run_work(entries.size_bytes(), move |_| decode_reply(&entries, &indexes));
+        Some((records.await?, is_incomplete))
     }
 }

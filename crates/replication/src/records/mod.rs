@@ -4,6 +4,7 @@ mod client;
 mod packed;
 mod ranges;
 mod replica;
+mod search;
 
 pub use packed::{EntryPacker, PackedEntries, PackedKeys};
 pub use ranges::{PopulatedRanges, PositionRange};

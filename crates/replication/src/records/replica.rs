@@ -1,7 +1,7 @@
 //! One node's replica of a record table. A write is acknowledged only after it is synced.
 
 use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, PopulatedRanges, Record, TableId};
-use crate::messages::{ReadRecords, WriteRecords};
+use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::objects::ObjectRecord;
 use crate::placement::SegmentCache;
 use crate::state::{State, log_storage_error};
@@ -121,7 +121,7 @@ async fn handle_read(
     state: Arc<State>,
     _sender: NodeIndex,
     request: ReadRecords,
-) -> Option<PackedEntries> {
+) -> Option<FoundRecords> {
     if !state.is_voter() {
         return None;
     }
@@ -134,7 +134,9 @@ async fn handle_read(
                 reply.push(offset, value);
             }
         }))?;
-        Some(reply.finish())
+        let is_incomplete =
+            *table.subscribe_data_loss().borrow() || state.repair.has_recent_data_loss();
+        Some(FoundRecords { entries: reply.finish(), is_incomplete })
     };
     state.run_work(size_bytes, read_records).await
 }

@@ -38,6 +38,8 @@ const RECORD_HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
 const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// How long after a loss of data a node's lack of a record counts for less than an answer.
+const DATA_LOSS_RETENTION: Duration = Duration::from_secs(600);
 /// While jobs use the node, background work runs at this fraction of its rate.
 const BUSY_RATE_DIVISOR: u64 = 8;
 
@@ -52,6 +54,8 @@ pub struct RepairState {
     /// Set by foreground work, and cleared by each pacing decision.
     is_busy: AtomicBool,
     copied_bytes: TransferMeter,
+    /// When this node last found that it had lost records.
+    data_lost_at: Mutex<Option<Instant>>,
     /// The counts that passes maintain.
     health: Mutex<Health>,
 }
@@ -67,6 +71,14 @@ impl RepairState {
 
     pub fn is_dropping_object(&self, hash: &Hash) -> bool {
         self.mark_counts.lock().contains_key(hash)
+    }
+
+    fn record_data_loss(&self) {
+        *self.data_lost_at.lock() = Some(Instant::now());
+    }
+
+    pub fn has_recent_data_loss(&self) -> bool {
+        self.data_lost_at.lock().is_some_and(|time| time.elapsed() < DATA_LOSS_RETENTION)
     }
 
     pub fn record_foreground_work(&self) {
@@ -216,7 +228,15 @@ async fn handle_repair_request(
 async fn watch_view(state: Arc<State>) {
     let mut receiver = state.view.clone();
     let mut view = receiver.borrow_and_update().clone();
+    let mut known_identity = None;
     loop {
+        // A replacement disk counts from its promotion. A restart forgets when that was.
+        let identity = view.find_member(state.local_index).map(|m| (m.incarnation, m.role));
+        if std::mem::replace(&mut known_identity, identity) != identity
+            && identity.is_some_and(|(incarnation, _)| incarnation > 0)
+        {
+            state.repair.record_data_loss();
+        }
         // Dates the view in the placement history.
         state.create_router();
         state.repair.request_record_handoff();

@@ -75,6 +75,7 @@ async fn replace_damaged_records(state: Arc<State>, table: TableId) {
     let table = &state.get_table(table).table;
     let mut data_loss = table.subscribe_data_loss();
     while data_loss.wait_for(|has_lost_data| *has_lost_data).await.is_ok() {
+        state.repair.record_data_loss();
         // Cleared first, so that further damage causes another request. Every start sends one too.
         log_storage_error(table.clear_data_loss().await);
         request_repair(&state, true).await;

@@ -2,7 +2,7 @@ use super::cluster::*;
 use crate::{LocateError, PersistError, StoreError};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use hashfold_model::{Handle, Object, Tree, TreeEntry};
+use hashfold_model::{Handle, Hash, Object, Tree, TreeEntry};
 use std::collections::BTreeMap;
 use std::{io, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -67,11 +67,73 @@ async fn silence_is_never_reported_as_absence() {
             let expected = match holders[hash][..] {
                 [4, 5, 6] => Err(LocateError::Unavailable),
                 _ if is_stored => Ok(()),
-                _ => Err(LocateError::NotFound),
+                // Being marked down does not make the three acknowledge less.
+                _ => Err(LocateError::Unavailable),
             };
             assert_eq!(location.map(drop), expected);
         }
     }
+}
+
+async fn locate_hashes(cluster: &TestCluster, hashes: &[Hash]) -> Vec<Result<(), LocateError>> {
+    let reader = cluster.nodes.len() as u32 - 1;
+    let locations = cluster.get_replication(reader).locate_objects(Some(TENANT), hashes).await;
+    locations.into_iter().map(|location| location.map(drop)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_silent_nodes_do_not_hide_an_absence() {
+    for node_count in [5, 7, 16] {
+        let cluster = TestCluster::start(node_count);
+        (0..2).for_each(|index| cluster.crash_node(index));
+        cluster.set_up(0, false);
+        let results = locate_hashes(&cluster, &Vec::from_iter((0..300).map(create_key))).await;
+        assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_a_minority_acknowledged_is_never_absent() {
+    for (node_count, minority_size) in [(7, 3), (16, 5), (40, 12)] {
+        let cluster = TestCluster::start(node_count);
+        let nodes = Vec::from_iter(0..node_count);
+        let (minority, majority) = nodes.split_at(minority_size);
+        cluster.network.partition(minority, majority);
+        let mut acknowledged_hashes = Vec::new();
+        for object in create_placed_blobs(0..100) {
+            let hash = object.0.handle().hash;
+            let result =
+                cluster.get_replication(0).store_placed_objects(TENANT, vec![object]).await;
+            acknowledged_hashes.extend(result.is_ok().then_some(hash));
+        }
+        assert!(acknowledged_hashes.len() > 10);
+        minority.iter().for_each(|index| cluster.set_up(*index, false));
+        // Longer than previous views are remembered.
+        for delay_seconds in [0, 1000] {
+            tokio::time::sleep(Duration::from_secs(delay_seconds)).await;
+            let results = locate_hashes(&cluster, &acknowledged_hashes).await;
+            assert!(results.iter().all(|result| *result == Err(LocateError::Unavailable)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replaced_disks_do_not_prove_an_absence_while_a_third_node_is_silent() {
+    let mut cluster = TestCluster::start(5);
+    let objects = create_placed_blobs(0..300);
+    cluster.get_replication(4).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    cluster.crash_node(2);
+    cluster.set_up(2, false);
+    (0..2).for_each(|index| cluster.wipe_node(index));
+    let results = locate_hashes(&cluster, &list_hashes(&objects)).await;
+    assert!(results.contains(&Err(LocateError::Unavailable)));
+    assert!(!results.contains(&Err(LocateError::NotFound)));
+
+    cluster.restart_node(2);
+    cluster.set_up(2, true);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(locate_hashes(&cluster, &list_hashes(&objects)).await.iter().all(Result::is_ok));
+    assert_eq!(locate_hashes(&cluster, &[create_key(0)]).await, [Err(LocateError::NotFound)]);
 }
 
 #[tokio::test(start_paused = true)]

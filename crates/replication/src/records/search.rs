@@ -1,0 +1,84 @@
+//! Decides which nodes a thorough read asks, and when their answers prove that a key is absent.
+//!
+//! An acknowledged record is on three of the `candidates`. It can be overlooked only if each of
+//! the three is silent or has lost data, and it can return only from a silent one.
+
+use crate::placement::{Router, SEARCH_WIDTH, is_voting};
+use hashfold_model::{Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use smallvec::SmallVec;
+use std::cell::RefCell;
+
+/// The nodes whose lack of a record says nothing about the past.
+#[derive(Default)]
+pub struct Doubts {
+    pub failed_nodes: Set<NodeIndex>,
+    /// They answered, but repair may not have restored their lost records yet.
+    pub incomplete_nodes: Set<NodeIndex>,
+}
+
+pub struct Search {
+    pub holders: NodeList,
+    /// The live nodes that may have the record as substitutes or previous holders.
+    pub other_nodes: NodeList,
+    /// The holders of recent views. Absence needs an answer from one node of each set.
+    replica_sets: SmallVec<[NodeList; 2]>,
+    /// The members, up or down, of which a writer may have used any three.
+    candidates: NodeList,
+}
+
+impl Search {
+    pub fn new(router: &Router, position: Position) -> Self {
+        let view = router.view();
+        let mut replica_sets: SmallVec<[NodeList; 2]> = SmallVec::new();
+        replica_sets.push(view.select_nodes(position, REPLICA_COUNT, |_| true));
+        let visited_nodes = RefCell::new(NodeList::new());
+        for view in router.iterate_views() {
+            let holders = view.select_holders(position);
+            if !replica_sets.contains(&holders) {
+                replica_sets.push(holders);
+            }
+            // The members that a write passes over now were its targets in an earlier view.
+            view.select_nodes(position, SEARCH_WIDTH, |member| {
+                visited_nodes.borrow_mut().push(member.index);
+                member.can_hold_replicas()
+            });
+        }
+        // Nodes that left the cluster handed over their records first.
+        replica_sets.retain(|set| set.iter().any(|node| view.find_member(*node).is_some()));
+        let mut candidates = visited_nodes.into_inner();
+        candidates.sort_unstable();
+        candidates.dedup();
+        // A node that is joining for the first time has acknowledged nothing.
+        let has_voted = |member: &Member| is_voting(member) || member.incarnation > 0;
+        candidates.retain(|node| view.find_member(*node).is_some_and(has_voted));
+
+        let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {
+            is_voting(member) && router.is_live(member.index)
+        });
+        for node in replica_sets.iter().flatten().chain(&candidates) {
+            // The failure detector may be stale, and a call to an unreachable node fails quickly.
+            if !nodes.contains(node) && view.is_up(*node) {
+                nodes.push(*node);
+            }
+        }
+        let mut holders = view.select_holders(position);
+        holders.retain(|node| nodes.contains(node));
+        nodes.retain(|node| !holders.contains(node));
+        Self { holders, other_nodes: nodes, replica_sets, candidates }
+    }
+
+    /// Whether a key that none of the answering nodes has is on no other node either.
+    pub fn proves_absence(&self, doubts: &Doubts) -> bool {
+        let has_answered = |node: &NodeIndex| {
+            (self.holders.contains(node) || self.other_nodes.contains(node))
+                && !doubts.failed_nodes.contains(node)
+        };
+        let is_doubtful =
+            |node: &&NodeIndex| !has_answered(node) || doubts.incomplete_nodes.contains(*node);
+        let may_be_overlooked = !self.candidates.iter().all(has_answered)
+            && self.candidates.iter().filter(is_doubtful).count() >= REPLICA_COUNT;
+        !may_be_overlooked
+            && !self.replica_sets.is_empty()
+            && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
+    }
+}
