@@ -5,20 +5,27 @@
 
 use crate::packer::{BATCH_BYTES, Input};
 use crate::requirement::Requirement;
-use crate::state::State;
+use crate::{Priority, state::State};
 use hashfold_model::{Kind, Location, MAX_VOTERS_WITHOUT_PACKS, Set};
 use hashfold_transport::{Lane, Rpc, watch};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 const MAX_QUEUED_COUNT: usize = 1 << 17;
 /// How long a partial batch waits for more uploads. Few large packs are much cheaper than many.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// With many nodes down, fragments outweigh their pack by more than this, and packing is deferred.
 const MAX_EXPANSION: usize = 4;
+/// On a busy node, background packing pauses this many times as long as its last batch took.
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// A node counts as busy for this long after an upload.
+const UPLOAD_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct QueueObjects(Vec<Input>);
@@ -36,19 +43,20 @@ struct Queue {
 }
 
 impl Queue {
-    fn push_inputs(&mut self, inputs: Vec<Input>) {
-        for input in inputs.into_iter().take(MAX_QUEUED_COUNT - self.inputs.len()) {
+    /// Drops the inputs that exceed the capacity.
+    fn push_inputs(&mut self, inputs: &[Input], push: fn(&mut VecDeque<Input>, Input)) {
+        for input in inputs.iter().take(MAX_QUEUED_COUNT - self.inputs.len()) {
             self.weight = self.weight.saturating_add(input.get_weight());
-            self.inputs.push_back(input);
+            push(&mut self.inputs, input.clone());
         }
     }
 
-    /// Takes at most `BATCH_BYTES` of distinct objects, or one larger object.
-    fn take_batch(&mut self) -> Vec<Input> {
+    /// Takes at most `max_bytes` of distinct objects.
+    fn take_inputs(&mut self, max_bytes: u64) -> Vec<Input> {
         let (mut batch, mut hashes, mut weight) = (Vec::new(), Set::default(), 0u64);
         while let Some(input) = self.inputs.pop_front_if(|input| {
             weight = weight.saturating_add(input.get_weight());
-            batch.is_empty() || weight <= BATCH_BYTES
+            weight <= max_bytes
         }) {
             self.weight = self.weight.saturating_sub(input.get_weight());
             batch.extend(hashes.insert(input.hash()).then_some(input));
@@ -61,6 +69,9 @@ impl Queue {
 pub struct BackgroundQueue {
     queue: watch::Sender<Queue>,
     pause_count: watch::Sender<usize>,
+    last_upload_time: Mutex<Option<Instant>>,
+    /// When the next background batch may start on a busy node.
+    resumption_time: Mutex<Option<Instant>>,
 }
 
 /// Resumes background packing when the last guard is dropped.
@@ -81,21 +92,51 @@ impl BackgroundQueue {
         PauseGuard(self.pause_count.clone())
     }
 
+    /// Offers the inputs of a waiting request to the next batch that has room.
+    pub fn push_awaited_inputs(&self, inputs: &[Input]) {
+        self.queue.send_modify(|queue| queue.push_inputs(inputs, VecDeque::push_front));
+    }
+
+    pub fn take_inputs(&self, max_bytes: u64) -> Vec<Input> {
+        let mut inputs = Vec::new();
+        self.queue.send_modify(|queue| inputs = queue.take_inputs(max_bytes));
+        inputs
+    }
+
+    pub fn record_batch(&self, started_at: Instant) {
+        let pause = MAX_PAUSE.min(PAUSE_FACTOR * started_at.elapsed());
+        *self.resumption_time.lock() = Some(Instant::now() + pause);
+    }
+
+    /// Limits packing to a quarter of the time while this node works on a job or receives uploads.
+    pub async fn yield_to_foreground(&self) {
+        let Some(resumption_time) = *self.resumption_time.lock() else { return };
+        let wait_until_idle = async {
+            drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
+            let get_idle_time =
+                || Some((*self.last_upload_time.lock())? + UPLOAD_ACTIVITY_DURATION);
+            while let Some(time) = get_idle_time().filter(|time| *time > Instant::now()) {
+                sleep_until(time).await;
+            }
+        };
+        _ = timeout_at(resumption_time, wait_until_idle).await;
+    }
+
     async fn wait_for_batch(&self) -> Vec<Input> {
         let mut queue = self.queue.subscribe();
         drop(queue.wait_for(|queue| !queue.inputs.is_empty()).await);
         let is_full = |queue: &Queue| queue.weight >= BATCH_BYTES;
         drop(tokio::time::timeout(BATCH_TIMEOUT, queue.wait_for(is_full)).await);
         drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
-        let mut batch = Vec::new();
-        self.queue.send_modify(|queue| batch = queue.take_batch());
-        batch
+        let first_weight = self.queue.borrow().inputs.front().map_or(0, Input::get_weight);
+        self.take_inputs(BATCH_BYTES.max(first_weight))
     }
 }
 
 pub fn start_tasks(state: &Arc<State>) {
     state.register(|state, QueueObjects(inputs)| async move {
-        state.background.queue.send_modify(|queue| queue.push_inputs(inputs));
+        *state.background.last_upload_time.lock() = Some(Instant::now());
+        state.background.queue.send_modify(|queue| queue.push_inputs(&inputs, VecDeque::push_back));
     });
     let (forwarder, mut uploads) = (state.clone(), state.replication.subscribe_uploads());
     state.tasks.spawn(async move {
@@ -131,7 +172,8 @@ impl State {
             let target_count = self.list_available_disks(&requirement).len();
             let data_count = requirement.choose_data_count(target_count).unwrap_or(0);
             if target_count <= MAX_EXPANSION * data_count
-                && let Err(error) = self.pack_objects(&requirement, batch).await
+                && let Err(error) =
+                    self.pack_objects(&requirement, batch, Priority::Background).await
             {
                 tracing::debug!(%error, "uploads were not packed in the background");
             }

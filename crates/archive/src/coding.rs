@@ -2,12 +2,18 @@
 
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Object, Position, wire};
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 const FORMAT_VERSION: u8 = 1;
 /// The coding library keeps its output stable across versions for multiples of this shard size.
 const SHARD_ALIGNMENT: usize = 64;
+/// Shards are coded in stripes of this size. The library's working memory is a few thousand stripes,
+/// and so fits the processor's cache. The result does not depend on the size.
+const ENCODING_STRIPE_BYTES: usize = 2 << 10;
+/// Larger, because each decoded stripe has a fixed cost of about a millisecond.
+const DECODING_STRIPE_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 1 + 32 + 4 * 8;
 
 /// A whole object, or consecutive bytes of a blob that spans several packs.
@@ -65,52 +71,76 @@ impl PackLayout {
         length.checked_next_multiple_of(SHARD_ALIGNMENT)
     }
 
-    fn create_fragment(&self, index: usize, shard: &[u8]) -> Object {
+    /// The header of a fragment, with capacity for its shard.
+    fn start_fragment(&self, index: usize, shard_length: usize) -> Vec<u8> {
         let numbers = [self.data_count, self.fragment_count, self.payload_length, index];
-        let numbers = numbers.map(|number| (number as u64).to_le_bytes());
-        Object::from_blob(
-            [&[FORMAT_VERSION], &self.pack.0[..], numbers.as_flattened(), shard].concat(),
-        )
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + shard_length);
+        bytes.push(FORMAT_VERSION);
+        bytes.extend_from_slice(&self.pack.0);
+        bytes.extend(numbers.into_iter().flat_map(|number| (number as u64).to_le_bytes()));
+        bytes
     }
 
     /// Returns `None` if the library does not support the counts.
-    pub fn encode_fragments(&self, mut payload: Vec<u8>) -> Option<Vec<Object>> {
-        let shard_length = self.get_shard_length()?;
-        payload.resize(shard_length * self.data_count, 0);
-        let recovery_count = self.fragment_count.checked_sub(self.data_count)?;
-        let mut encoder = reed_solomon_simd::ReedSolomonEncoder::new(
-            self.data_count,
-            recovery_count,
-            shard_length,
-        )
-        .ok()?;
-        payload
-            .chunks(shard_length)
-            .try_for_each(|shard| encoder.add_original_shard(shard))
-            .ok()?;
-        let result = encoder.encode().ok()?;
-        let shards = payload.chunks(shard_length).chain(result.recovery_iter());
-        Some(shards.enumerate().map(|(index, shard)| self.create_fragment(index, shard)).collect())
+    pub fn encode_fragments(&self, payload: Vec<u8>) -> Option<Vec<Object>> {
+        let (data_count, shard_length) = (self.data_count, self.get_shard_length()?);
+        let recovery_count = self.fragment_count.checked_sub(data_count)?;
+        let mut fragments: Vec<_> = (0..self.fragment_count)
+            .map(|index| self.start_fragment(index, shard_length))
+            .collect();
+        let (originals, recoveries) = fragments.split_at_mut(data_count);
+        let mut shards = payload.chunks(shard_length);
+        for fragment in originals.iter_mut() {
+            fragment.extend_from_slice(shards.next().unwrap_or_default());
+            fragment.resize(HEADER_BYTES + shard_length, 0);
+        }
+        drop(payload);
+        let mut encoder =
+            ReedSolomonEncoder::new(data_count, recovery_count, SHARD_ALIGNMENT).ok()?;
+        for stripe in split_stripes(shard_length, ENCODING_STRIPE_BYTES) {
+            encoder.reset(data_count, recovery_count, stripe.len()).ok()?;
+            for fragment in originals.iter() {
+                encoder.add_original_shard(&fragment[HEADER_BYTES..][stripe.clone()]).ok()?;
+            }
+            let result = encoder.encode().ok()?;
+            for (fragment, bytes) in recoveries.iter_mut().zip(result.recovery_iter()) {
+                fragment.extend_from_slice(bytes);
+            }
+        }
+        Some(fragments.into_iter().map(Object::from_blob).collect())
     }
 
     /// Returns `None` if `shards`, by fragment index, are fewer than `data_count`.
     pub fn decode_payload(&self, shards: &BTreeMap<usize, Bytes>) -> Option<Vec<u8>> {
-        let data_count = self.data_count;
-        let restored = reed_solomon_simd::decode(
-            data_count,
-            self.fragment_count - data_count,
-            shards.range(..data_count).map(|(index, shard)| (*index, shard)),
-            shards.range(data_count..).map(|(index, shard)| (index - data_count, shard)),
-        )
-        .ok()?;
-        let mut payload = Vec::with_capacity(self.get_shard_length()? * data_count);
-        for index in 0..data_count {
-            let shard = shards.get(&index).map(|shard| &shard[..]);
-            payload.extend_from_slice(shard.or_else(|| Some(restored.get(&index)?))?);
+        let (data_count, shard_length) = (self.data_count, self.get_shard_length()?);
+        let recovery_count = self.fragment_count - data_count;
+        let mut payload = vec![0; shard_length * data_count];
+        let mut decoder =
+            ReedSolomonDecoder::new(data_count, recovery_count, SHARD_ALIGNMENT).ok()?;
+        for stripe in split_stripes(shard_length, DECODING_STRIPE_BYTES) {
+            let mut write_stripe = |index: usize, bytes: &[u8]| {
+                payload[index * shard_length..][stripe.clone()].copy_from_slice(bytes);
+            };
+            decoder.reset(data_count, recovery_count, stripe.len()).ok()?;
+            for (index, shard) in shards {
+                let bytes = shard.get(stripe.clone())?;
+                if let Some(recovery_index) = index.checked_sub(data_count) {
+                    decoder.add_recovery_shard(recovery_index, bytes).ok()?;
+                } else {
+                    decoder.add_original_shard(*index, bytes).ok()?;
+                    write_stripe(*index, bytes);
+                }
+            }
+            let result = decoder.decode().ok()?;
+            result.restored_original_iter().for_each(|(index, bytes)| write_stripe(index, bytes));
         }
         payload.truncate(self.payload_length);
         Some(payload)
     }
+}
+
+fn split_stripes(length: usize, stripe_bytes: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..length).step_by(stripe_bytes).map(move |start| start..length.min(start + stripe_bytes))
 }
 
 #[cfg(test)]
@@ -140,6 +170,22 @@ mod tests {
                 assert_eq!(layout.decode_payload(&shards), None);
             }
         }
+    }
+
+    #[test]
+    fn stripes_give_the_same_shards_as_one_encoding() {
+        let shard_length = 2 * DECODING_STRIPE_BYTES + SHARD_ALIGNMENT;
+        let mut payload = vec![0; 45 * shard_length];
+        StdRng::seed_from_u64(0).fill(&mut payload[..]);
+        let expected = reed_solomon_simd::encode(45, 54, payload.chunks(shard_length)).unwrap();
+        let payload_length = payload.len();
+        let layout =
+            PackLayout { pack: Hash([1; 32]), data_count: 45, fragment_count: 99, payload_length };
+        let fragments = layout.encode_fragments(payload.clone()).unwrap();
+        let shards = fragments.iter().map(|object| Fragment::parse(object.bytes()).unwrap().shard);
+        let shards: BTreeMap<_, _> = shards.enumerate().skip(45).collect();
+        assert!(shards.values().eq(&expected));
+        assert!(layout.decode_payload(&shards) == Some(payload));
     }
 
     #[test]

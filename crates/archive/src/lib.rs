@@ -13,6 +13,7 @@ mod fragments;
 mod manifest;
 mod packer;
 mod protect;
+mod relay;
 mod requirement;
 mod restore;
 mod scrub;
@@ -20,6 +21,7 @@ mod state;
 mod transfer;
 
 pub use background::PauseGuard;
+pub use protect::CoverJob;
 
 use hashfold_control::Control;
 use hashfold_model::{Coverage, Hash, Location, Set, TenantId};
@@ -48,6 +50,14 @@ impl ArchiveOptions {
         let day = Duration::from_secs(24 * 3600);
         Self { started_at_ms, retention: 8 * day, scrub_interval: day }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// A client or a membership change waits for the packs.
+    Awaited,
+    /// Packing yields to jobs and uploads.
+    Background,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -95,6 +105,8 @@ impl Archive {
             packer: packer::Packer::open(disk, &tasks)?,
             background: background::BackgroundQueue::default(),
             restorer: restore::Restorer::default(),
+            unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
+            delegation_count: Default::default(),
             view: control.subscribe_view(),
             started_at: tokio::time::Instant::now(),
             options,
@@ -113,15 +125,16 @@ impl Archive {
         Ok(Self { state })
     }
 
-    /// Makes `roots`, with everything that a tree reaches, survive the loss of any minority. The
-    /// coverage is valid for the current voters and, if possible, after pending membership
+    /// Makes a job's objects, with everything that a tree reaches, survive the loss of any minority.
+    /// The coverage is valid for the current voters and, if possible, after pending membership
     /// changes. Objects that are already packed cost one index lookup each.
-    pub async fn protect_objects(
-        &self,
-        tenant: TenantId,
-        roots: Vec<Location>,
-    ) -> Result<Coverage> {
-        self.state.protect_objects(tenant, roots).await
+    pub async fn cover_job(&self, request: CoverJob) -> Result<Coverage> {
+        self.state.delegate_coverage(request).await
+    }
+
+    /// Packs `roots` as [`Self::cover_job`] would, ahead of any job.
+    pub async fn protect_objects(&self, tenant: TenantId, roots: Vec<Location>) -> Result<()> {
+        self.state.protect_objects(tenant, roots, Priority::Awaited, false).await.map(drop)
     }
 
     /// Decodes objects that `coverage` covers, and stores their replicas, records and grants again.
@@ -156,8 +169,8 @@ impl Archive {
         self.state.restore_lost_objects(coverage, tenant, roots).await
     }
 
-    /// Suspends this node's packing of uploads while the guard lives. Packing that
-    /// [`protect_objects`](Self::protect_objects) requests continues.
+    /// Suspends this node's packing of uploads while the guard lives. Requested packing continues,
+    /// more slowly if its priority is [`Priority::Background`].
     pub fn pause_background_packing(&self) -> PauseGuard {
         self.state.background.pause()
     }

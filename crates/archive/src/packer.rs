@@ -7,19 +7,24 @@ use crate::coding::Piece;
 use crate::manifest::{Listing, shorten_hash};
 use crate::requirement::{PackStatus, Requirement};
 use crate::state::{State, decode_record, encode_record, open_table, visit_records};
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Priority, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use hashfold_model::{Hash, Kind, Location, Map};
+use hashfold_model::{Hash, Kind, Location, Map, Set};
 use hashfold_replication::TransferMeter;
 use hashfold_store::{CHUNK_BYTES, Disk, Table};
 use hashfold_transport::Tasks;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
 
 /// The most object bytes that a node packs at once, and so the largest pack of blobs. At 1,000
 /// nodes a fragment then has 73 KiB, which outweighs the cost of its message.
 pub const BATCH_BYTES: u64 = 32 << 20;
+/// In a large cluster a packer starts a partial batch at most once in this time for each node.
+/// Every node then receives at most 250 fragments of partial batches a second.
+const PARTIAL_BATCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 /// About the size of a piece's header.
 const PIECE_OVERHEAD_BYTES: u64 = 64;
 
@@ -79,7 +84,8 @@ pub struct Packer {
     index: Table,
     /// Held for one batch. It bounds memory, keeps concurrent requests from packing an object
     /// twice, and lets a small request pass between the batches of a large one.
-    turn: tokio::sync::Mutex<()>,
+    /// It guards the time at which the last batch started.
+    turn: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Packer {
@@ -176,17 +182,73 @@ impl State {
         self: &Arc<Self>,
         requirement: &Requirement,
         inputs: Vec<Input>,
+        priority: Priority,
     ) -> Result<Receipt> {
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
         let unpacked = self.collect_packed(requirement, inputs, &mut receipt).await?;
-        for batch in split_inputs(unpacked, BATCH_BYTES) {
-            let _turn = self.packer.turn.lock().await;
+        let combines_requests = self.transport.get_grid_width().is_some();
+        let batches = split_inputs(unpacked, BATCH_BYTES);
+        if combines_requests && let Some(last_batch) = batches.last() {
+            self.background.push_awaited_inputs(last_batch);
+        }
+        for batch in batches {
+            if priority == Priority::Background {
+                self.background.yield_to_foreground().await;
+            }
+            let mut turn = self.packer.turn.lock().await;
             let batch = self.collect_packed(requirement, batch, &mut receipt).await?;
-            self.pack_batch(requirement, batch, &mut receipt).await?;
+            if batch.is_empty() {
+                continue;
+            }
+            let mut extras = Vec::new();
+            if combines_requests {
+                extras = self.fill_batch(requirement, &batch, *turn).await?;
+            }
+            let started_at = *turn.insert(Instant::now());
+            match self.pack_batch(requirement, [&batch[..], &extras].concat()).await {
+                Err(ArchiveError::Missing(hash)) if extras.iter().any(|e| e.hash() == hash) => {
+                    self.pack_batch(requirement, batch.clone()).await?;
+                }
+                result => result?,
+            }
+            self.background.record_batch(started_at);
+            if !self.collect_packed(requirement, batch, &mut receipt).await?.is_empty() {
+                return Err(ArchiveError::Unavailable);
+            }
         }
         let index = self.packer.index.clone();
         self.tasks.spawn(async move { _ = index.sync().await.map_err(ArchiveError::from) });
         Ok(receipt)
+    }
+
+    /// Returns unpacked local objects of other requests and uploads, to pack along with `batch`.
+    /// A pack costs a message for every node, however small it is.
+    async fn fill_batch(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        batch: &[Input],
+        previous_start_time: Option<Instant>,
+    ) -> Result<Vec<Input>> {
+        let mut hashes: Set<Hash> = batch.iter().map(Input::hash).collect();
+        let mut free_bytes = BATCH_BYTES.saturating_sub(batch.iter().map(Input::get_weight).sum());
+        let interval = PARTIAL_BATCH_INTERVAL_PER_NODE * requirement.disks.len() as u32;
+        let mut partial_start_time = previous_start_time.map(|time| time + interval);
+        let mut extras = Vec::new();
+        loop {
+            let mut inputs = self.background.take_inputs(free_bytes);
+            if inputs.is_empty() {
+                match partial_start_time.take().filter(|_| free_bytes > BATCH_BYTES / 2) {
+                    Some(time) => sleep_until(time).await,
+                    None => return Ok(extras),
+                }
+            }
+            inputs.retain(|input| {
+                hashes.insert(input.hash()) && self.store.is_durable(&input.hash())
+            });
+            let unpacked = self.collect_packed(requirement, inputs, &mut Receipt::new(0)).await?;
+            free_bytes -= unpacked.iter().map(Input::get_weight).sum::<u64>();
+            extras.extend(unpacked);
+        }
     }
 
     /// Adds the inputs that are in sufficient packs to `receipt`, and returns the others.
@@ -228,12 +290,8 @@ impl State {
         Ok(unpacked)
     }
 
-    async fn pack_batch(
-        &self,
-        requirement: &Requirement,
-        inputs: Vec<Input>,
-        receipt: &mut Receipt,
-    ) -> Result<()> {
+    /// Creates packs for all `inputs`, and adds them to the index.
+    async fn pack_batch(&self, requirement: &Requirement, inputs: Vec<Input>) -> Result<()> {
         let data_count =
             requirement.choose_data_count(self.list_available_disks(requirement).len());
         // Fragments of less than a chunk share segment files and syncs on their holders.
@@ -255,7 +313,6 @@ impl State {
         let mut creations = stream::iter(creations).buffered(concurrency);
         let mut packs_by_group = vec![Vec::new(); groups.len()];
         while let Some((group_index, pack, status)) = creations.try_next().await? {
-            receipt.include_pack(requirement, &status);
             self.packer.write_records([(pack, IndexRecord::Pack(status))].into_iter())?;
             packs_by_group[group_index].push(pack);
         }
@@ -263,8 +320,6 @@ impl State {
             let records =
                 group.iter().map(|input| (input.hash(), IndexRecord::Object(packs.clone())));
             self.packer.write_records(records)?;
-            let objects = group.iter().map(|input| shorten_hash(&input.hash())).collect();
-            receipt.listings.push(Listing { packs, objects });
         }
         Ok(())
     }

@@ -4,8 +4,8 @@ use crate::coding::Piece;
 use crate::manifest::Manifest;
 use crate::packer::{Input, Receipt};
 use crate::requirement::Requirement;
-use crate::{ArchiveError, Result, state::State};
-use futures::{StreamExt, future::join_all, stream};
+use crate::{ArchiveError, Priority, Result, state::State};
+use futures::{StreamExt, stream};
 use hashfold_model::{
     Coverage, DiskId, Handle, Hash, Kind, Location, MAX_VOTERS_WITHOUT_PACKS, MemberRole,
     NodeIndex, NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
@@ -14,7 +14,7 @@ use hashfold_replication::{PersistError, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 /// A packer that dies fails its call at once, so this bounds only a packer that is stuck.
@@ -24,10 +24,11 @@ const MAX_INLINE_MANIFEST_BYTES: usize = 2048;
 const ATTEMPT_COUNT: usize = REPLICA_COUNT + 2;
 pub const TREE_READ_CONCURRENCY: usize = 64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct PackObjects {
-    requirement: Requirement,
+    requirement: Arc<Requirement>,
     inputs: Vec<Input>,
+    priority: Priority,
 }
 
 impl Rpc for PackObjects {
@@ -36,10 +37,28 @@ impl Rpc for PackObjects {
     type Reply = Result<Receipt>;
 }
 
+/// What a job needs for its acceptance.
+#[derive(Serialize, Deserialize)]
+pub struct CoverJob {
+    pub tenant: TenantId,
+    /// The stored objects that the job names, and its description.
+    pub hashes: Vec<Hash>,
+    /// The job's current coverage, if it is being replaced.
+    pub previous_coverage: Option<Coverage>,
+    pub priority: Priority,
+}
+
+impl Rpc for CoverJob {
+    const METHOD: u16 = 312;
+    const LANE: Lane = Lane::Small;
+    type Reply = Result<Coverage>;
+}
+
 pub fn register_handlers(state: &Arc<State>) {
-    state.register(|state, request: PackObjects| async move {
-        state.pack_objects(&request.requirement, request.inputs).await
+    state.register_relayed(|state, request: PackObjects| async move {
+        state.pack_objects(&request.requirement, request.inputs, request.priority).await
     });
+    state.register(|state, request: CoverJob| async move { state.cover_job(request).await });
 }
 
 /// The handles in a tree. Any other object has none.
@@ -79,24 +98,58 @@ impl State {
         groups
     }
 
+    /// Locating a large job's inputs takes a message for every node. In a large cluster another
+    /// node does that, because the coordinator is the job's bottleneck. Its knowledge of the voters
+    /// may be stale, but the control log validates the coverage.
+    pub async fn delegate_coverage(&self, request: CoverJob) -> Result<Coverage> {
+        let (local_index, leader) =
+            (self.transport.get_local_index(), self.control.get_status().leader);
+        let mut nodes = self.list_relays(local_index);
+        nodes.retain(|node| *node != local_index && Some(*node) != leader);
+        if nodes.is_empty() {
+            return self.cover_job(request).await;
+        }
+        let node = nodes[self.delegation_count.fetch_add(1, Relaxed) % nodes.len()];
+        let reply = self.transport.call(node, request, 2 * PACKING_TIMEOUT).await;
+        reply.unwrap_or(Err(ArchiveError::Unavailable))
+    }
+
+    async fn cover_job(&self, request: CoverJob) -> Result<Coverage> {
+        let CoverJob { tenant, hashes, previous_coverage, priority } = request;
+        // A new coverage is built from replicas, so the old one first restores any that are lost.
+        if let Some(coverage @ Coverage::Packs { .. }) = previous_coverage {
+            self.restore_lost_objects(&coverage, tenant, hashes.clone()).await?;
+        }
+        let locations = self.replication.locate_objects(None, &hashes).await;
+        let roots =
+            locations.into_iter().map(|result| result.map_err(|_| ArchiveError::Unavailable));
+        self.protect_objects(tenant, roots.collect::<Result<_>>()?, priority, true).await
+    }
+
+    /// Without `needs_manifest`, the objects are packed but the coverage is meaningless.
     pub async fn protect_objects(
         &self,
         tenant: TenantId,
         roots: Vec<Location>,
+        priority: Priority,
+        needs_manifest: bool,
     ) -> Result<Coverage> {
         if roots.is_empty() {
             return Ok(Coverage::Empty);
         }
         let (voters, pending_voters) =
             (self.control.get_voters(), self.control.get_pending_voters());
+        let cover = |roots, pending_voters| {
+            self.cover_objects(tenant, roots, &voters, pending_voters, priority, needs_manifest)
+        };
         if pending_voters != voters {
             // A membership change that cannot be covered waits; the job does not.
-            match self.cover_objects(tenant, roots.clone(), &voters, &pending_voters).await {
+            match cover(roots.clone(), &pending_voters).await {
                 Err(ArchiveError::Unavailable) => {}
                 result => return result,
             }
         }
-        self.cover_objects(tenant, roots, &voters, &voters).await
+        cover(roots, &voters).await
     }
 
     async fn cover_objects(
@@ -105,6 +158,8 @@ impl State {
         roots: Vec<Location>,
         voters: &[DiskId],
         pending_voters: &[DiskId],
+        priority: Priority,
+        needs_manifest: bool,
     ) -> Result<Coverage> {
         if voters.len().max(pending_voters.len()) <= MAX_VOTERS_WITHOUT_PACKS {
             return self.cover_with_replicas(tenant, roots, voters).await;
@@ -112,7 +167,11 @@ impl State {
         let requirement = Requirement::new(&self.get_view(), voters, pending_voters);
         let target_count = self.list_available_disks(&requirement).len();
         requirement.choose_data_count(target_count).ok_or(ArchiveError::Unavailable)?;
-        let mut receipt = self.request_packs(&requirement, self.expand_trees(roots).await?).await?;
+        let inputs = self.expand_trees(roots).await?;
+        let mut receipt = self.request_packs(&requirement, inputs, priority).await?;
+        if !needs_manifest {
+            return Ok(Coverage::Empty);
+        }
         let mut manifest = Manifest::Listings(std::mem::take(&mut receipt.listings)).encode();
         if manifest.len() > MAX_INLINE_MANIFEST_BYTES {
             let object = Object::from_blob(manifest);
@@ -210,24 +269,25 @@ impl State {
         &self,
         requirement: &Requirement,
         mut inputs: Vec<Input>,
+        priority: Priority,
     ) -> Result<Receipt> {
+        let requirement = Arc::new(requirement.clone());
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
         let mut failed_nodes = Set::default();
         for _ in 0..ATTEMPT_COUNT {
             let groups = self.group_by_packer(std::mem::take(&mut inputs), &failed_nodes);
-            let replies = join_all(groups.iter().map(|(node, inputs)| {
-                let request =
-                    PackObjects { requirement: requirement.clone(), inputs: inputs.clone() };
-                self.transport.call(*node, request, PACKING_TIMEOUT)
-            }))
-            .await;
+            let requests = groups.iter().map(|(node, inputs)| {
+                let (requirement, inputs) = (requirement.clone(), inputs.clone());
+                (*node, PackObjects { requirement, inputs, priority })
+            });
+            let replies = self.call_nodes(requests.collect::<Vec<_>>(), PACKING_TIMEOUT).await;
             let mut failed_count = 0;
             let group_count = groups.len();
             for ((node, group), reply) in groups.into_iter().zip(replies) {
                 match reply {
-                    Ok(Ok(part)) => receipt.merge(part),
-                    Ok(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
-                    Ok(Err(ArchiveError::Unavailable)) | Err(_) => {
+                    Some(Ok(part)) => receipt.merge(part),
+                    Some(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
+                    Some(Err(ArchiveError::Unavailable)) | None => {
                         failed_count += 1;
                         failed_nodes.insert(node);
                         inputs.extend(group);

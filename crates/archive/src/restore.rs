@@ -5,7 +5,7 @@ use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
 use crate::protect::{TREE_READ_CONCURRENCY, list_entries};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use hashfold_model::{Coverage, Hash, Kind, Location, Map, NodeIndex, Object, Set, TenantId};
 use hashfold_replication::TransferMeter;
 use hashfold_transport::{Lane, Rpc};
@@ -20,6 +20,8 @@ use tokio::sync::Semaphore;
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(3600);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONCURRENT_DECODE_COUNT: usize = 2;
+/// Bounds the requests that wait at a node, which counts toward their timeout.
+const REQUESTS_PER_NODE: usize = 32;
 const ATTEMPT_COUNT: usize = 3;
 
 pub struct Restorer {
@@ -49,7 +51,7 @@ impl Rpc for RestoreObjects {
     type Reply = Result<Vec<Hash>>;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct FindReplicas(Vec<Hash>);
 
 impl Rpc for FindReplicas {
@@ -60,14 +62,14 @@ impl Rpc for FindReplicas {
 }
 
 pub fn register_handlers(state: &Arc<State>) {
-    state.register(|state, FindReplicas(hashes)| async move {
+    state.register_relayed(|state, FindReplicas(hashes)| async move {
         let store = state.store.clone();
         state
             .tasks
             .run_blocking(move || hashes.iter().map(|hash| store.is_durable(hash)).collect())
             .await
     });
-    state.register(|state, request: RestoreObjects| async move {
+    state.register_relayed(|state, request: RestoreObjects| async move {
         let _permit = state.restorer.decode_permits.acquire().await;
         state.restore_from_packs(request).await
     });
@@ -106,19 +108,15 @@ impl State {
             }
         }
 
-        let view = self.get_view();
-        let mut nodes: Vec<NodeIndex> = view.members().iter().map(|member| member.index).collect();
-        nodes.retain(|node| self.is_available(&view, *node));
-        let mut requests = Vec::new();
-        for (packs, hashes) in hashes_by_packs {
-            let request = RestoreObjects { tenant, packs: packs.to_vec(), hashes };
-            requests.push(self.delegate_restoration(request, &nodes, requests.len()));
-        }
-        let concurrency = CONCURRENT_DECODE_COUNT * nodes.len().max(1);
-        let results: Vec<_> = stream::iter(requests).buffer_unordered(concurrency).collect().await;
+        let create_request = |(packs, hashes): (&[Hash], _)| RestoreObjects {
+            tenant,
+            packs: packs.to_vec(),
+            hashes,
+        };
+        let requests: Vec<_> = hashes_by_packs.into_iter().map(create_request).collect();
         let mut restored_hashes = Set::default();
-        for result in results {
-            restored_hashes.extend(result?);
+        for round in requests.chunks(REQUESTS_PER_NODE * self.get_view().members().len().max(1)) {
+            restored_hashes.extend(self.delegate_restoration(round.to_vec()).await?);
         }
         if !restored_hashes.is_empty() {
             tracing::info!(object_count = restored_hashes.len(), "restored objects from packs");
@@ -168,33 +166,41 @@ impl State {
         }
         let view = self.get_view();
         queries.retain(|node, _| self.is_available(&view, *node));
-        let call = |(node, hashes): (&NodeIndex, &Vec<Hash>)| {
-            self.transport.call(*node, FindReplicas(hashes.clone()), QUERY_TIMEOUT)
-        };
-        let replies = join_all(queries.iter().map(call)).await;
+        let create_request =
+            |(node, hashes): (&NodeIndex, &Vec<Hash>)| (*node, FindReplicas(hashes.clone()));
+        let requests: Vec<_> = queries.iter().map(create_request).collect();
+        let replies = self.call_nodes(requests, QUERY_TIMEOUT).await;
         let answers = queries.into_values().zip(replies);
         let flags =
             answers.flat_map(|(hashes, reply)| hashes.into_iter().zip(reply.unwrap_or_default()));
         flags.filter_map(|(hash, is_stored)| is_stored.then_some(hash)).collect()
     }
 
-    /// Asks the reachable `nodes` in turn from `first_index`, and this node last.
-    async fn delegate_restoration(
-        &self,
-        request: RestoreObjects,
-        nodes: &[NodeIndex],
-        first_index: usize,
-    ) -> Result<Vec<Hash>> {
-        let (before, after) = nodes.split_at(first_index % nodes.len().max(1));
-        let mut candidates = after.iter().chain(before);
+    /// Spreads `requests` evenly over the available nodes, and those that fail over the remaining
+    /// nodes. This node makes the last attempt. Returns the restored hashes.
+    async fn delegate_restoration(&self, mut requests: Vec<RestoreObjects>) -> Result<Set<Hash>> {
+        let (mut restored_hashes, mut failed_nodes) = (Set::default(), Set::default());
         for attempt in 1..=ATTEMPT_COUNT {
-            let node = candidates.find(|node| self.transport.is_reachable(**node));
-            let node = node.copied().filter(|_| attempt < ATTEMPT_COUNT);
-            let node = node.unwrap_or(self.transport.get_local_index());
-            if let Ok(Ok(hashes)) =
-                self.transport.call(node, request.clone(), RESTORE_TIMEOUT).await
-            {
-                return Ok(hashes);
+            let view = self.get_view();
+            let mut nodes: Vec<NodeIndex> =
+                view.members().iter().map(|member| member.index).collect();
+            nodes.retain(|node| self.is_available(&view, *node) && !failed_nodes.contains(node));
+            if nodes.is_empty() || attempt == ATTEMPT_COUNT {
+                nodes = vec![self.transport.get_local_index()];
+            }
+            let calls: Vec<_> =
+                nodes.into_iter().cycle().zip(std::mem::take(&mut requests)).collect();
+            let replies = self.call_nodes(calls.clone(), RESTORE_TIMEOUT).await;
+            for ((node, request), reply) in calls.into_iter().zip(replies) {
+                if let Some(Ok(hashes)) = reply {
+                    restored_hashes.extend(hashes);
+                } else {
+                    failed_nodes.insert(node);
+                    requests.push(request);
+                }
+            }
+            if requests.is_empty() {
+                return Ok(restored_hashes);
             }
         }
         Err(ArchiveError::Unavailable)

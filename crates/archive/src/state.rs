@@ -11,8 +11,8 @@ use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
 use hashfold_transport::{Rpc, Tasks, Transport, watch};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::Arc;
-use tokio::time::Instant;
+use std::sync::{Arc, atomic::AtomicUsize};
+use tokio::{sync::Semaphore, time::Instant};
 
 const RECORD_VERSION: u8 = 1;
 const SCAN_LIMIT: usize = 4096;
@@ -30,6 +30,10 @@ pub struct State {
     pub packer: Packer,
     pub background: BackgroundQueue,
     pub restorer: Restorer,
+    /// One permit for each byte of a received fragment, until it is synced.
+    pub unsynced_budget: Semaphore,
+    /// Rotates the choice of the node that builds a coverage.
+    pub delegation_count: AtomicUsize,
 }
 
 impl State {

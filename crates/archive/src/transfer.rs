@@ -1,29 +1,32 @@
 //! Moves fragments: distributes a new pack, renews packs, and collects fragments to decode one.
 
 use crate::coding::{Fragment, PackLayout, Piece, decode_pieces, encode_pieces};
+use crate::relay::{Route, compute_straggler_deadline};
 use crate::requirement::{PackStatus, Requirement};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use hashfold_model::{DiskId, Hash, Kind, NodeIndex, Object, wire};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(60);
-/// Once a pack meets its requirement, further holders only add slack, and get at least this long.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Up to this size, relaying a fragment costs less than a connection to its holder.
-const MAX_RELAYED_BYTES: usize = 2048;
+/// The unacknowledged fragment bytes of one pack, so that receivers pace their senders.
+const SEND_WINDOW_BYTES: usize = 16 << 20;
+/// A node refuses fragments while this many bytes of them wait for its disk.
+pub const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+/// The groups of nodes from which one pack's fragments are read at once, in a large cluster.
+const READ_WINDOW_GROUP_COUNT: usize = 8;
 const ATTEMPT_COUNT: usize = 3;
 const MAX_REENCODED_BYTES: usize = 256 << 20;
 /// Requests in flight beyond the number of missing fragments, so one slow node delays nothing.
 const SPARE_REQUEST_COUNT: usize = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct HashedBytes {
     hash: Hash,
     bytes: Bytes,
@@ -39,20 +42,20 @@ impl HashedBytes {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoreFragment<const IS_BULK: bool> {
+#[derive(Clone, Serialize, Deserialize)]
+struct StoreFragment {
     fragment: HashedBytes,
     renewed_at_ms: u64,
 }
 
-impl<const IS_BULK: bool> Rpc for StoreFragment<IS_BULK> {
-    const METHOD: u16 = if IS_BULK { 300 } else { 301 };
-    const LANE: Lane = if IS_BULK { Lane::Bulk } else { Lane::Small };
+impl Rpc for StoreFragment {
+    const METHOD: u16 = 300;
+    const LANE: Lane = Lane::Bulk;
     /// Whether the fragment is synced.
     type Reply = bool;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct ReadFragment(Hash);
 
 impl Rpc for ReadFragment {
@@ -61,9 +64,9 @@ impl Rpc for ReadFragment {
     type Reply = Option<HashedBytes>;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct RenewFragments {
-    packs: Vec<Hash>,
+    packs: Arc<[Hash]>,
     renewed_at_ms: u64,
 }
 
@@ -74,24 +77,22 @@ impl Rpc for RenewFragments {
     type Reply = Result<Vec<bool>>;
 }
 
-async fn handle_store<const IS_BULK: bool>(
-    state: Arc<State>,
-    request: StoreFragment<IS_BULK>,
-) -> bool {
+async fn handle_store(state: Arc<State>, request: StoreFragment) -> bool {
+    let length = request.fragment.bytes.len().min(MAX_UNSYNCED_BYTES) as u32;
+    let Ok(_permit) = state.unsynced_budget.try_acquire_many(length) else { return false };
     let Some(object) = request.fragment.verify() else { return false };
     let result = state.fragments.insert_fragment(object, request.renewed_at_ms).await;
     result.map_err(ArchiveError::from) == Ok(true)
 }
 
 pub fn register_handlers(state: &Arc<State>) {
-    state.register(handle_store::<true>);
-    state.register(handle_store::<false>);
-    state.register(|state, ReadFragment(pack)| async move {
+    state.register_relayed(handle_store);
+    state.register_relayed(|state, ReadFragment(pack)| async move {
         let fragments = state.fragments.clone();
         let result = state.tasks.run_blocking(move || fragments.read_fragment(&pack)).await;
         result.map_err(ArchiveError::from).ok()?.as_ref().map(HashedBytes::new)
     });
-    state.register(|state, request: RenewFragments| async move {
+    state.register_relayed(|state, request: RenewFragments| async move {
         Ok(state.fragments.renew_fragments(&request.packs, request.renewed_at_ms).await?)
     });
 }
@@ -139,80 +140,112 @@ impl State {
         fragments: Vec<Object>,
     ) {
         let renewed_at_ms = status.renewed_at_ms;
-        let mut sends: Vec<_> = status.holders.drain(..).zip(fragments).collect();
-        // Each packer starts with another node, so that they do not all load the same one.
-        let local_index = self.transport.get_local_index();
-        let first = sends.partition_point(|((node, _), _)| *node < local_index);
-        sends.rotate_left(first);
-        let send = async |(disk, object): (DiskId, Object)| {
-            let fragment = HashedBytes::new(&object);
-            let reply = if fragment.bytes.len() > MAX_RELAYED_BYTES {
-                let request = StoreFragment::<true> { fragment, renewed_at_ms };
-                self.transport.call(disk.0, request, FRAGMENT_TIMEOUT).await
-            } else {
-                let request = StoreFragment::<false> { fragment, renewed_at_ms };
-                self.transport.call(disk.0, request, FRAGMENT_TIMEOUT).await
-            };
-            (reply == Ok(true)).then_some(disk)
-        };
-        let mut calls: FuturesUnordered<_> = sends.into_iter().map(send).collect();
-        let required_holder_count =
+        let create_request =
+            |object| StoreFragment { fragment: HashedBytes::new(&object), renewed_at_ms };
+        let mut unsent: BTreeMap<DiskId, StoreFragment> =
+            status.holders.drain(..).zip(fragments.into_iter().map(create_request)).collect();
+        let required_count =
             requirement.disks.len() + status.data_count - requirement.max_required_count;
         let started_at = Instant::now();
-        let mut deadline = started_at + 2 * FRAGMENT_TIMEOUT;
-        while let Ok(Some(holder)) = timeout_at(deadline, calls.next()).await {
-            status.holders.extend(holder);
-            if holder.is_some() && status.holders.len() == required_holder_count {
-                deadline = Instant::now() + STRAGGLER_TIMEOUT.max(started_at.elapsed());
+        // Sending the missing fragments again costs much less than encoding a new pack.
+        for route in [Route::SkipStragglers, Route::Alternate] {
+            let groups = self.group_by_column(unsent.clone(), |((node, _), _)| *node);
+            let group_bytes =
+                groups.iter().map(|group| group.len() * group[0].1.fragment.bytes.len());
+            let window = (SEND_WINDOW_BYTES / group_bytes.max().unwrap_or(1)).max(2);
+            let sends: Vec<_> =
+                groups.into_iter().map(|group| self.send_group(group, route)).collect();
+            let mut sends = stream::iter(sends).buffer_unordered(window);
+            let mut deadline = Instant::now() + 2 * FRAGMENT_TIMEOUT;
+            while let Ok(Some(holders)) = timeout_at(deadline, sends.next()).await {
+                let was_sufficient = status.holders.len() >= required_count;
+                holders.iter().for_each(|disk| _ = unsent.remove(disk));
+                status.holders.extend(holders);
+                // Further holders only add slack.
+                if !was_sufficient && status.holders.len() >= required_count {
+                    deadline = compute_straggler_deadline(started_at);
+                }
+            }
+            if status.holders.len() >= required_count || self.transport.get_grid_width().is_none() {
+                break;
             }
         }
         status.holders.sort_unstable();
     }
 
+    /// Returns the disks that synced their fragments.
+    async fn send_group(&self, group: Vec<(DiskId, StoreFragment)>, route: Route) -> Vec<DiskId> {
+        let (disks, requests): (Vec<DiskId>, Vec<_>) =
+            group.into_iter().map(|(disk, request)| (disk, (disk.0, request))).unzip();
+        let replies =
+            disks.into_iter().zip(self.call_group(requests, route, FRAGMENT_TIMEOUT).await);
+        replies.filter_map(|(disk, reply)| reply?.then_some(disk)).collect()
+    }
+
     /// Renews `packs` with one message a disk. A holder that does not confirm is dropped.
     pub async fn renew_packs(&self, requirement: &Requirement, packs: &mut [(Hash, PackStatus)]) {
         let renewed_at_ms = self.get_renewal_time_ms();
-        let names: Vec<Hash> = packs.iter().map(|(pack, _)| *pack).collect();
+        let request =
+            RenewFragments { packs: packs.iter().map(|(pack, _)| *pack).collect(), renewed_at_ms };
         let disks = self.list_available_disks(requirement);
-        let replies = join_all(disks.iter().map(|(node, _)| {
-            let request = RenewFragments { packs: names.clone(), renewed_at_ms };
-            self.transport.call(*node, request, FRAGMENT_TIMEOUT)
-        }))
-        .await;
+        let requests: Vec<_> = disks.iter().map(|(node, _)| (*node, request.clone())).collect();
+        let replies = self.call_nodes(requests, FRAGMENT_TIMEOUT).await;
         for (index, (_, status)) in packs.iter_mut().enumerate() {
             status.renewed_at_ms = renewed_at_ms;
             status.holders.retain(|disk| {
                 let reply = disks.binary_search(disk).map(|offset| &replies[offset]);
-                matches!(reply, Ok(Ok(Ok(flags))) if flags.get(index) == Some(&true))
+                matches!(reply, Ok(Some(Ok(flags))) if flags.get(index) == Some(&true))
             });
         }
     }
 
-    /// Asks the members for fragments of `pack` until it decodes.
+    /// Asks the members for fragments of `pack` until it decodes. Those that are unavailable, or
+    /// that a relay did not reach, are asked last and directly.
     pub async fn read_payload(&self, pack: Hash) -> Result<(PackLayout, Vec<u8>)> {
         let view = self.get_view();
-        let mut nodes: Vec<NodeIndex> = view.members().iter().map(|member| member.index).collect();
-        let first = pack.get_prefix() as usize % nodes.len().max(1);
-        nodes.rotate_left(first);
-        nodes.sort_by_cached_key(|node| !self.is_available(&view, *node));
-        let mut nodes = nodes.into_iter();
+        let (available, unavailable): (Vec<NodeIndex>, Vec<_>) = view
+            .members()
+            .iter()
+            .map(|m| m.index)
+            .partition(|node| self.is_available(&view, *node));
+        let mut groups = self.group_by_column(available, |node| *node);
+        let first = pack.get_prefix() as usize % groups.len().max(1);
+        groups.rotate_left(first);
+        let (route, max_call_count) = match self.transport.get_grid_width() {
+            Some(_) => (Route::SkipStragglers, READ_WINDOW_GROUP_COUNT),
+            None => (Route::Direct, usize::MAX),
+        };
+        let mut queue: VecDeque<_> = groups.into_iter().map(|nodes| (nodes, route)).collect();
+        queue.extend(unavailable.into_iter().map(|node| (vec![node], Route::Direct)));
         let (mut calls, mut shards) = (FuturesUnordered::new(), BTreeMap::new());
-        let mut missing_count = 1;
+        let (mut missing_count, mut requested_count, mut known_layout) = (1, 0, None);
         let layout = loop {
-            let request_count = (missing_count + SPARE_REQUEST_COUNT).saturating_sub(calls.len());
-            let call = |node| self.transport.call(node, ReadFragment(pack), FRAGMENT_TIMEOUT);
-            calls.extend(nodes.by_ref().take(request_count).map(call));
-            let reply = calls.next().await.ok_or(ArchiveError::Unavailable)?;
-            let object = reply.ok().flatten().and_then(HashedBytes::verify);
-            let fragment = object.and_then(|object| Fragment::parse(object.bytes()));
-            let Some(Fragment { layout, index, shard }) =
-                fragment.filter(|f| f.layout.pack == pack)
-            else {
-                continue;
-            };
-            shards.insert(index, shard);
-            missing_count = layout.data_count.saturating_sub(shards.len());
-            if missing_count == 0 {
+            while requested_count < missing_count + SPARE_REQUEST_COUNT
+                && let Some((nodes, route)) = queue.pop_front_if(|(_, route)| {
+                    *route == Route::Direct || calls.len() < max_call_count
+                })
+            {
+                requested_count += nodes.len();
+                let requests = nodes.iter().map(|node| (*node, ReadFragment(pack))).collect();
+                let call = self.call_group(requests, route, FRAGMENT_TIMEOUT);
+                calls.push(async move { (nodes, route, call.await) });
+            }
+            let (nodes, route, replies) = calls.next().await.ok_or(ArchiveError::Unavailable)?;
+            requested_count -= nodes.len();
+            for (node, reply) in nodes.into_iter().zip(replies) {
+                if reply.is_none() && route != Route::Direct {
+                    let index = queue.partition_point(|(_, route)| *route != Route::Direct);
+                    queue.insert(index, (vec![node], Route::Direct));
+                }
+                let object = reply.flatten().and_then(HashedBytes::verify);
+                let fragment = object.and_then(|object| Fragment::parse(object.bytes()));
+                if let Some(fragment) = fragment.filter(|fragment| fragment.layout.pack == pack) {
+                    shards.insert(fragment.index, fragment.shard);
+                    missing_count = fragment.layout.data_count.saturating_sub(shards.len());
+                    known_layout = Some(fragment.layout);
+                }
+            }
+            if let Some(layout) = known_layout.filter(|_| missing_count == 0) {
                 break layout;
             }
         };

@@ -2,17 +2,17 @@
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hashfold_archive::{Archive, ArchiveOptions};
+use hashfold_archive::{Archive, ArchiveOptions, CoverJob, Priority};
 use hashfold_control::{
     Attachment, Bootstrap, Command, Control, ControlOptions, EndState, JobEnd, JobSpec,
     NodeDescriptor, hash_token,
 };
 use hashfold_model::{
-    Coverage, Hash, JobId, Location, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
+    Coverage, Hash, JobId, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
 };
 use hashfold_replication::{FaultReporter, Replication, ReplicationOptions, TransferMeter};
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
-use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
+use hashfold_transport::{Tasks, Transport, simulated::SimulatedNetwork};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,15 +36,16 @@ pub struct Process {
     pub control: Control,
     pub replication: Replication,
     pub archive: Archive,
+    pub transport: Transport,
+    pub tasks: Tasks,
     store: Arc<ObjectStore>,
-    tasks: Tasks,
 }
 
 pub struct Cluster {
     pub disks: BTreeMap<NodeIndex, SimulatedDisk>,
     pub processes: BTreeMap<NodeIndex, Process>,
     pub random: StdRng,
-    network: SimulatedNetwork,
+    pub network: SimulatedNetwork,
     founder_count: u32,
     started_at: Instant,
 }
@@ -103,11 +104,12 @@ impl Cluster {
             store.clone(),
             replication.clone(),
             control.clone(),
-            transport,
+            transport.clone(),
             tasks.clone(),
         )
         .unwrap();
-        self.processes.insert(node, Process { control, replication, archive, store, tasks });
+        self.processes
+            .insert(node, Process { control, replication, archive, transport, tasks, store });
     }
 
     pub fn crash_node(&mut self, node: NodeIndex) {
@@ -168,8 +170,8 @@ impl Cluster {
 
     pub async fn protect_tree(&self, objects: &[Object]) -> Coverage {
         let Process { archive, control, .. } = self.get_client();
-        let root = Location { handle: objects[0].handle(), holders: Default::default() };
-        let coverage = archive.protect_objects(TENANT, vec![root]).await.unwrap();
+        let request = create_cover_request(objects, Priority::Awaited);
+        let coverage = archive.cover_job(request).await.unwrap();
         assert!(coverage.is_valid_for(&control.get_voters()));
         coverage
     }
@@ -223,6 +225,12 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.processes.values().for_each(|process| process.tasks.shut_down());
     }
+}
+
+/// The request for a job that names the first of `objects`.
+pub fn create_cover_request(objects: &[Object], priority: Priority) -> CoverJob {
+    let hashes = vec![objects[0].handle().hash];
+    CoverJob { tenant: TENANT, hashes, previous_coverage: None, priority }
 }
 
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

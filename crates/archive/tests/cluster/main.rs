@@ -1,6 +1,7 @@
 //! The archive on a simulated network, with the real control log and replication.
 
 mod harness;
+mod large;
 
 use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};
 use hashfold_archive::ArchiveError;

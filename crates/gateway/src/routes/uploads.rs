@@ -175,6 +175,6 @@ async fn protect_objects(
     if !unknown_hashes.is_empty() {
         return Err(ApiError::from_unknown_objects(&unknown_hashes));
     }
-    let coverage = gateway.node.archive().protect_objects(caller.tenant, locations).await;
-    coverage.map(|_| StatusCode::NO_CONTENT).map_err(ApiError::from_unavailability)
+    let result = gateway.node.archive().protect_objects(caller.tenant, locations).await;
+    result.map(|()| StatusCode::NO_CONTENT).map_err(ApiError::from_unavailability)
 }

@@ -4,10 +4,10 @@ use super::JobError;
 use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use crate::Node;
-use hashfold_archive::ArchiveError;
+use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::{Attachment, Command, JobEntry, JobSpec};
 use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
-use std::{fmt::Display, time::Duration};
+use std::time::Duration;
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
 const ACCEPTANCE_DELAY: Duration = Duration::from_secs(3);
@@ -22,16 +22,33 @@ impl Node {
         graph: &Graph,
         live: &LiveJob,
     ) {
-        tokio::time::timeout(ACCEPTANCE_DELAY, live.acceptance_requested.notified()).await.ok();
+        let accept_in_background = async {
+            tokio::time::sleep(ACCEPTANCE_DELAY).await;
+            self.accept_repeatedly(entry, graph, Priority::Background).await;
+        };
+        // Packing keeps its progress when it restarts with a higher priority.
+        tokio::select! {
+            biased;
+            () = live.acceptance_requested.notified() => {}
+            () = accept_in_background => {}
+        }
+        self.accept_repeatedly(entry, graph, Priority::Awaited).await;
+    }
+
+    /// With `Priority::Background` it returns once the job is accepted, and otherwise never.
+    async fn accept_repeatedly(&self, entry: &JobEntry, graph: &Graph, priority: Priority) {
         let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
         loop {
             let is_accepted = self.find_coverage(entry.id).is_some();
+            if is_accepted && priority == Priority::Background {
+                return;
+            }
             if is_accepted && !self.control.list_blocking_jobs().contains(&entry.id) {
                 retry_delay = MIN_RETRY_DELAY;
                 tokio::time::timeout(MAX_RETRY_DELAY, views.changed()).await.ok();
                 continue;
             }
-            if let Err(error) = self.accept_job(entry, graph).await {
+            if let Err(error) = self.accept_job(entry, graph, priority).await {
                 tracing::debug!(job = %entry.id, %error, "cannot accept the job yet");
             }
             tokio::time::sleep(retry_delay).await;
@@ -44,24 +61,23 @@ impl Node {
         Some((entry.spec.tenant, entry.coverage?))
     }
 
-    async fn accept_job(&self, entry: &JobEntry, graph: &Graph) -> Result<(), JobError> {
-        let unavailable = |error: &dyn Display| JobError::Unavailable(error.to_string());
+    async fn accept_job(
+        &self,
+        entry: &JobEntry,
+        graph: &Graph,
+        priority: Priority,
+    ) -> Result<(), JobError> {
         let mut hashes: Vec<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
         if let Attachment::Stored(handle) = &entry.spec.description {
             hashes.push(handle.hash);
         }
-        // A new coverage is built from replicas, so the old one first restores any that are lost.
-        if let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(entry.id) {
-            let restoring = self.archive.restore_lost_objects(&coverage, tenant, hashes.clone());
-            restoring.await.map_err(|error| unavailable(&error))?;
-        }
-        let locations = self.replication.locate_objects(None, &hashes).await.into_iter();
-        let locations = locations.collect::<Result<_, _>>().map_err(|error| unavailable(&error))?;
-        let result = self.archive.protect_objects(entry.spec.tenant, locations).await;
+        let previous_coverage = self.find_coverage(entry.id).map(|(_, coverage)| coverage);
+        let request = CoverJob { tenant: entry.spec.tenant, hashes, previous_coverage, priority };
+        let result = self.archive.cover_job(request).await;
         if let Err(ArchiveError::Missing(hash)) = result {
             self.restore_job_objects(entry.id, &[hash]).await;
         }
-        let coverage = result.map_err(|error| unavailable(&error))?;
+        let coverage = result.map_err(|error| JobError::Unavailable(error.to_string()))?;
         self.control.propose(Command::Accept { job: entry.id, coverage }).await?;
         Ok(())
     }
