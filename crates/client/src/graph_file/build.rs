@@ -8,7 +8,7 @@ use super::parallel::{BLOCK_LENGTH, find_first_occurrences, map_indexes};
 use super::{GraphFile, GraphFileError, LineIndex, Retention};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
-use hashbrown::{HashTable, hash_table::Entry};
+use hashbrown::HashTable;
 use hashfold_model::{
     Edge, Graph, GraphTables, Hash, Kind, Label, Limits, Map, Operation, Step, StepIndex,
 };
@@ -25,7 +25,8 @@ impl GraphFile<'_> {
         let (operations, operation_indexes) = self.merge_operations();
         let mut tables = GraphTables { operations, ..GraphTables::default() };
         let mut table_indexes = self.merge_objects(&mut tables);
-        let mut merger = StepMerger::new(tables, self.step_count());
+        let edge_count = self.arguments.iter().map(Vec::len).sum();
+        let mut merger = StepMerger::new(tables, self.step_count(), edge_count);
         for line in self.step_order.iter().map(|line| *line as usize) {
             let Definition::Step { operation, limits } = &self.get_line(line).definition else {
                 unreachable!("step_order holds only steps");
@@ -114,8 +115,11 @@ impl GraphFile<'_> {
 /// Appends steps to `tables` unless an identical one exists.
 struct StepMerger {
     tables: GraphTables,
+    /// For each object and then each step, the first step that names it.
+    first_consumers: Vec<StepIndex>,
     hasher: RandomState,
-    steps: HashTable<StepIndex>,
+    /// The steps that are no first consumer. Most steps are one, and avoid this table's cache misses.
+    other_steps: HashTable<StepIndex>,
     limits_indexes: Map<Limits, u32>,
 }
 
@@ -126,10 +130,16 @@ fn get_step_key(tables: &GraphTables, step: StepIndex) -> (u32, &[Edge]) {
 }
 
 impl StepMerger {
-    fn new(mut tables: GraphTables, step_count: usize) -> Self {
+    fn new(mut tables: GraphTables, step_count: usize, edge_count: usize) -> Self {
         tables.steps.reserve(step_count);
-        let steps = HashTable::with_capacity(step_count);
-        Self { tables, hasher: RandomState::default(), steps, limits_indexes: Map::default() }
+        tables.edges.reserve(edge_count);
+        Self {
+            first_consumers: vec![UNASSIGNED; tables.objects.len() + step_count],
+            tables,
+            hasher: RandomState::default(),
+            other_steps: HashTable::new(),
+            limits_indexes: Map::default(),
+        }
     }
 
     /// A repeated step gets the larger of each limit.
@@ -141,29 +151,41 @@ impl StepMerger {
     ) -> StepIndex {
         let edge_start = self.tables.edges.len();
         self.tables.edges.extend(edges);
-        let key = (operation, &self.tables.edges[edge_start..]);
-        let entry = self.steps.entry(
-            self.hasher.hash_one(key),
-            |step| get_step_key(&self.tables, *step) == key,
-            |step| self.hasher.hash_one(get_step_key(&self.tables, *step)),
-        );
-        match entry {
-            Entry::Occupied(entry) => {
-                let step = *entry.get() as usize;
-                self.tables.edges.truncate(edge_start);
-                let previous_limits = self.tables.limits[self.tables.steps[step].limits as usize];
-                self.tables.steps[step].limits =
-                    self.intern_limits(limits.combine_maximum(previous_limits));
-                step as StepIndex
-            }
-            Entry::Vacant(entry) => {
-                let step = *entry.insert(self.tables.steps.len() as StepIndex).get();
-                let (limits, edge_end) =
-                    (self.intern_limits(limits), self.tables.edges.len() as u32);
-                self.tables.steps.push(Step { operation, limits, edge_end });
-                step
-            }
+        let step = self.find_or_register_step(operation, edge_start);
+        if let Some(previous) = self.tables.steps.get(step as usize) {
+            let limits = limits.combine_maximum(self.tables.limits[previous.limits as usize]);
+            self.tables.steps[step as usize].limits = self.intern_limits(limits);
+            self.tables.edges.truncate(edge_start);
+        } else {
+            let (limits, edge_end) = (self.intern_limits(limits), self.tables.edges.len() as u32);
+            self.tables.steps.push(Step { operation, limits, edge_end });
         }
+        step
+    }
+
+    /// Returns the step with `operation` and the edges from `edge_start`, or else the next index.
+    fn find_or_register_step(&mut self, operation: u32, edge_start: usize) -> StepIndex {
+        let tables = &self.tables;
+        let (key, next_step) =
+            ((operation, &tables.edges[edge_start..]), tables.steps.len() as u32);
+        // An identical step names the same targets, so none has a later first consumer than it.
+        let first_consumers = key.1.iter().map(|edge| {
+            let offset = if edge.is_thunk() { tables.objects.len() } else { 0 };
+            let consumer = &mut self.first_consumers[offset + edge.get_target() as usize];
+            *consumer = next_step.min(*consumer);
+            *consumer
+        });
+        if let Some(step) = first_consumers.max()
+            && (step == next_step || get_step_key(tables, step) == key)
+        {
+            return step;
+        }
+        let entry = self.other_steps.entry(
+            self.hasher.hash_one(key),
+            |step| get_step_key(tables, *step) == key,
+            |step| self.hasher.hash_one(get_step_key(tables, *step)),
+        );
+        *entry.or_insert(next_step).get()
     }
 
     fn intern_limits(&mut self, limits: Limits) -> u32 {
