@@ -2,15 +2,23 @@
 
 use super::driver::{Event, RunDriver};
 use crate::Node;
-use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex};
-use hashfold_replication::Effort;
+use futures::future::{BoxFuture, FutureExt, join_all, pending};
+use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex, StepRecord, TenantId};
+use hashfold_replication::{Effort, LocateError};
 use hashfold_scheduler::{Progress, RunContext, mark_ancestors};
 use std::{sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 /// A larger literal is fetched from the coordinator, not repeated in each assignment.
 const INLINE_LITERAL_BYTES: usize = 16 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_FACTOR: u32 = 20;
+/// Each part of a lookup contacts every node, so a larger cluster has fewer parts.
+const PART_LENGTH_PER_NODE: usize = 1024;
+const CONCURRENT_PART_COUNT: usize = 4;
+
+/// The results of a batch's parts, in order.
+type PendingParts<R> = Vec<BoxFuture<'static, Vec<R>>>;
 
 impl Node {
     pub(crate) fn create_progress(
@@ -66,25 +74,85 @@ impl Node {
         }
     }
 
-    /// Looks up the computation hashes of the steps that satisfy `is_needed`, in one batch.
+    /// Looks up the computation hashes of the steps that satisfy `is_needed`.
     pub(crate) async fn load_records(
         &self,
         progress: &mut Progress,
         is_needed: impl Fn(StepIndex) -> bool,
     ) {
-        let step_count = progress.graph().step_count();
+        let lookups = self.start_lookups(progress.hashes(), is_needed);
+        self.apply_lookups(progress, lookups).await;
+    }
+
+    /// The first half of [`Self::load_records`]. The lookups proceed in the background.
+    pub(crate) fn start_lookups(
+        &self,
+        hashes: &Arc<Vec<Hash>>,
+        is_needed: impl Fn(StepIndex) -> bool,
+    ) -> PendingParts<(StepIndex, StepRecord)> {
         let steps: Vec<StepIndex> =
-            (0..step_count as StepIndex).filter(|s| is_needed(*s)).collect();
-        let keys: Vec<Hash> = steps.iter().map(|step| progress.hashes()[*step as usize]).collect();
-        let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+            (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
+        self.start_parts(&steps, |node, steps| {
+            let hashes = hashes.clone();
+            async move {
+                let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
+                let records = node.replication.read_step_records(&keys, Effort::Fast).await;
+                let pairs = steps.into_iter().zip(records);
+                pairs.filter_map(|(step, record)| Some((step, record?))).collect()
+            }
+        })
+    }
+
+    pub(crate) async fn apply_lookups(
+        &self,
+        progress: &mut Progress,
+        lookups: PendingParts<(StepIndex, StepRecord)>,
+    ) {
+        let parts = join_all(lookups).await;
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
-        self.run_in_place(step_count, || {
-            for (step, record) in steps.into_iter().zip(records) {
-                if let Some(record) = record {
-                    progress.apply_record(step, &record, has_faults);
-                }
+        self.run_in_place(parts.iter().map(Vec::len).sum(), || {
+            for (step, record) in parts.iter().flatten() {
+                progress.apply_record(*step, record, has_faults);
             }
         });
+    }
+
+    /// Like `Replication::locate_objects`, in parallel parts.
+    pub(crate) async fn locate_in_parts(
+        &self,
+        tenant: Option<TenantId>,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let locate = |node: Node, hashes: Vec<Hash>| async move {
+            node.replication.locate_objects(tenant, &hashes).await
+        };
+        let mut results = Vec::with_capacity(hashes.len());
+        for part in self.start_parts(hashes, locate) {
+            results.extend(part.await);
+        }
+        results
+    }
+
+    /// Spawns `read` for consecutive parts of `items`. Parts run on several threads, and reuse the
+    /// buffers of earlier ones: touching new memory costs more than the lookups themselves.
+    fn start_parts<T: Clone, R: Send + 'static, F: Future<Output = Vec<R>> + Send + 'static>(
+        &self,
+        items: &[T],
+        read: impl Fn(Node, Vec<T>) -> F,
+    ) -> PendingParts<R> {
+        let part_length = PART_LENGTH_PER_NODE * self.view.borrow().members().len().max(1);
+        let permits = Arc::new(Semaphore::new(CONCURRENT_PART_COUNT));
+        let start_part = |part: &[T]| {
+            let (permits, reading) = (permits.clone(), read(self.clone(), part.to_vec()));
+            let result = self.tasks.spawn_with_result(async move {
+                let _permit = permits.acquire().await;
+                reading.await
+            });
+            // A node that stops must not take a part's absent results for its answers.
+            async { if let Some(results) = result.await { results } else { pending().await } }
+                .boxed()
+        };
+        items.chunks(part_length).map(start_part).collect()
     }
 }
 

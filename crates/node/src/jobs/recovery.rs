@@ -56,7 +56,7 @@ impl Node {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let results = self.replication.locate_objects(Some(tenant), hashes).await;
+        let results = self.locate_in_parts(Some(tenant), hashes).await;
         if !self.may_have_lost_replicas() {
             return results;
         }

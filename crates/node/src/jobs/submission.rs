@@ -189,14 +189,16 @@ impl Node {
         is_needed.iter_mut().zip(&is_covered).for_each(|(needed, covered)| *needed |= !covered);
         mark_ancestors(&graph, &mut is_needed);
 
-        let (node, needed_objects) = (self.clone(), list_needed_objects(&graph, &is_needed));
+        let lookups = self.start_lookups(&hashes, |step| is_needed[step as usize]);
+        let (node, located_graph) = (self.clone(), graph.clone());
         let locating = self.tasks.spawn_with_result(async move {
-            let hashes: Vec<Hash> = needed_objects.iter().map(|(_, hash)| *hash).collect();
+            let indexes = list_needed_objects(&located_graph, &is_needed);
+            let hashes: Vec<Hash> = indexes.iter().map(|(_, hash)| *hash).collect();
             let locations = match authorizes {
                 true => node.locate_or_restore_objects(tenant, &hashes).await,
-                false => node.replication.locate_objects(None, &hashes).await,
+                false => node.locate_in_parts(None, &hashes).await,
             };
-            needed_objects.into_iter().zip(locations).collect()
+            (indexes, locations)
         });
         let mut progress = self.create_progress(graph, hashes, outputs.clone(), context);
         for (step, publication) in outputs.into_iter().zip(publications) {
@@ -209,9 +211,10 @@ impl Node {
             .filter(|(_, is_covered)| *is_covered)
             .for_each(|(step, _)| progress.apply_known_origin(step));
         tracing::debug!(%job, "created progress");
-        self.load_records(&mut progress, |step| is_needed[step as usize]).await;
+        self.apply_lookups(&mut progress, lookups).await;
         tracing::debug!(%job, "looked up the steps");
-        let result = apply_locations(&mut progress, locating.await.unwrap_or_default());
+        let (objects, locations) = locating.await.unwrap_or_default();
+        let result = apply_locations(&mut progress, objects.into_iter().zip(locations));
         if authorizes {
             result?;
         }
@@ -242,7 +245,10 @@ pub(super) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32
 
 type LocatedObject = ((u32, Hash), Result<Location, LocateError>);
 
-fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Result<(), JobError> {
+fn apply_locations(
+    progress: &mut Progress,
+    locations: impl Iterator<Item = LocatedObject>,
+) -> Result<(), JobError> {
     let (mut unknown, mut unavailable) = (Vec::new(), None);
     for ((index, hash), result) in locations {
         match result {
