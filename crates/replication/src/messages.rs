@@ -140,7 +140,7 @@ pub enum ReadMode {
 #[derive(Serialize, Deserialize)]
 pub enum Content {
     Absent,
-    Object(Kind, Bytes),
+    Object(Kind, #[serde(deserialize_with = "hashfold_model::wire::deserialize_payload")] Bytes),
     /// The chunk hashes of a large blob, whose chunks are read with [`ReadChunk`].
     ChunkHashes(Bytes),
     /// The reader's nearest ancestors in the object's broadcast tree, parent first.

@@ -59,7 +59,7 @@ impl Transport {
         };
         match reply? {
             (ReplyStatus::Ok, body) => {
-                wire::decode(&body).map_err(|error| create_error(error.to_string()))
+                wire::decode_shared(&body).map_err(|error| create_error(error.to_string()))
             }
             (ReplyStatus::UnknownMethod, _) => {
                 Err(CallError::UnknownMethod { node: to, method: R::METHOD })

@@ -18,10 +18,11 @@ impl State {
         meter: &TransferMeter,
     ) -> Vec<Option<Bytes>> {
         let mut groups = BTreeMap::<NodeIndex, Vec<usize>>::new();
+        let seed = blobs.first().map_or(0, |blob| blob.handle.hash.get_prefix());
         for (index, Location { handle, holders }) in blobs.iter().enumerate() {
             let source = match self.store.find_handle(&handle.hash) {
                 Some(_) => Some(self.local_index),
-                None => self.rank_sources(holders).first().copied(),
+                None => self.select_source(holders, seed),
             };
             if let Some(source) = source {
                 groups.entry(source).or_default().push(index);
@@ -36,6 +37,15 @@ impl State {
             indexes.iter().zip(contents).for_each(|(index, bytes)| results[*index] = bytes);
         }
         results
+    }
+
+    /// Neighbouring blobs have the same holders, and one connection uses one core at each end. So
+    /// each batch has its own `seed`, which spreads concurrent batches over the live holders.
+    fn select_source(&self, holders: &[NodeIndex], seed: u64) -> Option<NodeIndex> {
+        let (sources, view) = (self.rank_sources(holders), self.view.borrow());
+        let is_live = |node: &&NodeIndex| view.is_up(**node) && self.transport.is_reachable(**node);
+        let live_count = sources.iter().take_while(is_live).count().max(1);
+        sources.get((seed % live_count as u64) as usize).copied()
     }
 
     /// Returns verified bytes in the order of `handles`, or an empty list if `source` fails.
