@@ -56,7 +56,7 @@ async fn increment_counter(
     let report = client.run_graph(&graph, &JobOptions::default()).await?;
     let result = report.outputs.first().and_then(|answer| answer.get_result());
     let hash = result.with_context(|| format!("the job has no result: {report:?}"))?.hash;
-    let bytes = client.get_blob(hash).await?;
+    let bytes = client.get_result_bytes(&report, hash).await?;
     let expected = u64::from_le_bytes(counter.as_bytes().try_into()?) + 1;
     ensure!(*bytes == expected.to_le_bytes(), "the result is {bytes:?}, not {expected}");
     ensure!(report.status.execution_count == 1, "the step was memoized; pass a new --salt");

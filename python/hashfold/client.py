@@ -32,8 +32,12 @@ class Result:
     hash: str
     size: int
     _client: "Client" = field(repr=False, compare=False)
+    # The bytes of a small result arrive with its job's report.
+    _contents: bytes | None = field(default=None, repr=False, compare=False)
 
     def read_bytes(self) -> bytes:
+        if self._contents is not None:
+            return self._contents
         return self._client.read_blobs([self.hash])[0]
 
     def read_array(self, dtype: DTypeLike, shape: int | Sequence[int] = -1) -> NDArray[Any]:
@@ -60,6 +64,13 @@ class JobStatus:
         return cls(**{item.name: record[item.name] for item in fields(cls)})
 
 
+def _decode_report(text: str, small_results: dict[str, bytes]) -> dict[str, Any]:
+    report: dict[str, Any] = json.loads(text)
+    for output in report["outputs"] if small_results else []:
+        output["contents"] = small_results.get(output.get("result"))
+    return report
+
+
 class Job:
     """An accepted job. It runs on without this process; `Client.get_job(job.id)` finds it again."""
 
@@ -81,7 +92,8 @@ class Job:
     def _wait_for_outputs(self) -> list[dict[str, Any]]:
         if self._report is None:
             with self._client._create_progress_bars() as bars:
-                self._report = json.loads(self._client._connection.wait_for_report(self.id, bars))
+                encoded_report = self._client._connection.wait_for_report(self.id, bars)
+            self._report = _decode_report(*encoded_report)
         if self._report["state"] == "cancelled":
             raise JobCancelledError(f"job {self.id} was cancelled")
         return list(self._report["outputs"])
@@ -158,7 +170,8 @@ class Client:
 
     def _convert_answer(self, answer: dict[str, Any]) -> Result:
         if answer["status"] == "ok":
-            return Result(answer["computation"], answer["result"], answer["size"], self)
+            contents = answer.get("contents")
+            return Result(answer["computation"], answer["result"], answer["size"], self, contents)
         if answer["status"] == "not_found":
             raise InvalidInputError(f"computation {answer['computation']} was not found")
         is_fault = answer["status"] == "determinism_fault"
@@ -179,10 +192,10 @@ class Client:
     ) -> Job:
         uploaded = self._upload_graph(graph)
         with self._create_progress_bars() as bars:
-            text = self._connection.submit_graph(
+            encoded_report = self._connection.submit_graph(
                 uploaded, waits_for_end, execute_twice, budget, bars
             )
-        report = json.loads(text)
+        report = _decode_report(*encoded_report)
         self.last_job = Job(self, report["job"], report if waits_for_end else None)
         return self.last_job
 

@@ -8,7 +8,7 @@ use crate::api::{
 use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
 use crate::{Client, Progress, Result};
 use bytes::Bytes;
-use hashfold_model::{Graph, Hash, JobId};
+use hashfold_model::{Graph, Hash, JobId, Kind};
 use hyper::Method;
 use std::time::Duration;
 
@@ -49,6 +49,14 @@ impl Client {
     pub async fn wait_for_report(&self, job: JobId) -> Result<JobReport> {
         let request = self.create_report_request(job, Milestone::Finished);
         self.poll_job(request, Milestone::Finished).await
+    }
+
+    /// Like [`Self::get_blob`], but without a request if `report` includes the bytes.
+    pub async fn get_result_bytes(&self, report: &JobReport, hash: Hash) -> Result<Bytes> {
+        match report.small_results.iter().find(|bytes| Kind::Blob.hash_bytes(bytes) == hash) {
+            Some(bytes) => Ok(bytes.clone()),
+            None => self.get_blob(hash).await,
+        }
     }
 
     async fn start_job(

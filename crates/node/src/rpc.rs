@@ -25,6 +25,8 @@ pub struct Assign {
     pub run: RunId,
     pub context: RunContext,
     pub assignment: Assignment,
+    /// The job's `Start` may not be committed, so the worker must not write records yet.
+    pub is_provisional: bool,
 }
 define_rpc!(Assign, 400, Option<WorkerStatus>);
 

@@ -194,7 +194,18 @@ impl Replication {
         tenant: TenantId,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.begin_foreground_work().persist_objects(tenant, objects, true).await
+        self.persist_objects_if(tenant, objects, async { true }).await
+    }
+
+    /// Like [`Self::persist_objects`], but awaits `may_grant` between the copies and their records.
+    /// If it is false, nothing is granted and every result is `Unavailable`.
+    pub async fn persist_objects_if(
+        &self,
+        tenant: TenantId,
+        objects: Vec<Location>,
+        may_grant: impl Future<Output = bool>,
+    ) -> Vec<Result<(), PersistError>> {
+        self.begin_foreground_work().persist_objects(tenant, objects, true, may_grant).await
     }
 
     /// Those of `hashes` that `tenant` need not upload. Their copies are confirmed with
@@ -215,7 +226,7 @@ impl Replication {
         tenant: TenantId,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.state.persist_objects(tenant, objects, false).await
+        self.state.persist_objects(tenant, objects, false, async { true }).await
     }
 
     /// Brings objects into the local cache, each once however many callers ask. Pin an object

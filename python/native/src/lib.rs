@@ -11,6 +11,7 @@ use hashfold_model::{Graph, Hash, Kind};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -49,11 +50,14 @@ fn encode_answers(answers: &[Answer]) -> String {
     encode_json(answers.iter().map(AnswerRecord::from).collect::<Vec<_>>())
 }
 
-fn encode_report(JobReport { status, outputs }: JobReport) -> String {
-    encode_json(JobReportRecord {
-        status,
-        outputs: outputs.iter().map(AnswerRecord::from).collect(),
-    })
+/// The JSON form of the report, and its small results by their hashes.
+type EncodedReport = (String, HashMap<String, Vec<u8>>);
+
+fn encode_report(JobReport { status, outputs, small_results }: JobReport) -> EncodedReport {
+    let outputs = outputs.iter().map(AnswerRecord::from).collect();
+    let pair_with_hash = |bytes: Bytes| (Kind::Blob.hash_bytes(&bytes).to_string(), bytes.into());
+    let small_results = small_results.into_iter().map(pair_with_hash).collect();
+    (encode_json(JobReportRecord { status, outputs }), small_results)
 }
 
 /// Uploaded bytes, bytes to upload, finished steps and all steps.
@@ -167,7 +171,7 @@ impl Connection {
         execute_twice: bool,
         budget: Option<u64>,
         on_progress: Option<Bound<'_, PyAny>>,
-    ) -> PyResult<String> {
+    ) -> PyResult<EncodedReport> {
         let options = JobOptions { execute_twice, budget };
         self.run_request(python, on_progress, async |client| {
             Ok(encode_report(match waits_for_end {
@@ -175,6 +179,7 @@ impl Connection {
                 false => JobReport {
                     status: client.submit_graph(&graph.0, &options).await?,
                     outputs: vec![],
+                    small_results: vec![],
                 },
             }))
         })
@@ -190,7 +195,7 @@ impl Connection {
         python: Python<'_>,
         job: &str,
         on_progress: Option<Bound<'_, PyAny>>,
-    ) -> PyResult<String> {
+    ) -> PyResult<EncodedReport> {
         let job = parse_identifier(job)?;
         self.run_request(python, on_progress, async |client| client.wait_for_report(job).await)
             .map(encode_report)

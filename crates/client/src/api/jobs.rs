@@ -122,6 +122,8 @@ pub struct JobReport {
     pub status: JobStatus,
     /// In the order of the graph's labels. Empty until the job is finished.
     pub outputs: Vec<Answer>,
+    /// The bytes of the small results that the answering node had in memory, in no order.
+    pub small_results: Vec<bytes::Bytes>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]

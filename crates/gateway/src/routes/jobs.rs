@@ -147,6 +147,7 @@ impl GatewayState {
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
             status: convert_status(report.status),
+            small_results: self.node.find_small_results(&report.outputs),
             outputs: report.outputs,
         };
         if milestone == Milestone::Accepted {
@@ -160,12 +161,12 @@ impl GatewayState {
         if milestone == Milestone::Finished && status.state.is_finished() {
             return self.node.wait_for_report(tenant, job).await.map(convert_report);
         }
-        Ok(JobReport { status, outputs: Vec::new() })
+        Ok(JobReport { status, outputs: Vec::new(), small_results: Vec::new() })
     }
 }
 
 fn create_report_response(formats: Formats, report: &JobReport) -> Response {
-    formats.create_response(report, |JobReport { status, outputs }| JobReportRecord {
+    formats.create_response(report, |JobReport { status, outputs, .. }| JobReportRecord {
         status: status.clone(),
         outputs: outputs.iter().map(AnswerRecord::from).collect(),
     })

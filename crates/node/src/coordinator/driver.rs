@@ -27,7 +27,7 @@ const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
-    AssignmentReply(NodeIndex, Option<WorkerStatus>),
+    AssignmentReply { node: NodeIndex, status: Option<WorkerStatus>, is_provisional: bool },
     RecordsWritten,
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
     Located(Vec<(u32, Location)>),
@@ -120,7 +120,7 @@ impl RunDriver {
                 return false;
             }
             self.update_plan();
-            self.send_assignments();
+            self.send_assignments(false);
             self.persist_outputs();
             self.locate_objects();
             self.write_records(now);
@@ -179,8 +179,12 @@ impl RunDriver {
                 self.last_report = now;
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
             }
-            Event::AssignmentReply(node, status) => {
+            Event::AssignmentReply { node, status, is_provisional } => {
                 self.progress.handle_assignment_reply(node, status);
+                // Events are handled only after `Start`, so the next assignment confirms the run.
+                if is_provisional {
+                    self.progress.request_contact(node);
+                }
                 self.has_failed_call |= status.is_none();
             }
             Event::RecordsWritten => self.record_write_count -= 1,
@@ -246,14 +250,19 @@ impl RunDriver {
         }
     }
 
-    fn send_assignments(&mut self) {
+    /// With `is_provisional`, workers execute and replicate, but record nothing until `drive`.
+    pub fn send_assignments(&mut self, is_provisional: bool) {
         while let Some((worker, assignment)) = self.progress.poll_assignment() {
-            let request =
-                Assign { run: self.id, context: self.progress.context().clone(), assignment };
+            let context = self.progress.context().clone();
+            let request = Assign { run: self.id, context, assignment, is_provisional };
             let transport = self.node.transport.clone();
             self.spawn_event(async move {
                 let reply = transport.call(worker, request, CALL_TIMEOUT).await;
-                Event::AssignmentReply(worker, reply.ok().flatten())
+                Event::AssignmentReply {
+                    node: worker,
+                    status: reply.ok().flatten(),
+                    is_provisional,
+                }
             });
         }
     }

@@ -125,6 +125,7 @@ impl Node {
     ) -> Result<(), JobError> {
         let tenant = entry.spec.tenant;
         tracing::debug!(job = %entry.id, "the outputs are durable");
+        self.prefetch_small_results(&driver.progress);
         driver.progress.queue_remaining_origins();
         driver.flush_records().await;
         loop {

@@ -8,6 +8,7 @@ mod lifecycle;
 mod queries;
 mod recovery;
 mod report;
+mod small_results;
 mod steps;
 mod submission;
 mod supervisor;

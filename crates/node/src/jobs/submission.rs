@@ -17,6 +17,8 @@ use tokio::time::Instant;
 /// Bounds a coordinator's memory. A single job is always admitted.
 const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
 const MAX_UNFINISHED_JOB_COUNT: usize = 2048;
+/// A job of up to this size executes while its `Start` commits. A larger one would gain little.
+const MAX_PROVISIONAL_STEP_COUNT: u64 = 64;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const THUNK_LIMIT: u64 = 1_000_000;
 
@@ -88,7 +90,7 @@ impl Node {
             .tasks
             .spawn_with_result(async move { node.store_attachment(tenant, description).await });
         let context = self.create_context(tenant, job, &options);
-        let driver = self.prepare_job(graph.clone(), context, true).await?;
+        let mut driver = self.prepare_job(graph.clone(), context, true).await?;
         let stopping = || JobError::Unavailable("the node is stopping".into());
         let spec = JobSpec {
             tenant,
@@ -102,6 +104,9 @@ impl Node {
             && list_stored_objects(&graph).next().is_none();
         let coverage = is_self_contained.then_some(Coverage::Empty);
         let precondition = self.check_deletions(tenant, &graph, &spec.description).await?;
+        if step_count <= MAX_PROVISIONAL_STEP_COUNT {
+            driver.send_assignments(true);
+        }
         self.jobs.prepared.lock().insert(job, (spec.clone(), PreparedJob { driver, start_time }));
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let result = self.control.propose(Command::Batch(vec![precondition, command])).await;

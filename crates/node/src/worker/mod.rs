@@ -23,7 +23,7 @@ use recording::CompletedStep;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 /// A coordinator probes every worker that has its steps far more often than this.
@@ -37,6 +37,8 @@ pub(crate) struct WorkerRun {
     context: RunContext,
     cancellation_group: u64,
     cancellation: CancellationToken,
+    /// Set by the first assignment that is not provisional.
+    confirmation: SetOnce<()>,
     meter: TransferMeter,
     /// Bytes that other nodes received for thunks that this run's steps awaited.
     nested_bytes: AtomicU64,
@@ -115,6 +117,17 @@ impl Worker {
             served_code: Default::default(),
             trees: Default::default(),
             evaluations: Default::default(),
+        }
+    }
+}
+
+impl WorkerRun {
+    /// Returns false if the run ends unconfirmed, and its job may never have started.
+    async fn wait_for_confirmation(&self) -> bool {
+        tokio::select! {
+            biased;
+            _ = self.confirmation.wait() => true,
+            () = self.cancellation.cancelled() => false,
         }
     }
 }
@@ -212,7 +225,7 @@ impl Node {
     }
 
     fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
-        let Assign { run, context, mut assignment } = request;
+        let Assign { run, context, mut assignment, is_provisional } = request;
         if self.options.slot_count == 0 {
             return None;
         }
@@ -228,12 +241,16 @@ impl Node {
                     context: context.clone(),
                     cancellation_group: *next_cancellation_group,
                     cancellation: CancellationToken::new(),
+                    confirmation: SetOnce::new(),
                     meter: TransferMeter::default(),
                     nested_bytes: AtomicU64::new(0),
                     thunk_count,
                     _packing_pause: self.archive.pause_background_packing(),
                 })
             });
+            if !is_provisional {
+                queue.get_status(run)?.1.confirmation.set(()).ok();
+            }
             state.get_status(run)
         })
     }

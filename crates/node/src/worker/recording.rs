@@ -1,10 +1,10 @@
 //! Records every finished execution (I6), and reports it once the record is acknowledged.
 
 use super::execution::{Continuation, TailCall};
-use super::{State, Task};
+use super::{State, Task, WorkerRun};
 use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
-use futures::future::join_all;
+use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
     Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin, Outcome,
     StepRecord, TenantId, Usage, rules,
@@ -27,6 +27,8 @@ const REPORT_ATTEMPT_COUNT: usize = 3;
 pub(super) struct CompletedStep {
     ticket: Ticket,
     job: JobId,
+    /// Set if the run was still provisional when the step finished.
+    provisional_run: Option<Arc<WorkerRun>>,
     mode: ExecutionMode,
     /// The tenant that the value will be returned to.
     recipient: Option<TenantId>,
@@ -70,6 +72,7 @@ impl CompletedStep {
         Self {
             ticket: task.ticket,
             job: context.job,
+            provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin { tenant: context.tenant, job: context.job }),
@@ -169,15 +172,31 @@ impl Node {
             let delay = MINIMUM_BATCHING_DELAY.max(BATCHING_DELAY_PER_NODE * node_count);
             self.wait_while_saturated(delay).await;
             let permit = batches.clone().acquire_owned().await;
-            let completed = std::mem::take(&mut self.worker.state.lock().completed);
+            let mut completed = std::mem::take(&mut self.worker.state.lock().completed);
+            self.start_provisional_batches(&mut completed);
             if completed.is_empty() {
                 continue;
             }
             let node = self.clone();
             self.tasks.spawn(async move {
-                let reports = node.record_batch(completed).await;
+                let reports = node.record_batch(completed, None).await;
                 drop(permit);
                 node.start_reports(reports);
+            });
+        }
+    }
+
+    /// Moves the steps of each provisional run to a batch of their own, whose wait delays no other job.
+    fn start_provisional_batches(&self, completed: &mut Vec<CompletedStep>) {
+        let mut batches: BTreeMap<u64, (Arc<WorkerRun>, Vec<CompletedStep>)> = BTreeMap::new();
+        for mut step in completed.extract_if(.., |step| step.provisional_run.is_some()) {
+            let run = step.provisional_run.take().expect("the filter checked it");
+            batches.entry(run.cancellation_group).or_insert((run, Vec::new())).1.push(step);
+        }
+        for (run, steps) in batches.into_values() {
+            let node = self.clone();
+            self.tasks.spawn(async move {
+                node.start_reports(node.record_batch(steps, Some(&run)).await);
             });
         }
     }
@@ -201,7 +220,11 @@ impl Node {
 
     /// Saves the coordinator a round of syncs after the report. A large output would delay the
     /// batch, so it is left to the coordinator. Returns the indexes of the steps that are durable.
-    async fn persist_small_outputs(&self, steps: &[CompletedStep]) -> Vec<usize> {
+    async fn persist_small_outputs(
+        &self,
+        steps: &[CompletedStep],
+        confirmation: impl Future<Output = bool> + Clone,
+    ) -> Vec<usize> {
         let mut batches: BTreeMap<TenantId, (Vec<usize>, Vec<Location>)> = BTreeMap::new();
         for (index, step) in steps.iter().enumerate() {
             if let (Some(tenant), Outcome::Value(handle)) = (step.recipient, step.finished.outcome)
@@ -214,8 +237,10 @@ impl Node {
                 locations.push(Location { handle, holders: step.finished.holders.clone() });
             }
         }
+        let confirmation = &confirmation;
         let persist_batch = |(tenant, (indexes, locations)): (_, (Vec<usize>, _))| async move {
-            let results = self.replication.persist_objects(tenant, locations).await;
+            let results =
+                self.replication.persist_objects_if(tenant, locations, confirmation.clone()).await;
             indexes
                 .into_iter()
                 .zip(results)
@@ -224,13 +249,35 @@ impl Node {
         join_all(batches.into_iter().map(persist_batch)).await.into_iter().flatten().collect()
     }
 
-    async fn record_batch(&self, mut steps: Vec<CompletedStep>) -> Vec<(RunId, StepReport)> {
-        let create_execution_records = || {
-            let mut records = Vec::with_capacity(steps.len());
-            steps.iter().for_each(|step| step.append_execution_records(self.index, &mut records));
-            records
+    /// With `provisional_run`, only the copies of outputs precede its confirmation. Without one, the
+    /// executions are still recorded (I6), but with no origin or grant, and are not reported.
+    async fn record_batch(
+        &self,
+        mut steps: Vec<CompletedStep>,
+        provisional_run: Option<&WorkerRun>,
+    ) -> Vec<(RunId, StepReport)> {
+        let waiting = OptionFuture::from(provisional_run.map(WorkerRun::wait_for_confirmation));
+        let confirmation = waiting.map(|result| result.unwrap_or(true)).shared();
+        let write_execution_records = async {
+            let is_confirmed = confirmation.clone().await;
+            let create_records = || {
+                let mut records = Vec::with_capacity(steps.len());
+                steps
+                    .iter()
+                    .for_each(|step| step.append_execution_records(self.index, &mut records));
+                if !is_confirmed {
+                    records.iter_mut().for_each(|(_, record)| record.origins.clear());
+                }
+                records
+            };
+            self.write_records(create_records).await
         };
-        let (records, durable_indexes) = tokio::join!(biased; self.write_records(create_execution_records), self.persist_small_outputs(&steps));
+        let persist_outputs = self.persist_small_outputs(&steps, confirmation.clone());
+        let (records, durable_indexes) =
+            tokio::join!(biased; write_execution_records, persist_outputs);
+        if !confirmation.await {
+            return Vec::new();
+        }
         durable_indexes.into_iter().for_each(|index| steps[index].finished.is_durable = true);
         let mut records = records.into_iter();
         let mut conflicts: Vec<bool> =

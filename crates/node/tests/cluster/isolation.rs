@@ -1,10 +1,10 @@
 //! A submission reaches only its tenant's objects, and runs only its own graph.
 
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_control::Command;
+use hashfold_control::{Command, Quotas};
 use hashfold_model::{Application, Edge, GraphBuilder, JobId, Label, Limits, Object, Operation};
 use hashfold_node::{JobError, JobOptions};
-use hashfold_replication::LocateError;
+use hashfold_replication::{Effort, LocateError};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -67,4 +67,35 @@ async fn concurrent_submissions_with_one_job_id_run_the_committed_graph() {
         };
         cluster.assert_answers(&graphs[committed_index], &cluster.wait_for_report(job).await);
     }
+}
+
+/// A small job executes while its `Start` commits.
+#[tokio::test(start_paused = true)]
+async fn rejected_job_leaves_no_origin_or_grant() {
+    let mut cluster = Cluster::start(5).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    let lines = [toolbox, create_step("output", "toolbox", "sum 7", &[])];
+    cluster.run_checked(&[lines[0].clone(), create_step("first", "toolbox", "sum 1", &[])]).await;
+    let (graph, gateway) = (parse_graph(&lines), cluster.get_gateway().clone());
+    let set_job_quota = async |unfinished_job_count| {
+        let quotas = Quotas { unfinished_job_count, ..Quotas::default() };
+        gateway.control().propose(Command::SetQuotas { tenant: TENANT, quotas }).await.unwrap();
+    };
+    set_job_quota(Some(0)).await;
+    let description = graph.encode().into();
+    let result = gateway.submit_job(TENANT, JobId([1; 16]), description, <_>::default()).await;
+    assert!(matches!(result, Err(JobError::OverQuota(_))), "{result:?}");
+    sleep(Duration::from_secs(5)).await;
+
+    let (replication, hashes) = (gateway.replication(), graph.compute_hashes());
+    let record = replication.read_step_records(&hashes, Effort::Thorough).await.remove(0).unwrap();
+    assert_eq!(record.find_origin(TENANT), None);
+    let value = record.get_sole_evidence().unwrap().outcome.get_value().unwrap();
+    let locations = replication.locate_objects(Some(TENANT), &[value.hash]).await;
+    assert!(matches!(locations[..], [Err(LocateError::NotFound)]), "{locations:?}");
+
+    set_job_quota(None).await;
+    let report = cluster.run_checked(&lines).await;
+    assert_eq!(gateway.describe_step(TENANT, hashes[0]).await.unwrap().1, 0);
+    assert_eq!(gateway.find_small_results(&report.outputs), ["7"]);
 }

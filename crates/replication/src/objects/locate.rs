@@ -48,7 +48,8 @@ impl State {
             }
         }
         if !unconfirmed.is_empty() {
-            let results = self.persist_objects(tenant, unconfirmed.clone(), false).await;
+            let results =
+                self.persist_objects(tenant, unconfirmed.clone(), false, async { true }).await;
             for (location, _) in
                 unconfirmed.iter().zip(results).filter(|(_, result)| result.is_err())
             {

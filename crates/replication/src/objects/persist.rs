@@ -28,6 +28,7 @@ impl State {
         tenant: TenantId,
         roots: Vec<Location>,
         is_result: bool,
+        may_grant: impl Future<Output = bool>,
     ) -> Vec<Result<(), PersistError>> {
         let root_hashes: Vec<Hash> = roots.iter().map(|root| root.handle.hash).collect();
         let closure = self.expand_closure(roots, &TransferMeter::default()).await;
@@ -39,6 +40,9 @@ impl State {
         let mut objects = closure.objects;
         objects.retain(|object| !errors.contains_key(&object.handle.hash));
         let replicas = self.ensure_replicas(&objects, is_result).await;
+        if !may_grant.await {
+            return vec![Err(PersistError::Unavailable); root_hashes.len()];
+        }
 
         let hashes = objects.iter().map(|object| object.handle.hash);
         for indexes in group_by_height(hashes, &closure.trees) {

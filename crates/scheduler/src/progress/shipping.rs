@@ -143,6 +143,11 @@ impl Progress {
         }
     }
 
+    /// Makes `poll_assignment` return a message for `node`, even an empty one.
+    pub fn request_contact(&mut self, node: NodeIndex) {
+        self.workers_to_contact.insert(node);
+    }
+
     /// The next message for a worker. Pass the call's result to `handle_assignment_reply`.
     pub fn poll_assignment(&mut self) -> Option<(NodeIndex, Assignment)> {
         loop {

@@ -25,6 +25,11 @@ impl ObjectStore {
             .or_else(|| Some(shared.blobs.find_info(hash)?.handle))
     }
 
+    /// Never reads the disk.
+    pub fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
+        self.shared.find_in_memory(hash)
+    }
+
     pub fn is_durable(&self, hash: &Hash) -> bool {
         self.find_replica(hash).is_some()
     }
