@@ -107,6 +107,10 @@ impl Driver<'_> {
             self.warm_up_nodes()?;
         }
         let mut salt = options.salt.clone();
+        if options.next_night_only {
+            let job = jobs.get(1).context("--next-night-only needs `audit` with changed inputs")?;
+            return self.measure_next_night(job, &salt);
+        }
         let mut cold_makespan =
             self.measure_run("cold", &jobs[0], &salt, Some(jobs[0].roofline))?.0;
         for repeat in 1..options.repeats {
@@ -122,16 +126,21 @@ impl Driver<'_> {
             if options.restart {
                 self.cluster.restart_nodes(&self.options.cluster)?;
             }
-            let execution_count = self.measure_run("next night", job, &salt, Some(job.roofline))?.1;
-            let changed_count = job.night.count_changed_kernels();
-            if execution_count > changed_count {
-                eprintln!("warning: {execution_count} steps ran, but only {changed_count} changed");
-            }
+            self.measure_next_night(job, &salt)?;
         }
         if options.kill + options.pause > 0 {
             let delay = cold_makespan / 2;
             let plan = FaultPlan { kill_count: options.kill, pause_count: options.pause, delay };
             self.measure_faulted_run(&jobs[0], &format!("{}#faults", options.salt), &plan)?;
+        }
+        Ok(())
+    }
+
+    fn measure_next_night(&self, job: &Job<'_>, salt: &str) -> Result<()> {
+        let execution_count = self.measure_run("next night", job, salt, Some(job.roofline))?.1;
+        let changed_count = job.night.count_changed_kernels();
+        if execution_count > changed_count {
+            eprintln!("warning: {execution_count} steps ran, but only {changed_count} changed");
         }
         Ok(())
     }

@@ -112,6 +112,9 @@ pub struct RunOptions {
     /// Skips the runs of the unchanged graph and of the next night.
     #[arg(long, global = true)]
     pub cold_only: bool,
+    /// Runs only the next night, on an existing cluster that has run the first with the same salt.
+    #[arg(long, global = true, conflicts_with_all = ["cold_only", "repeats", "kill", "pause", "restart"])]
+    pub next_night_only: bool,
     /// Restarts the temporary cluster before the next night.
     #[arg(long, global = true, conflicts_with_all = ["cluster", "endpoint"])]
     pub restart: bool,

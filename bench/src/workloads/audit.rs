@@ -11,6 +11,7 @@ use benchmark_kernels::audit::{COARSENING, Cell, REGION_COUNT};
 use bytesize::ByteSize;
 use clap::Args;
 use serde::Serialize;
+use std::num::NonZeroUsize;
 
 const MAX_SERIES_COUNT: usize = 2000;
 const STEPS_PER_SNAPSHOT: usize = 4;
@@ -36,6 +37,9 @@ pub struct Parameters {
     /// Size of the smallest snapshots, instead of --data-size. The mean is 1.5 times as large.
     #[arg(long, conflicts_with = "data_size")]
     input_size: Option<ByteSize>,
+    /// Caps the largest snapshots at this multiple of the smallest, for nodes with small disks.
+    #[arg(long, default_value = "8")]
+    max_size_factor: NonZeroUsize,
     /// Size of the cell areas, which every series reads, and of each of 4 sets of regridding weights.
     #[arg(long, default_value = "2MiB")]
     reference_size: ByteSize,
@@ -85,7 +89,8 @@ impl Parameters {
         let get_snapshots = |series| find_first_snapshot(series)..find_first_snapshot(series + 1);
         let get_size_factor = |series: usize| {
             let sample = sample_uniform(size_seed, series as u64);
-            SIZE_CLASSES[SIZE_CLASSES.partition_point(|(_, share)| *share <= sample)].0
+            let class = SIZE_CLASSES.partition_point(|(_, share)| *share <= sample);
+            SIZE_CLASSES[class].0.min(self.max_size_factor.get())
         };
         let unit_count: usize = (0..series_count)
             .map(|series| get_size_factor(series) * get_snapshots(series).len())

@@ -9,6 +9,7 @@ use serde::Serialize;
 use std::num::NonZeroUsize;
 
 const COUNTER_SIZE: u64 = 8;
+const FIELD_SIZE: u64 = 4 << 10;
 
 fn describe_array(seed: u64, index: usize, size: u64) -> Source {
     let length = (size as usize / size_of::<f32>()).max(1);
@@ -86,15 +87,28 @@ pub struct BroadcastParameters {
     steps: NonZeroUsize,
     #[arg(long, default_value = "256MiB")]
     input_size: ByteSize,
+    /// Makes each step regrid 4 KiB with its own range of the input, in this many passes. A million
+    /// take about 100 ms. Without it, the input's holders finish before other nodes have a copy.
+    #[arg(long)]
+    work: Option<u32>,
 }
 
 impl BroadcastParameters {
     pub fn build_graph(&self, seed: u64) -> Graph {
         let mut graph = Graph::default();
         let array = graph.add_shared_input(describe_array(seed, 0, self.input_size.as_u64()));
+        let stride = self.input_size.as_u64() as usize / size_of::<f32>() / self.steps.get();
+        let regridding = (self.work)
+            .map(|work| (work, graph.add_shared_input(describe_array(seed, 1, FIELD_SIZE))));
         for index in 0..self.steps.get() {
-            graph.add_kernel(format!("element {index}"), &[array]);
+            match regridding {
+                Some((work, field)) => {
+                    graph.add_kernel(format!("regrid {} {work}", index * stride), &[field, array])
+                }
+                None => graph.add_kernel(format!("element {index}"), &[array]),
+            };
             graph.mark_last_step_as_output();
+            graph.end_partition();
         }
         graph
     }
