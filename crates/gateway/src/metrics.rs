@@ -4,9 +4,11 @@ use axum::extract::{MatchedPath, Request};
 use axum::http::StatusCode;
 use hashfold_node::Node;
 use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::metrics::{counter::ConstCounter, family::Family, gauge::ConstGauge};
+use prometheus_client::metrics::{family::Family, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -141,6 +143,9 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
     );
     let seconds = ConstCounter::new(load.executing_time.as_secs_f64());
     registry.register("executing_seconds", "Slot time of finished executions", seconds);
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    let seconds = ConstCounter::new(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
+    registry.register("cpu_seconds", "CPU time of the node's process", seconds);
 }
 
 fn register_storage_metrics(registry: &mut Registry, node: &Node) {
@@ -191,6 +196,15 @@ fn register_traffic_metrics(registry: &mut Registry, node: &Node) {
                 "Messages received from peers",
                 traffic.received_message_count,
             ),
+            ("peer_connections", "Connections opened or accepted", traffic.connection_count),
+            ("peer_writes", "Writes to connections, of one or more messages", traffic.write_count),
         ],
     );
+    let [requests, bytes] = [(); 2].map(|()| Family::<[(&str, u16); 1], Counter>::default());
+    for counts in node.transport().list_method_counts() {
+        requests.get_or_create(&[("method", counts.method)]).inc_by(counts.request_count);
+        bytes.get_or_create(&[("method", counts.method)]).inc_by(counts.bytes);
+    }
+    registry.register("peer_requests", "Requests sent to peers or served for them", requests);
+    registry.register("peer_request_bytes", "The size of those requests and their replies", bytes);
 }

@@ -8,7 +8,8 @@ use crate::grid::{Grid, MAX_RELAYED_BYTES};
 use crate::handlers::{EncodedReply, Handlers};
 use crate::liveness::{Liveness, Reachability, TICK_INTERVAL, Timeouts};
 use crate::packet::{CallId, Channel, Header, Message, Network, Packet, ReplyStatus};
-use crate::{CallError, Lane, Tasks, TrafficCounts};
+use crate::traffic::Traffic;
+use crate::{CallError, Lane, Tasks};
 use bytes::Bytes;
 use futures::FutureExt;
 use hashfold_model::{Map, NodeIndex, NodeList};
@@ -29,6 +30,7 @@ type CallResult = Result<EncodedReply, CallError>;
 pub(crate) struct Core {
     pub local_index: NodeIndex,
     pub handlers: Handlers,
+    pub traffic: Traffic,
     pub disconnections: broadcast::Sender<NodeIndex>,
     network: Arc<dyn Network>,
     tasks: Tasks,
@@ -36,8 +38,6 @@ pub(crate) struct Core {
     state: Mutex<State>,
     next_call_id: AtomicU64,
     monitor_wakeup: Notify,
-    sent: Counter,
-    received: Counter,
 }
 
 #[derive(Default)]
@@ -63,19 +63,6 @@ struct RelayedRequest {
     message: Message,
     body: Bytes,
     tick_count: u32,
-}
-
-#[derive(Default)]
-struct Counter {
-    bytes: AtomicU64,
-    message_count: AtomicU64,
-}
-
-impl Counter {
-    fn add_packet(&self, packet: &Packet) {
-        self.bytes.fetch_add(packet.body.len() as u64, Ordering::Relaxed);
-        self.message_count.fetch_add(1, Ordering::Relaxed);
-    }
 }
 
 /// Drops the handlers when the task group shuts down.
@@ -120,8 +107,7 @@ impl Core {
             next_call_id: AtomicU64::new(first_call_id),
             monitor_wakeup: Notify::new(),
             disconnections: broadcast::channel(1024).0,
-            sent: Counter::default(),
-            received: Counter::default(),
+            traffic: Traffic::new(),
         });
         let guard = HandlerGuard(core.clone());
         core.urgent_tasks.spawn(async move { guard.0.run_monitor().await });
@@ -154,21 +140,12 @@ impl Core {
         self.state.lock().calls.values().map(|call| call.to).collect()
     }
 
-    pub fn get_traffic_counts(&self) -> TrafficCounts {
-        TrafficCounts {
-            sent_bytes: self.sent.bytes.load(Ordering::Relaxed),
-            received_bytes: self.received.bytes.load(Ordering::Relaxed),
-            sent_message_count: self.sent.message_count.load(Ordering::Relaxed),
-            received_message_count: self.received.message_count.load(Ordering::Relaxed),
-        }
-    }
-
     fn send_packet(&self, to: NodeIndex, lane: Lane, packet: Packet) -> Result<(), CallError> {
         self.send_on_channel(&*self.network.get_channel(to, lane)?, packet)
     }
 
     fn send_on_channel(&self, channel: &dyn Channel, packet: Packet) -> Result<(), CallError> {
-        self.sent.add_packet(&packet);
+        self.traffic.sent.add_message(packet.body.len());
         channel.send_packet(packet)
     }
 
@@ -219,8 +196,12 @@ impl Core {
         } else {
             let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
             let _guard = CallGuard(self, call_id);
+            self.traffic.add_request(method, body.len());
             match self.start_call(to, lane, method, call_id, body) {
-                Ok(completion) => return completion.await.expect("a removed call is completed"),
+                Ok(completion) => {
+                    let reply = completion.await.expect("a removed call is completed");
+                    return reply.inspect(|(_, body)| self.traffic.add_reply(method, body.len()));
+                }
                 Err(error) => Err(error),
             }
         };
@@ -266,6 +247,7 @@ impl Core {
                 drop(self.invoke_locally(lane, method, body.clone()));
                 continue;
             }
+            self.traffic.add_request(method, body.len());
             let relay = self.select_relay(&mut self.state.lock(), node, lane, &body);
             if let Some(relay) = relay {
                 relayed_targets.entry(relay).or_default().push(node);
@@ -288,7 +270,7 @@ impl Core {
         packet: Packet,
         channel: &Arc<dyn Channel>,
     ) {
-        self.received.add_packet(&packet);
+        self.traffic.received.add_message(packet.body.len());
         let (origin, message) = match packet.header {
             Header::Direct(message) => (from, message),
             Header::Forwarded { origin, message } => (origin, message),
@@ -338,6 +320,7 @@ impl Core {
         if is_probe_due {
             self.send_ping(origin);
         }
+        self.traffic.add_request(method, body.len());
         let core = self.clone();
         let handling = if lane == Lane::Urgent || body.len() <= MAX_INLINE_DECODE_BYTES {
             self.handlers.invoke(origin, method, body)
@@ -345,7 +328,11 @@ impl Core {
             let core = self.clone();
             async move { core.handlers.invoke(origin, method, body).await }.boxed()
         };
-        self.get_tasks(lane).spawn(async move { core.send_reply(caller, handling.await) });
+        self.get_tasks(lane).spawn(async move {
+            let reply = handling.await;
+            core.traffic.add_reply(method, reply.1.len());
+            core.send_reply(caller, reply);
+        });
     }
 
     fn send_reply(&self, caller: Caller, (status, body): EncodedReply) {

@@ -12,9 +12,11 @@ mod rpc;
 pub mod simulated;
 mod tasks;
 pub mod tls;
+mod traffic;
 mod transport;
 pub mod watch;
 
 pub use rpc::{CallError, Lane, MAX_MESSAGE_BYTES, Rpc};
 pub use tasks::Tasks;
-pub use transport::{TrafficCounts, Transport};
+pub use traffic::{MethodCounts, TrafficCounts};
+pub use transport::Transport;

@@ -3,7 +3,7 @@
 use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
-use crate::{CallError, Lane, Rpc, Tasks};
+use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
 use hashfold_model::{NodeIndex, wire};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,15 +13,6 @@ use tokio::sync::broadcast;
 #[derive(Clone)]
 pub struct Transport {
     pub(crate) core: Arc<Core>,
-}
-
-/// Totals since the node started. Bytes are message bodies; calls to the node itself are excluded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TrafficCounts {
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub sent_message_count: u64,
-    pub received_message_count: u64,
 }
 
 impl Transport {
@@ -132,6 +123,11 @@ impl Transport {
     }
 
     pub fn get_traffic_counts(&self) -> TrafficCounts {
-        self.core.get_traffic_counts()
+        self.core.traffic.get_totals()
+    }
+
+    /// The methods that this node has called or served, in ascending order.
+    pub fn list_method_counts(&self) -> Vec<MethodCounts> {
+        self.core.traffic.list_method_counts()
     }
 }

@@ -96,6 +96,7 @@ impl Connection {
 
     /// Exchanges packets until the connection fails.
     pub async fn exchange_packets(self: &Arc<Self>, core: &Arc<Core>, stream: Stream) -> io::Error {
+        core.traffic.connection_count.fetch_add(1, Ordering::Relaxed);
         let mut driver = Driver {
             connection: self,
             channel: self.clone(),
@@ -179,6 +180,8 @@ impl Driver<'_> {
             && let Some(encoder) = self.connection.encoder.lock().as_mut()
         {
             encoder.take_frames(&mut self.output);
+            let write_count = u64::from(!self.output.is_empty());
+            self.core.traffic.write_count.fetch_add(write_count, Ordering::Relaxed);
         }
         let _: Poll<()> = self.poll_flush(context)?;
         Ok(())
