@@ -1,10 +1,11 @@
 //! Calls, dispatch, relaying and failure detection above a packet network.
 //!
-//! Every pending call ends with a reply, an error or its caller's timeout. A relayed call keeps
-//! its request, and repeats it directly if the relay fails, reports a failure or takes too long.
-//! No packet is sent while `state` is locked.
+//! Every pending call ends with a reply, an error or its caller's timeout. No packet is sent while
+//! `state` is locked.
 
-use crate::grid::{Grid, MAX_RELAYED_BYTES};
+mod relaying;
+
+use crate::grid::Grid;
 use crate::handlers::{EncodedReply, Handlers};
 use crate::liveness::{Liveness, Reachability, TICK_INTERVAL, Timeouts};
 use crate::packet::{CallId, Channel, Header, Message, Network, Packet, ReplyStatus};
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use hashfold_model::{Map, NodeIndex, NodeList};
 use parking_lot::Mutex;
+use relaying::RelayedRequest;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -47,8 +49,10 @@ struct State {
     grid: Grid,
     /// For each target of this relay, the origins to notify if it becomes unreachable.
     relayed_origins: Map<NodeIndex, BTreeSet<NodeIndex>>,
-    /// Relayed requests being handled. A direct repetition only redirects the reply.
-    relayed_requests: Map<(NodeIndex, CallId), Option<Arc<dyn Channel>>>,
+    /// Relayed requests being handled. A repetition only redirects the reply.
+    relayed_requests: Map<(NodeIndex, CallId), Option<Caller>>,
+    /// What this relay forwards at its next tick, by target.
+    deferred_packets: BTreeMap<NodeIndex, Vec<Packet>>,
     is_monitor_running: bool,
 }
 
@@ -56,13 +60,6 @@ struct PendingCall {
     to: NodeIndex,
     completion: oneshot::Sender<CallResult>,
     relayed: Option<RelayedRequest>,
-}
-
-struct RelayedRequest {
-    relay: NodeIndex,
-    message: Message,
-    body: Bytes,
-    tick_count: u32,
 }
 
 /// Drops the handlers when the task group shuts down.
@@ -111,6 +108,8 @@ impl Core {
         });
         let guard = HandlerGuard(core.clone());
         core.urgent_tasks.spawn(async move { guard.0.run_monitor().await });
+        let keepalive_core = core.clone();
+        core.tasks.spawn(async move { keepalive_core.keep_grid_connected().await });
         core
     }
 
@@ -129,6 +128,10 @@ impl Core {
 
     pub fn get_grid_width(&self) -> Option<NodeIndex> {
         self.state.lock().grid.get_width()
+    }
+
+    pub fn list_grid_neighbors(&self) -> Vec<NodeIndex> {
+        self.state.lock().grid.list_neighbors(self.local_index)
     }
 
     pub fn get_silence_timeout(&self) -> Duration {
@@ -153,24 +156,6 @@ impl Core {
         let _ = self.send_packet(node, Lane::Urgent, Header::Ping.into());
     }
 
-    /// Chooses the relay, if any, and starts to watch it.
-    fn select_relay(
-        &self,
-        state: &mut State,
-        to: NodeIndex,
-        lane: Lane,
-        body: &Bytes,
-    ) -> Option<NodeIndex> {
-        if lane != Lane::Small || body.len() > MAX_RELAYED_BYTES {
-            return None;
-        }
-        let is_reachable = |node| state.liveness.is_reachable(node);
-        let relay = state.grid.select_relay(self.local_index, to, is_reachable)?;
-        state.liveness.expect_response(relay);
-        self.wake_monitor(state);
-        Some(relay)
-    }
-
     /// Runs a handler in its own task, as for a remote caller.
     fn invoke_locally(
         self: &Arc<Self>,
@@ -189,6 +174,7 @@ impl Core {
         lane: Lane,
         method: u16,
         body: Bytes,
+        is_deferrable: bool,
     ) -> CallResult {
         let result = if to == self.local_index {
             let reply = self.invoke_locally(lane, method, body).await;
@@ -197,7 +183,7 @@ impl Core {
             let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
             let _guard = CallGuard(self, call_id);
             self.traffic.add_request(method, body.len());
-            match self.start_call(to, lane, method, call_id, body) {
+            match self.start_call(to, lane, method, call_id, body, is_deferrable) {
                 Ok(completion) => {
                     let reply = completion.await.expect("a removed call is completed");
                     return reply.inspect(|(_, body)| self.traffic.add_reply(method, body.len()));
@@ -218,6 +204,7 @@ impl Core {
         method: u16,
         call_id: CallId,
         body: Bytes,
+        is_deferrable: bool,
     ) -> Result<oneshot::Receiver<CallResult>, CallError> {
         let message = Message::Request { method, call_id: Some(call_id) };
         let (completion, receiver) = oneshot::channel();
@@ -226,13 +213,18 @@ impl Core {
             return Err(create_silence_error(to));
         }
         let relay = self.select_relay(&mut state, to, lane, &body);
-        let relayed =
-            relay.map(|relay| RelayedRequest { relay, message, body: body.clone(), tick_count: 0 });
+        let relayed = relay.map(|relay| RelayedRequest {
+            relay,
+            message,
+            body: body.clone(),
+            tick_count: 0,
+            is_repeated: false,
+        });
         state.calls.insert(call_id, PendingCall { to, completion, relayed });
         self.wake_monitor(&mut state);
         drop(state);
         let header = match relay {
-            Some(_) => Header::Forward { targets: NodeList::from_slice(&[to]), message },
+            Some(_) => Header::new_forward(to, message, is_deferrable),
             None => Header::Direct(message),
         };
         self.send_packet(relay.unwrap_or(to), lane, Packet { header, body })?;
@@ -257,7 +249,7 @@ impl Core {
             }
         }
         for (relay, targets) in relayed_targets {
-            let header = Header::Forward { targets, message };
+            let header = Header::Forward { targets, message, is_deferrable: false };
             let _ = self.send_packet(relay, lane, Packet { header, body: body.clone() });
         }
     }
@@ -274,8 +266,13 @@ impl Core {
         let (origin, message) = match packet.header {
             Header::Direct(message) => (from, message),
             Header::Forwarded { origin, message } => (origin, message),
-            Header::Forward { targets, message } => {
-                return self.forward_message(from, &targets, message, &packet.body);
+            Header::Forward { targets, message, is_deferrable } => {
+                return self.forward_message(
+                    from,
+                    &targets,
+                    (message, is_deferrable),
+                    &packet.body,
+                );
             }
             Header::RouteFailed { target } => {
                 self.state.lock().grid.bypass_relays(target);
@@ -305,9 +302,10 @@ impl Core {
         let origin = caller.origin;
         let mut state = self.state.lock();
         if let Some(call_id) = caller.call_id {
-            if let Some(direct_channel) = state.relayed_requests.get_mut(&(origin, call_id)) {
-                if !caller.is_relayed {
-                    *direct_channel = Some(caller.channel);
+            if let Some(repetition) = state.relayed_requests.get_mut(&(origin, call_id)) {
+                // The direct repetition is the last one, whenever it arrives.
+                if repetition.as_ref().is_none_or(|previous| previous.is_relayed) {
+                    *repetition = Some(caller);
                 }
                 return;
             }
@@ -336,73 +334,17 @@ impl Core {
     }
 
     fn send_reply(&self, caller: Caller, (status, body): EncodedReply) {
-        let Caller { origin, call_id: Some(call_id), is_relayed, mut channel } = caller else {
-            return;
-        };
+        let Some(call_id) = caller.call_id else { return };
+        let take_repetition =
+            || self.state.lock().relayed_requests.remove(&(caller.origin, call_id)).flatten();
+        let repetition = caller.is_relayed.then(take_repetition).flatten();
+        let Caller { origin, is_relayed, channel, .. } = repetition.unwrap_or(caller);
         let message = Message::Reply { call_id, status };
-        let mut header = Header::Direct(message);
-        if is_relayed {
-            match self.state.lock().relayed_requests.remove(&(origin, call_id)).flatten() {
-                Some(direct_channel) => channel = direct_channel,
-                None => {
-                    header = Header::Forward { targets: NodeList::from_slice(&[origin]), message };
-                }
-            }
-        }
+        let header = match is_relayed {
+            true => Header::new_forward(origin, message, false),
+            false => Header::Direct(message),
+        };
         let _ = self.send_on_channel(&*channel, Packet { header, body });
-    }
-
-    fn forward_message(
-        &self,
-        origin: NodeIndex,
-        targets: &[NodeIndex],
-        message: Message,
-        body: &Bytes,
-    ) {
-        for &target in targets {
-            let mut is_route_healthy = true;
-            let mut state = self.state.lock();
-            if matches!(message, Message::Request { .. }) {
-                is_route_healthy = state.liveness.is_reachable(target);
-                state.relayed_origins.entry(target).or_default().insert(origin);
-                state.liveness.expect_response(target);
-                self.wake_monitor(&mut state);
-            } else {
-                state.liveness.record_round_trip(origin);
-            }
-            drop(state);
-            let header = Header::Forwarded { origin, message };
-            let result =
-                self.send_packet(target, Lane::Small, Packet { header, body: body.clone() });
-            if result.is_err() || !is_route_healthy {
-                self.report_route_failure(target);
-            }
-        }
-    }
-
-    fn report_route_failure(&self, target: NodeIndex) {
-        let origins = self.state.lock().relayed_origins.remove(&target);
-        for origin in origins.unwrap_or_default() {
-            let _ = self.send_packet(origin, Lane::Small, Header::RouteFailed { target }.into());
-        }
-    }
-
-    /// Repeats directly each relayed call whose target and request satisfy `predicate`.
-    fn repeat_relayed_calls(
-        &self,
-        mut predicate: impl FnMut(NodeIndex, &mut RelayedRequest) -> bool,
-    ) {
-        let mut requests = Vec::new();
-        for call in self.state.lock().calls.values_mut() {
-            let request = call.relayed.take_if(|request| predicate(call.to, request));
-            requests.extend(request.map(|request| (call.to, request)));
-        }
-        for (to, RelayedRequest { message, body, .. }) in requests {
-            let packet = Packet { header: Header::Direct(message), body };
-            if let Err(error) = self.send_packet(to, Lane::Small, packet) {
-                self.fail_calls(to, &error);
-            }
-        }
     }
 
     pub fn record_round_trip(&self, node: NodeIndex) {
@@ -467,17 +409,18 @@ impl Core {
     /// Returns whether another tick is needed.
     fn handle_tick(&self) -> bool {
         let mut state = self.state.lock();
-        let State { calls, liveness, grid, is_monitor_running, .. } = &mut *state;
+        let State { calls, liveness, grid, deferred_packets, is_monitor_running, .. } = &mut *state;
         for call in calls.values() {
             liveness.expect_response(call.relayed.as_ref().map_or(call.to, |call| call.relay));
         }
-        if liveness.is_idle() {
+        if liveness.is_idle() && deferred_packets.is_empty() {
             *is_monitor_running = false;
             return false;
         }
         let timeouts = Timeouts::for_cluster(grid.get_node_count());
         let effects = liveness.handle_tick(timeouts);
         drop(state);
+        self.forward_deferred_packets();
         for node in effects.silent_peers {
             self.abandon_peer(node, &create_silence_error(node), true);
         }

@@ -10,7 +10,10 @@ use tokio::time::Instant;
 
 const MAX_NODE_COUNT_WITHOUT_RELAYS: usize = 64;
 /// A larger message costs more to copy through a relay than a direct packet does.
-pub(crate) const MAX_RELAYED_BYTES: usize = 32 << 10;
+const MAX_RELAYED_BYTES: usize = 32 << 10;
+/// In a larger cluster, a direct packet usually needs a new connection too.
+const MAX_NODE_COUNT_WITH_OPEN_CONNECTIONS: usize = 256;
+const MAX_RELAYED_BYTES_IN_LARGE_CLUSTER: usize = 256 << 10;
 /// How long a target is contacted directly after a relay failed to reach it.
 const BYPASS_DURATION: Duration = Duration::from_secs(30);
 
@@ -34,6 +37,21 @@ impl Grid {
     /// The number of columns, or `None` in a cluster that needs no relays.
     pub fn get_width(&self) -> Option<NodeIndex> {
         (self.members.len() > MAX_NODE_COUNT_WITHOUT_RELAYS).then(|| self.max_index.isqrt() + 1)
+    }
+
+    pub fn get_max_relayed_bytes(&self) -> usize {
+        match self.members.len() {
+            ..=MAX_NODE_COUNT_WITH_OPEN_CONNECTIONS => MAX_RELAYED_BYTES,
+            _ => MAX_RELAYED_BYTES_IN_LARGE_CLUSTER,
+        }
+    }
+
+    /// The other members in the row and the column of `node`. Without a grid there are none.
+    pub fn list_neighbors(&self, node: NodeIndex) -> Vec<NodeIndex> {
+        let Some(width) = self.get_width() else { return Vec::new() };
+        let row = (node - node % width..=self.max_index).take(width as usize);
+        let column = (node % width..=self.max_index).step_by(width as usize);
+        row.chain(column).filter(|other| *other != node && self.members.contains(other)).collect()
     }
 
     pub fn bypass_relays(&mut self, target: NodeIndex) {

@@ -33,7 +33,7 @@ impl Timeouts {
         TICK_INTERVAL * self.silence
     }
 
-    /// The age at which a relayed call is repeated on a direct connection.
+    /// The age at which a relayed call is repeated on its next route.
     pub fn get_relay_timeout(&self) -> u32 {
         2 * self.ping_interval
     }

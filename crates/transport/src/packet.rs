@@ -16,6 +16,7 @@ pub(crate) enum Header {
     Forward {
         targets: NodeList,
         message: Message,
+        is_deferrable: bool,
     },
     Forwarded {
         origin: NodeIndex,

@@ -40,11 +40,23 @@ impl Transport {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
+        self.call_with_deferral(to, request, timeout, false).await
+    }
+
+    /// Like [`Self::call`]. If `is_deferrable`, a relay may hold the request for up to 100 ms, so
+    /// that a node which many others call receives their requests in few packets.
+    pub async fn call_with_deferral<R: Rpc>(
+        &self,
+        to: NodeIndex,
+        request: R,
+        timeout: Duration,
+        is_deferrable: bool,
+    ) -> Result<R::Reply, CallError> {
         let create_error =
             |reason| CallError::InvalidMessage { node: to, method: R::METHOD, reason };
         let body = encode_message(&request).map_err(create_error)?;
         drop(request);
-        let exchange = self.core.exchange(to, R::LANE, R::METHOD, body);
+        let exchange = self.core.exchange(to, R::LANE, R::METHOD, body, is_deferrable);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Timeout { node: to, timeout });
         };
@@ -115,6 +127,11 @@ impl Transport {
     /// only its row and its column.
     pub fn get_grid_width(&self) -> Option<NodeIndex> {
         self.core.get_grid_width()
+    }
+
+    /// The nodes to which this one stays connected: its row and its column, if there is a grid.
+    pub fn list_grid_neighbors(&self) -> Vec<NodeIndex> {
+        self.core.list_grid_neighbors()
     }
 
     /// Yields a node each time that it becomes unreachable.

@@ -3,10 +3,11 @@
 mod common;
 
 use common::*;
+use futures::future::join_all;
 use hashfold_transport::simulated::{Conditions, SimulatedNetwork};
 use hashfold_transport::{CallError, Tasks, Transport};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -188,6 +189,57 @@ async fn slow_relayed_request_is_handled_once() {
     assert_eq!(invocation_count.load(Ordering::Relaxed), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn callers_of_a_stalled_node_do_not_connect_to_it() {
+    let Cluster { network, tasks, nodes } = start_cluster(1, 300);
+    tasks[87].pause();
+    let calls = join_all(nodes[88..].iter().map(|node| node.call(87, create_echo(0), TIMEOUT)));
+    let resumption = async {
+        sleep(Duration::from_secs(7)).await;
+        tasks[87].resume();
+    };
+    assert!(tokio::join!(calls, resumption).0.iter().all(Result::is_ok));
+    let neighbors = nodes[87].list_grid_neighbors();
+    assert!(network.list_peers(87).iter().all(|peer| neighbors.contains(peer)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_call_survives_the_failure_of_both_relays() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 100);
+    [17, 82].into_iter().for_each(|relay| tasks[relay].pause());
+    assert_eq!(nodes[12].call(87, create_echo(0), TIMEOUT).await.unwrap().0, 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_forwards_deferrable_calls_together() {
+    for (is_last_deferrable, expected_ms) in [(true, 102), (false, 52)] {
+        let Cluster { nodes, .. } = start_cluster(1, 100);
+        let (start, arrivals) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
+        let recorded_arrivals = arrivals.clone();
+        nodes[87].register(move |_, _: Note<SMALL>| {
+            recorded_arrivals.lock().unwrap().push(start.elapsed().as_millis());
+            async {}
+        });
+        let results = join_all((0..6).map(async |offset: u64| {
+            sleep(Duration::from_millis(10 * offset)).await;
+            let (note, is_deferrable) =
+                (Note::<SMALL>("report".into()), offset < 5 || is_last_deferrable);
+            nodes[10 + offset as usize].call_with_deferral(87, note, TIMEOUT, is_deferrable).await
+        }));
+        assert!(results.await.iter().all(Result::is_ok));
+        assert_eq!(*arrivals.lock().unwrap(), [expected_ms; 6]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_grid_connects_each_node_to_its_row_and_column() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 95);
+    sleep(Duration::from_secs(60)).await;
+    let expected = Vec::from_iter((2..92).step_by(10).chain([90, 91, 93, 94]));
+    assert_eq!(network.list_peers(92), expected.into_iter().collect());
+    assert_eq!(nodes[92].list_grid_neighbors().len(), 13);
+}
+
 #[test]
 fn equal_seeds_give_equal_traces() {
     let compute_digest = |seed| {
@@ -201,7 +253,7 @@ fn equal_seeds_give_equal_traces() {
                 ..Conditions::default()
             });
             let calls = (0..100).map(|n| nodes[n % 5].call(n as u32 % 4, create_echo(9), TIMEOUT));
-            futures::future::join_all(calls).await;
+            join_all(calls).await;
             network.get_trace_digest()
         })
     };

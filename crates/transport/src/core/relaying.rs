@@ -1,0 +1,164 @@
+//! Sends small messages through the grid, and forwards those of other nodes.
+//!
+//! A relayed call keeps its request. If its relay fails or takes too long, it is repeated through
+//! the other relay, and only then directly: if every caller of a slow node connected to it at once,
+//! the handshakes would slow it further.
+
+use super::{Core, State};
+use crate::Lane;
+use crate::packet::{Header, Message, Packet};
+use bytes::Bytes;
+use hashfold_model::{NodeIndex, NodeList};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Tunnels and firewalls drop the state of a link that is idle for as little as 30 s.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+
+pub(super) struct RelayedRequest {
+    pub relay: NodeIndex,
+    pub message: Message,
+    pub body: Bytes,
+    pub tick_count: u32,
+    /// This is the second attempt through a relay.
+    pub is_repeated: bool,
+}
+
+impl Header {
+    pub(super) fn new_forward(target: NodeIndex, message: Message, is_deferrable: bool) -> Self {
+        Self::Forward { targets: NodeList::from_slice(&[target]), message, is_deferrable }
+    }
+}
+
+impl Core {
+    /// Chooses the relay, if any, and starts to watch it.
+    pub(super) fn select_relay(
+        &self,
+        state: &mut State,
+        to: NodeIndex,
+        lane: Lane,
+        body: &Bytes,
+    ) -> Option<NodeIndex> {
+        if lane != Lane::Small || body.len() > state.grid.get_max_relayed_bytes() {
+            return None;
+        }
+        let is_reachable = |node| state.liveness.is_reachable(node);
+        let relay = state.grid.select_relay(self.local_index, to, is_reachable)?;
+        state.liveness.expect_response(relay);
+        self.wake_monitor(state);
+        Some(relay)
+    }
+
+    /// A deferrable message waits for the next tick, to share a write with others for its target.
+    pub(super) fn forward_message(
+        &self,
+        origin: NodeIndex,
+        targets: &[NodeIndex],
+        (message, is_deferrable): (Message, bool),
+        body: &Bytes,
+    ) {
+        for &target in targets {
+            let mut is_route_healthy = true;
+            let mut state = self.state.lock();
+            if matches!(message, Message::Request { .. }) {
+                is_route_healthy = state.liveness.is_reachable(target);
+                state.relayed_origins.entry(target).or_default().insert(origin);
+                state.liveness.expect_response(target);
+                self.wake_monitor(&mut state);
+            } else {
+                state.liveness.record_round_trip(origin);
+            }
+            let packet =
+                Packet { header: Header::Forwarded { origin, message }, body: body.clone() };
+            if is_deferrable && is_route_healthy {
+                state.deferred_packets.entry(target).or_default().push(packet);
+                continue;
+            }
+            let deferred_packets = state.deferred_packets.remove(&target).unwrap_or_default();
+            drop(state);
+            self.forward_packets(target, deferred_packets.into_iter().chain([packet]));
+            if !is_route_healthy {
+                self.report_route_failure(target);
+            }
+        }
+    }
+
+    pub(super) fn forward_deferred_packets(&self) {
+        let deferred_packets = std::mem::take(&mut self.state.lock().deferred_packets);
+        for (target, packets) in deferred_packets {
+            self.forward_packets(target, packets);
+        }
+    }
+
+    fn forward_packets(&self, target: NodeIndex, packets: impl IntoIterator<Item = Packet>) {
+        let send_packet = |packet| self.send_packet(target, Lane::Small, packet);
+        if packets.into_iter().try_for_each(send_packet).is_err() {
+            self.report_route_failure(target);
+        }
+    }
+
+    pub(super) fn report_route_failure(&self, target: NodeIndex) {
+        let origins = self.state.lock().relayed_origins.remove(&target);
+        for origin in origins.unwrap_or_default() {
+            let _ = self.send_packet(origin, Lane::Small, Header::RouteFailed { target }.into());
+        }
+    }
+
+    /// Repeats, on its next route, each relayed call whose target and request satisfy `predicate`.
+    pub(super) fn repeat_relayed_calls(
+        &self,
+        mut predicate: impl FnMut(NodeIndex, &mut RelayedRequest) -> bool,
+    ) {
+        let mut repetitions = Vec::new();
+        let mut state = self.state.lock();
+        let State { calls, liveness, grid, .. } = &mut *state;
+        for call in calls.values_mut() {
+            let Some(request) = call.relayed.take_if(|request| predicate(call.to, request)) else {
+                continue;
+            };
+            let select_relay = |excluded: Option<NodeIndex>| {
+                let is_usable = |node| Some(node) != excluded && liveness.is_reachable(node);
+                grid.select_relay(self.local_index, call.to, is_usable)
+            };
+            // A node in the last, partial row has only one relay to most nodes.
+            let relay = select_relay(Some(request.relay)).or_else(|| select_relay(None));
+            let relay = relay.filter(|_| !request.is_repeated);
+            repetitions.push((call.to, relay, request.message, request.body.clone()));
+            call.relayed = relay.map(|relay| RelayedRequest {
+                relay,
+                tick_count: 0,
+                is_repeated: true,
+                ..request
+            });
+        }
+        drop(state);
+        for (to, relay, message, body) in repetitions {
+            let header = match relay {
+                Some(_) => Header::new_forward(to, message, false),
+                None => Header::Direct(message),
+            };
+            let result =
+                self.send_packet(relay.unwrap_or(to), Lane::Small, Packet { header, body });
+            if let (Err(error), None) = (result, relay) {
+                self.fail_calls(to, &error);
+            }
+        }
+    }
+
+    /// Pings the row and the column in turn, so that a job never starts by connecting all of them.
+    pub(super) async fn keep_grid_connected(&self) {
+        sleep(KEEPALIVE_INTERVAL).await;
+        loop {
+            let neighbors = self.state.lock().grid.list_neighbors(self.local_index);
+            if neighbors.is_empty() {
+                sleep(KEEPALIVE_INTERVAL).await;
+            }
+            for &node in &neighbors {
+                if self.is_reachable(node) {
+                    let _ = self.send_packet(node, Lane::Small, Header::Ping.into());
+                }
+                sleep(KEEPALIVE_INTERVAL / neighbors.len() as u32).await;
+            }
+        }
+    }
+}
