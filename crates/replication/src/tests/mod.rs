@@ -4,6 +4,7 @@ mod cluster;
 mod deletion;
 mod faults;
 mod objects;
+mod overload;
 mod records;
 mod repair;
 mod transfers;

@@ -1,0 +1,40 @@
+//! Writes in a large cluster of which many nodes seem slow.
+
+use super::cluster::*;
+use crate::records::TableId;
+use std::time::Duration;
+
+const NODE_COUNT: u32 = 200;
+const SLOW_SYNC_LATENCY: Duration = Duration::from_secs(5);
+
+/// A writer that stalls sees the same: some replies, and then seconds without any.
+#[tokio::test(start_paused = true)]
+async fn write_with_many_late_replies_neither_hedges_nor_avoids_nodes() {
+    let cluster = TestCluster::start(NODE_COUNT);
+    for node in &cluster.nodes[NODE_COUNT as usize / 4..] {
+        node.disk.set_sync_latency(SLOW_SYNC_LATENCY);
+    }
+    for seeds in [0..2000, 2000..4000] {
+        let records = create_step_records(seeds);
+        cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+        let is_placed = |key| cluster.is_record_placed(TableId::Steps, key);
+        assert!(list_keys(&records).iter().all(is_placed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writer_that_found_every_node_slow_still_prefers_most_holders() {
+    let cluster = TestCluster::start(NODE_COUNT);
+    let state = &cluster.get_replication(0).state;
+    (1..NODE_COUNT).for_each(|node| state.avoid_node(node));
+    let (mut router, view) = (state.create_router(), cluster.get_view());
+    (1..NODE_COUNT).for_each(|node| router.avoid_node(node));
+
+    let mut unchanged_count = 0;
+    for position in (0..1000).map(|seed| create_key(seed).get_prefix()) {
+        let targets = router.select_write_targets(position);
+        assert_eq!(targets.len(), 3, "position = {position}");
+        unchanged_count += usize::from(targets == view.select_holders(position));
+    }
+    assert!(unchanged_count > 500, "unchanged_count = {unchanged_count}");
+}
