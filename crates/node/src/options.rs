@@ -19,6 +19,9 @@ pub struct NodeOptions {
     /// The share of executions that is repeated on another node, in idle slots.
     pub check_rate: f64,
     pub placement: PlacementPolicy,
+    /// Lets other nodes write even a small run's records in a small cluster. That only adds a hop,
+    /// and exists for the simulation (journal/large-clusters.md).
+    pub always_delegates_records: bool,
     pub execution_stack_bytes: usize,
     /// Must differ at every start.
     pub seed: u64,
@@ -39,6 +42,7 @@ impl NodeOptions {
             max_step_bytes: 16 << 30,
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
+            always_delegates_records: false,
             execution_stack_bytes: 64 << 20,
             clock_origin_ms: 0,
         }

@@ -1,7 +1,7 @@
 //! The calls between coordinators and workers.
 
 use crate::jobs::LiveStatus;
-use hashfold_model::{Handle, Hash, JobId, Location, TenantId};
+use hashfold_model::{Handle, Hash, JobId, Location, StepRecord, TenantId};
 use hashfold_scheduler::{Assignment, KnownValue, Report, RunContext, RunId, WorkerStatus};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,11 @@ pub struct GetLiveStatus {
     pub expedites_acceptance: bool,
 }
 define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
+
+/// The reply is true once three replicas have every record, and none has two outcomes.
+#[derive(Serialize, Deserialize)]
+pub struct DelegateRecords(pub Arc<Vec<(Hash, StepRecord)>>);
+define_rpc!(DelegateRecords, 410, bool);
 
 /// The reply is the cached blob of the module's code, or `None` if the peer's code has another key.
 #[derive(Clone, Serialize, Deserialize)]

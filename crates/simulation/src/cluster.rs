@@ -151,6 +151,8 @@ impl Cluster {
             memory_cache_bytes: settings.memory_cache_bytes,
             disk_cache_bytes: settings.disk_cache_bytes,
             check_rate: settings.check_rate,
+            // Not drawn, so that every seed keeps its other settings.
+            always_delegates_records: index.is_multiple_of(2),
             clock_origin_ms: CLOCK_ORIGIN_MS
                 + elapsed_ms
                 + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,

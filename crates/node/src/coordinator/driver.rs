@@ -1,9 +1,10 @@
 //! The event loop of one run.
 
 use super::persistence::PersistenceQueue;
+use super::records::RecordQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
-use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex, StepRecord};
+use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex};
 use hashfold_scheduler::{Progress, Report, RunId, WorkerStatus};
 use hashfold_store::PinGuard;
 use std::{sync::Arc, time::Duration};
@@ -11,6 +12,8 @@ use tokio::{sync::mpsc, time::Instant};
 
 const MINIMUM_TICK: Duration = Duration::from_millis(3);
 const MAXIMUM_TICK: Duration = Duration::from_millis(100);
+/// The longest time between two ticks that their own duration causes.
+const MAXIMUM_PAUSE: Duration = Duration::from_millis(500);
 /// A tick visits every worker.
 const TICK_PER_WORKER: Duration = Duration::from_micros(30);
 /// A job may have thousands of nested runs that each wait for a few steps.
@@ -18,11 +21,8 @@ const SMALL_NESTED_RUN_TICK: Duration = Duration::from_millis(500);
 const SMALL_RUN_STEP_COUNT: usize = 4;
 /// Replanning visits every step, so it takes at most this share of the coordinator's time.
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
-/// Computation records are written when this many have settled, or nothing else will.
-const RECORD_BATCH_SIZE: usize = 8192;
 /// With this many workers, the coordinator of a large run has no time to execute steps.
 const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 128;
-const RECORD_DELAY: Duration = Duration::from_millis(500);
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
@@ -59,9 +59,7 @@ pub(crate) struct RunDriver {
     last_report: Instant,
     /// The number of faults that `progress` reflects.
     fault_count: u64,
-    records: Vec<(Hash, StepRecord)>,
-    last_record_write: Instant,
-    record_write_count: u32,
+    pub(super) records: RecordQueue,
     /// An assignment has failed since the last tick, so values may be lost.
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
@@ -90,9 +88,7 @@ impl RunDriver {
             next_state_log: now + STATE_LOG_INTERVAL,
             last_report: now,
             fault_count: 0,
-            records: Vec::new(),
-            last_record_write: now,
-            record_write_count: 0,
+            records: RecordQueue::new(now),
             has_failed_call: false,
             pins: Map::default(),
             is_locating: false,
@@ -123,11 +119,8 @@ impl RunDriver {
             self.send_assignments(false);
             self.persist_outputs();
             self.locate_objects();
-            self.write_records(now);
-            if self.progress.is_finished()
-                && self.records.is_empty()
-                && self.record_write_count == 0
-            {
+            self.write_records(now, false);
+            if self.progress.is_finished() && self.records.is_empty() {
                 if !self.reconfirm_outputs() {
                     return true;
                 }
@@ -140,10 +133,8 @@ impl RunDriver {
 
     /// Waits until every settled outcome is acknowledged under its computation hash (I4).
     pub async fn flush_records(&mut self) {
-        self.records.append(&mut self.progress.take_records());
-        let records = std::mem::take(&mut self.records);
-        self.node.write_records(|| records.clone()).await;
-        while self.record_write_count > 0 {
+        self.write_records(Instant::now(), true);
+        while !self.records.is_empty() {
             let event = self.receiver.recv().await.expect("the driver holds a sender");
             self.handle_event(event, Instant::now());
         }
@@ -187,7 +178,7 @@ impl RunDriver {
                 }
                 self.has_failed_call |= status.is_none();
             }
-            Event::RecordsWritten => self.record_write_count -= 1,
+            Event::RecordsWritten => self.records.pending_write_count -= 1,
             Event::Persisted(node, results) => self.handle_persistence(node, results),
             Event::Located(locations) => {
                 self.is_locating = false;
@@ -228,13 +219,12 @@ impl RunDriver {
             && self.progress.graph().step_count() <= SMALL_RUN_STEP_COUNT;
         let node_count = self.node.view.borrow().members().len() as u32;
         let interval = ((now - self.last_report) / 4).clamp(MINIMUM_TICK, MAXIMUM_TICK);
-        self.next_tick = now
-            + if is_small {
-                SMALL_NESTED_RUN_TICK
-            } else {
-                // Ticks take at most a quarter of the time, however long they are.
-                (interval + TICK_PER_WORKER * node_count).max(4 * now.elapsed())
-            };
+        self.next_tick = match is_small {
+            true => now + SMALL_NESTED_RUN_TICK,
+            false => {
+                now + extend_tick_interval(interval + TICK_PER_WORKER * node_count, now.elapsed())
+            }
+        };
     }
 
     pub fn update_plan(&mut self) {
@@ -266,23 +256,12 @@ impl RunDriver {
             });
         }
     }
+}
 
-    fn write_records(&mut self, now: Instant) {
-        self.records.append(&mut self.progress.take_records());
-        let is_due = self.records.len() >= RECORD_BATCH_SIZE
-            || now >= self.last_record_write + RECORD_DELAY
-            || !self.progress.has_assigned_steps();
-        if self.records.is_empty() || !is_due {
-            return;
-        }
-        let (node, records) = (self.node.clone(), std::mem::take(&mut self.records));
-        self.last_record_write = now;
-        self.record_write_count += 1;
-        self.spawn_event(async move {
-            node.write_records(|| records.clone()).await;
-            Event::RecordsWritten
-        });
-    }
+/// Lets ticks take at most a quarter of the time. The pause has a limit, because a tick that took
+/// seconds was descheduled, and a run's last steps may be waiting for the next one.
+fn extend_tick_interval(interval: Duration, tick_duration: Duration) -> Duration {
+    interval.max(tick_duration + MAXIMUM_PAUSE.min(3 * tick_duration))
 }
 
 impl Drop for RunDriver {
@@ -291,6 +270,19 @@ impl Drop for RunDriver {
         let workers: Vec<_> = self.progress.iterate_worker_totals().map(|(node, _)| node).collect();
         if !workers.is_empty() && !self.node.tasks.is_shut_down() {
             self.node.transport.multicast(&workers, EndRun(self.id));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_tick_delays_the_next_one_by_a_bounded_time() {
+        for (duration_ms, expected_ms) in [(1, 30), (100, 400), (2000, 2500)] {
+            let [interval, duration] = [30, duration_ms].map(Duration::from_millis);
+            assert_eq!(extend_tick_interval(interval, duration).as_millis(), expected_ms);
         }
     }
 }

@@ -4,13 +4,14 @@ mod driver;
 mod inputs;
 mod nested;
 mod persistence;
+mod records;
 mod selections;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};
 
 use crate::Node;
-use crate::rpc::{Persist, ReportSteps};
+use crate::rpc::{DelegateRecords, Persist, ReportSteps};
 use driver::Event;
 use hashfold_model::{ClusterView, Map};
 use hashfold_scheduler::WorkerCapacity;
@@ -41,6 +42,9 @@ impl Node {
         self.register(|node, from, ReportSteps { run, report }| async move {
             let senders = node.runs.senders.lock();
             senders.get(&run.serial).is_some_and(|s| s.send(Event::Report(from, report)).is_ok())
+        });
+        self.register(|node, _, DelegateRecords(records)| async move {
+            node.write_delegated_records(records).await
         });
         self.register(
             |node, _, request: Persist| async move { node.persist_values(request).await },

@@ -322,10 +322,18 @@ impl Node {
         let count = steps.len() as u32;
         let Some(mut status) = self.worker.state.lock().get_status(run) else { return };
         status.active_count = status.active_count.saturating_sub(count);
+        // The run cannot end before the steps that are still queued here.
+        let is_deferrable = status.queued_count > 0;
         let report = Arc::new(Report { steps, status });
         for _ in 0..REPORT_ATTEMPT_COUNT {
             let request = ReportSteps { run, report: report.clone() };
-            match self.transport.call(run.coordinator, request, CALL_TIMEOUT).await {
+            let call = self.transport.call_with_deferral(
+                run.coordinator,
+                request,
+                CALL_TIMEOUT,
+                is_deferrable,
+            );
+            match call.await {
                 Ok(true) => return self.worker.state.lock().queue.acknowledge_reports(run, count),
                 Ok(false) => break,
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,

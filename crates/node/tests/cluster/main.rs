@@ -6,5 +6,6 @@ mod dynamic_graphs;
 mod failures;
 mod harness;
 mod isolation;
+mod large_cluster;
 mod recording_engine;
 mod static_graphs;

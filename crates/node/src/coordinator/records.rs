@@ -1,0 +1,106 @@
+//! Writes the records of settled steps under their computation hashes (I7).
+//!
+//! Every batch goes to nearly every node, three times over. In a large cluster the coordinator
+//! therefore sends each batch once, to a neighbor in the grid, which writes it.
+
+use super::driver::{Event, RunDriver};
+use crate::Node;
+use crate::rpc::DelegateRecords;
+use hashfold_model::{Hash, NodeIndex, StepRecord};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
+const BATCH_SIZE: usize = 8192;
+const DELEGATED_BATCH_SIZE: usize = 2048;
+const BATCH_DELAY: Duration = Duration::from_millis(500);
+/// Allows for a write that must replace a slow replica.
+const DELEGATE_TIMEOUT: Duration = Duration::from_secs(3);
+const DELEGATE_ATTEMPT_COUNT: usize = 2;
+
+type Records = Vec<(Hash, StepRecord)>;
+
+pub(super) struct RecordQueue {
+    records: Records,
+    last_write: Instant,
+    pub pending_write_count: u32,
+}
+
+impl RecordQueue {
+    pub fn new(now: Instant) -> Self {
+        Self { records: Vec::new(), last_write: now, pending_write_count: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.pending_write_count == 0
+    }
+}
+
+impl Node {
+    pub(super) async fn write_delegated_records(&self, records: Arc<Records>) -> bool {
+        let records = self.replication.write_step_records(Arc::unwrap_or_clone(records)).await;
+        records.is_ok_and(|records| !records.iter().any(StepRecord::has_conflict))
+    }
+
+    /// The nodes that write for this one, in turn. There are none in a small cluster.
+    fn list_delegates(&self) -> Vec<NodeIndex> {
+        let view = self.get_view();
+        let mut nodes = match self.options.always_delegates_records {
+            true => view.members().iter().map(|member| member.index).collect(),
+            false => self.transport.list_grid_neighbors(),
+        };
+        nodes.retain(|node| *node != self.index && self.is_reachable(&view, *node));
+        nodes
+    }
+
+    /// After a conflict this node writes the batch too, so that it has applied the fault on return.
+    async fn write_batch(&self, records: Records, delegates: &[NodeIndex]) {
+        let records = Arc::new(records);
+        let first = self.runs.create_serial() as usize % delegates.len().max(1);
+        for delegate in delegates.iter().cycle().skip(first).take(DELEGATE_ATTEMPT_COUNT) {
+            let request = DelegateRecords(records.clone());
+            match self.transport.call(*delegate, request, DELEGATE_TIMEOUT).await {
+                Ok(true) => return,
+                Ok(false) => break,
+                Err(_) => {}
+            }
+        }
+        self.write_records(|| records.to_vec()).await;
+    }
+}
+
+impl RunDriver {
+    /// Starts to write the records that have settled, if a batch is due or `is_forced`.
+    pub(super) fn write_records(&mut self, now: Instant, is_forced: bool) {
+        let queue = &mut self.records;
+        queue.records.append(&mut self.progress.take_records());
+        let is_due = is_forced
+            || queue.records.len() >= BATCH_SIZE
+            || now >= queue.last_write + BATCH_DELAY
+            || !self.progress.has_assigned_steps();
+        if queue.records.is_empty() || !is_due {
+            return;
+        }
+        queue.last_write = now;
+        let mut records = std::mem::take(&mut queue.records);
+        // The further hop costs more than a few messages do.
+        let is_large = records.len() >= DELEGATED_BATCH_SIZE / 8;
+        let delegates: Arc<[NodeIndex]> =
+            match is_large || self.node.options.always_delegates_records {
+                true => self.node.list_delegates().into(),
+                false => Arc::default(),
+            };
+        while !records.is_empty() {
+            let batch = match records.len().checked_sub(DELEGATED_BATCH_SIZE) {
+                Some(start) if !delegates.is_empty() => records.split_off(start),
+                _ => std::mem::take(&mut records),
+            };
+            let (node, delegates) = (self.node.clone(), delegates.clone());
+            self.records.pending_write_count += 1;
+            self.spawn_event(async move {
+                node.write_batch(batch, &delegates).await;
+                Event::RecordsWritten
+            });
+        }
+    }
+}
