@@ -24,7 +24,7 @@ impl Node {
         let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant))
         else {
             let publication = self.control.read_local_publications(tenant, &[computation])?;
-            let is_published = matches!(publication[0], hashfold_control::Lookup::Found(_));
+            let is_published = publication[0] != hashfold_control::Lookup::NotFound;
             if is_inconclusive || is_published || self.may_have_lost_replicas() {
                 let message = format!("the record of {computation} may be on nodes that are down");
                 let step = self.search_recent_jobs(tenant, computation).await;
