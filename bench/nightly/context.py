@@ -1,0 +1,53 @@
+"""What the driver and the servers have in common."""
+
+import os
+import subprocess
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from layout import Api, Layout, wait_until
+
+START_TIMEOUT_SECONDS = 300
+CLIENT_RETRY_TIMEOUT_SECONDS = 240
+
+
+@dataclass
+class Context:
+    layout: Layout
+    api: Api
+    host: str
+    binary_directory: Path
+    state_directory: Path
+    output_directory: Path
+
+    def get_collector_address(self) -> str:
+        return f"{self.layout.driver}:{self.layout.first_port - 1}"
+
+    def list_workload_arguments(self, weight: str) -> list[str]:
+        work = self.layout.heavy_work if weight == "heavy" else 0
+        return ["audit", *self.layout.workload_arguments, "--work", str(work)]
+
+    def wait_until_ready(self, indexes: Iterable[int]) -> None:
+        def is_ready(index: int) -> bool:
+            return self.api.read_metrics(index)["ready"] == 1
+
+        for index in indexes:
+            wait_until(partial(is_ready, index), f"node {index} to serve", START_TIMEOUT_SECONDS)
+
+    def run_benchmark(self, arguments: list[str], gateway_indexes: Iterable[int]) -> str:
+        """Runs `hashfold-bench` against the nodes `gateway_indexes`, and returns its output."""
+        environment = {
+            **os.environ,
+            "HASHFOLD_TOKEN": self.api.token,
+            "HASHFOLD_CA_CERTIFICATE": str(self.api.credentials_directory / "ca.pem"),
+            "HASHFOLD_RETRY_TIMEOUT": str(CLIENT_RETRY_TIMEOUT_SECONDS),
+        }
+        command = [str(self.binary_directory / "hashfold-bench"), *arguments, "--json"]
+        command += ["--endpoint", ",".join(map(self.layout.get_endpoint, gateway_indexes))]
+        command += ["--work-directory", str(self.state_directory)]
+        result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True)
+        if result.returncode != 0:
+            raise SystemExit(f"hashfold-bench {arguments} exited with status {result.returncode}")
+        return result.stdout
