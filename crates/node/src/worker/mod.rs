@@ -226,7 +226,8 @@ impl Node {
 
     fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
         let Assign { run, context, mut assignment, is_provisional } = request;
-        if self.options.slot_count == 0 {
+        // A node with a full disk would lose its thunks and results again and again.
+        if self.options.slot_count == 0 || self.store.is_cache_failing() {
             return None;
         }
         self.cache_inline_values(&mut assignment.values);

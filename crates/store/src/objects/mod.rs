@@ -120,6 +120,7 @@ struct Shared {
     write_behind_queue: RwLock<WriteBehindQueue>,
     write_behind_lock: Mutex<()>,
     write_behind_trigger: Arc<Notify>,
+    write_behind_failed_at: Mutex<Option<tokio::time::Instant>>,
     commit_queue: Mutex<Vec<CommitRequest>>,
     /// Makes concurrent commits wait without occupying a thread each.
     commit_turn: tokio::sync::Mutex<()>,
@@ -177,6 +178,7 @@ impl ObjectStore {
             eviction_lock: Mutex::default(),
             maintenance_trigger: Arc::default(),
             losses: broadcast::Sender::new(LOSS_CHANNEL_CAPACITY),
+            write_behind_failed_at: Mutex::default(),
             shutdown: Arc::default(),
             tasks: tasks.clone(),
             disk,

@@ -9,8 +9,10 @@ use crate::disk::run_commit;
 use hashfold_model::{Hash, Map, Object, Position};
 use std::collections::hash_map::Entry;
 use std::mem;
-use tokio::sync::oneshot;
+use std::time::Duration;
+use tokio::{sync::oneshot, time::Instant};
 
+const FAILURE_RETENTION: Duration = Duration::from_secs(2);
 /// Bounds the memory that promoting many small objects uses.
 const PROMOTION_BATCH_BYTES: usize = 16 << 20;
 
@@ -52,6 +54,12 @@ impl ObjectStore {
         if is_full && let Err(error) = self.shared.write_queued_objects() {
             tracing::debug!(%error, "cached objects were not written to disk");
         }
+    }
+
+    /// Whether the disk has just refused cached objects, so that new ones may be dropped too.
+    pub fn is_cache_failing(&self) -> bool {
+        let failed_at = *self.shared.write_behind_failed_at.lock();
+        failed_at.is_some_and(|time| time.elapsed() < FAILURE_RETENTION)
     }
 
     /// Returns once the objects are synced. Concurrent calls share one sync for their small
@@ -172,6 +180,7 @@ impl Shared {
             self.write_behind_queue.read().objects.values().cloned().collect();
         let result = self.write_cached_objects(&objects);
         if result.is_err() {
+            *self.write_behind_failed_at.lock() = Some(Instant::now());
             let pin_counts = self.pin_counts.lock();
             objects.retain(|object| !pin_counts.contains_key(&object.handle().hash));
         }
