@@ -83,3 +83,15 @@ is on three of nine known nodes, so absence needs fewer than three of them in do
 The confinement first broke the restore after the loss of 49 of 99, which ran before the nodes were
 marked down. A failed write now waits up to 10 s for a new view. One unit test expected `not_found`
 with three of seven nodes down; it now expects `unavailable`.
+
+## A job that finishes before the loss
+
+`submit`, the loss of 3 of 7, and then `wait` failed for a job that had already finished: its report and
+1 in 35 of its outputs had three replicas only, and a fast job had no pack at all. P4 held to the letter,
+and the simulation exempted such jobs. Now a submitted job waits for its acceptance, and `wait` rebuilds
+the report from the publications and recomputes lost outputs in a free job. Packing every report would
+have put an erasure-coded write on the path of every job.
+
+Removing the simulation's exemption failed 16 of 6,000 seeds, with three causes. A tenant that had deleted
+anything was authorized without restoring from packs. A rebuilt report showed another job's publication
+as if this job had executed it twice. A recomputation that exposed a fault was not reported.

@@ -219,6 +219,11 @@ impl Replication {
         self.state.find_stored_objects(tenant, hashes, confirms_all).await
     }
 
+    /// Those of `hashes` whose reachable records show that `tenant` deleted them.
+    pub async fn find_deleted_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Set<Hash> {
+        self.state.find_deleted_objects(tenant, hashes).await
+    }
+
     /// Like [`Self::persist_objects`] for objects that are already granted to `tenant`, and stay
     /// deletable. It restores three copies at once, without waiting for repair.
     pub async fn confirm_objects(

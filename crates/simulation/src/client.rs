@@ -81,7 +81,11 @@ impl Client {
             id: JobId(id.as_flattened().try_into().expect("16 bytes")),
             tenant,
             workload: Arc::new(workload),
-            options: JobOptions { execute_twice: self.random.draw_bool(0.2), ..Default::default() },
+            options: JobOptions {
+                execute_twice: self.random.draw_bool(0.2),
+                requires_acceptance: self.random.draw_bool(0.5),
+                ..Default::default()
+            },
             is_accepted: false,
             is_cancel_requested: false,
             is_reported: false,

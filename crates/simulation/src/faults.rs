@@ -109,6 +109,7 @@ pub struct FaultInjector {
     /// Nodes that were added, and may not vote yet.
     joining_nodes: BTreeSet<NodeIndex>,
     next_index: NodeIndex,
+    has_original_disks: bool,
 }
 
 impl FaultInjector {
@@ -127,7 +128,13 @@ impl FaultInjector {
             snapshots: BTreeMap::new(),
             leaving_nodes: BTreeSet::new(),
             joining_nodes: BTreeSet::new(),
+            has_original_disks: true,
         }
+    }
+
+    /// Whether no disk has been damaged, added or removed.
+    pub fn has_original_disks(&self) -> bool {
+        self.has_original_disks
     }
 
     /// The machines in random order, often with the leader or a coordinator first.
@@ -164,6 +171,14 @@ impl FaultInjector {
         let can_damage = self.damaged_nodes.contains_key(&target)
             || self.damaged_nodes.len() < MAX_DAMAGED_NODE_COUNT;
         tracing::info!(?fault, target, ?group, "injecting");
+        self.has_original_disks &= !matches!(
+            fault,
+            Fault::WipeDisk
+                | Fault::RollBackDisk
+                | Fault::DamageFiles
+                | Fault::AddNode
+                | Fault::RemoveNode
+        );
         match fault {
             Fault::StopNodes => cluster.stop_nodes(group, kind).await,
             Fault::StopAllNodes => {

@@ -8,11 +8,11 @@ use crate::random::Random;
 use crate::workload::Workload;
 use hashfold_control::Command;
 use hashfold_model::{Handle, REPLICA_COUNT, TenantId};
-use hashfold_node::{AnswerStatus, JobStatus, Node};
+use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
 use hashfold_transport::Tasks;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 const CLIENT_COUNT: usize = 3;
 const OPERATIONS_PER_CLIENT: usize = 16;
@@ -120,7 +120,10 @@ impl Audit {
                 (Promise::Completion, format!("no node answers a lookup: {error}"))
             })?;
         }
-        for job in checker.list_jobs().iter().filter(|job| job.is_accepted && !job.is_reported) {
+        let is_checked = |job: &&Job| {
+            if job.is_reported { !self.keeps_replicas() } else { job.is_accepted }
+        };
+        for job in checker.list_jobs().iter().filter(is_checked) {
             self.check_completion(client, job, false).await?;
         }
         let new_job = client.submit_job(TenantId(0), new_workload).await;
@@ -136,21 +139,29 @@ impl Audit {
     async fn check_completion(&self, client: &mut Client, job: &Job, is_new: bool) -> AuditResult {
         let (tenant, id) = (job.tenant, job.id);
         let create_violation = |error| (Promise::Completion, format!("accepted job {id}: {error}"));
-        let finished_at_ms = client
+        let is_failure_recoverable =
+            !job.options.execute_twice && self.cluster.settings.corruption.is_none();
+        let (finished_at_ms, is_covered) = client
             .call(|node| async move {
                 let status =
                     node.get_job_status(tenant, id).await.map_err(|error| error.to_string())?;
                 let JobStatus { state, coordinator, waiting_for, .. } = status;
-                status
-                    .finished_at_ms
+                let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
+                let is_covered = entry.is_some_and(|entry| entry.coverage.is_some())
+                    && (state != JobState::Failed || is_failure_recoverable);
+                (status.finished_at_ms.map(|time| (time, is_covered)))
                     .ok_or(format!("{state:?} on node {coordinator}, waiting for {waiting_for:?}"))
             })
             .await
             .map_err(create_violation)?;
-        // A job that finished before the loss could be noticed has returned results, and P1 covers
-        // them and its report only up to two failures.
+        // Beyond two failures, a job that finished before the loss could be noticed is recovered from
+        // its packs, which nothing adapts to new disks or members.
         let finished_at = self.cluster.convert_timestamp(finished_at_ms);
-        if self.keeps_replicas() || is_new || finished_at > self.loss.detected_at {
+        let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
+        if is_intact || is_covered && self.injector.has_original_disks() {
+            if !is_intact {
+                sleep_until(self.loss.detected_at).await;
+            }
             for answer in client.wait_for_report(job).await.map_err(create_violation)?.outputs {
                 if let AnswerStatus::Ok(handle) = answer.status {
                     check_download(client, tenant, handle).await?;

@@ -210,15 +210,16 @@ async fn submit_job(
     let SubmissionParameters { job, wait, timeout_ms, retain, execute_twice, budget } = parameters;
     let job = job.unwrap_or_else(|| JobId(rand::random()));
     let execute_twice = execute_twice.unwrap_or(false);
-    let options = JobOptions { execute_twice, budget, ..JobOptions::default() };
+    let milestone = wait.unwrap_or(Milestone::Accepted);
+    let requires_acceptance = milestone == Milestone::Accepted;
+    let options = JobOptions { execute_twice, budget, requires_acceptance, is_free: false };
     let submission = gateway.read_submission(body, formats, retain).await?;
     let description = submission.description.clone();
     if let Err(error) = gateway.node.submit_job(caller.tenant, job, description, options).await {
         return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
     }
     drop(submission);
-    let report =
-        gateway.poll_job(caller.tenant, job, wait.unwrap_or(Milestone::Accepted), timeout_ms);
+    let report = gateway.poll_job(caller.tenant, job, milestone, timeout_ms);
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
 }
 

@@ -161,7 +161,7 @@ impl Node {
         if let Attachment::Stored(handle) = description {
             hashes.push(handle.hash);
         }
-        let locations = self.replication.locate_objects(Some(id), &hashes).await;
+        let locations = self.locate_or_restore_objects(id, &hashes).await;
         let locations = hashes
             .into_iter()
             .zip(locations)

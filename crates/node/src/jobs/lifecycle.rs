@@ -46,7 +46,12 @@ impl Node {
         let graph = driver.progress.graph().clone();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
         let running = async {
-            let driving = self.drive_job(driver, &options, &mut observer);
+            let driving = async {
+                self.drive_job(driver, &options, &mut observer).await;
+                if options.requires_acceptance {
+                    self.wait_for_coverage(entry, live).await;
+                }
+            };
             if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
                 observer.publish_status(&mut driver.progress);
                 let report = build_report(&mut driver.progress, live, &options);
@@ -60,11 +65,11 @@ impl Node {
             }
         };
         tokio::select! {
-                    biased;
-                    () = running => {}
-        () = self.probe_disk_periodically() => {}
-                    () = self.maintain_acceptance(entry, &graph, live) => {}
-                }
+            biased;
+            () = running => {}
+            () = self.probe_disk_periodically() => {}
+            () = self.maintain_acceptance(entry, &graph, live) => {}
+        }
     }
 
     /// The leader notices a hung disk only when the node fails to sync an entry. In an otherwise

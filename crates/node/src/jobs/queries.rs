@@ -29,7 +29,7 @@ impl Node {
         entry.filter(|entry| entry.spec.tenant == tenant).ok_or(JobError::NotFound)
     }
 
-    async fn wait_for_job(
+    pub(super) async fn wait_for_job(
         &self,
         tenant: TenantId,
         job: JobId,
@@ -97,7 +97,10 @@ impl Node {
         })
     }
 
-    async fn load_stored_report(&self, entry: &JobEntry) -> Result<StoredReport, JobError> {
+    pub(super) async fn load_stored_report(
+        &self,
+        entry: &JobEntry,
+    ) -> Result<StoredReport, JobError> {
         let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
         let bytes = self.load_attachment(&end.report).await?;
         wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
@@ -110,8 +113,14 @@ impl Node {
         tenant: TenantId,
         job: JobId,
     ) -> Result<JobReport, JobError> {
+        let had_ended = self.find_job(tenant, job).await?.end.is_some();
         let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
-        let StoredReport { usage, timeline, mut outputs } = self.load_stored_report(&entry).await?;
+        let mut stored = self.load_stored_report(&entry).await;
+        // A job that ends now has just confirmed its outputs.
+        if had_ended && self.may_have_lost_replicas() {
+            stored = self.recover_report(&entry, stored).await;
+        }
+        let StoredReport { usage, timeline, mut outputs } = stored?;
         let faults = self.control.subscribe_faults().borrow().clone();
         let is_newly_faulted = |answer: &&mut Answer| {
             !matches!(answer.status, AnswerStatus::DeterminismFault(_))

@@ -1,19 +1,115 @@
 //! Uses the packs of finished jobs after three or more nodes are lost.
 //!
 //! Recovery is on demand: in a large cluster three nodes are often down, and usually return.
-//! It never restores an object whose record says that it is absent, since that may be deleted.
+//! It never restores an object whose record is absent or shows a deletion.
 
 use super::attachments::Description;
+use super::steps::extract_ancestries;
+use super::submission::{list_outputs, list_stored_objects};
+use super::supervisor::LiveJob;
+use super::types::{JobSettings, StoredReport};
+use super::{AnswerStatus, JobError};
 use crate::Node;
-use hashfold_control::JobEntry;
-use hashfold_model::{Coverage, Graph, Hash, Location, REPLICA_COUNT, StepIndex, TenantId};
+use hashfold_control::{EndState, JobEntry};
+use hashfold_model::{
+    Coverage, Graph, Hash, Location, Map, REPLICA_COUNT, Set, StepIndex, TenantId,
+};
 use hashfold_replication::LocateError;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The number of a tenant's newest jobs that are searched.
 const MAX_SEARCHED_JOB_COUNT: usize = 10_000;
+/// A job with a lost input that no output needs can finish, but can never be accepted.
+const COVERAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const LOST_CAUSE_MESSAGE: &str =
+    "the step has no result, and the job's report is on nodes that are down; run the graph again";
 
 impl Node {
+    /// Holds a job whose outputs are complete until it is accepted.
+    pub(super) async fn wait_for_coverage(&self, entry: &JobEntry, live: &LiveJob) {
+        live.acceptance_requested.notify_one();
+        live.status.lock().waiting_for = Some("the packs of its inputs".into());
+        let waiting = self.wait_for_job(entry.spec.tenant, entry.id, |job| job.coverage.is_some());
+        tokio::time::timeout(COVERAGE_TIMEOUT, waiting).await.ok();
+    }
+
+    /// Replaces a finished job's lost report, and computes its lost outputs again.
+    pub(super) async fn recover_report(
+        &self,
+        entry: &JobEntry,
+        stored: Result<StoredReport, JobError>,
+    ) -> Result<StoredReport, JobError> {
+        let tenant = entry.spec.tenant;
+        let mut report = match stored {
+            Ok(report) => report,
+            Err(_) if self.can_rebuild_report(entry) => self.rebuild_report(entry).await?,
+            Err(error) => {
+                let message = format!("the report of job {} is lost: {error}", entry.id);
+                return Err(JobError::Unavailable(message));
+            }
+        };
+        let values = report.outputs.iter().filter_map(|answer| match answer.status {
+            AnswerStatus::Ok(handle) => Some((answer.computation, handle.hash)),
+            _ => None,
+        });
+        let (computations, hashes): (Set<Hash>, Vec<Hash>) = values.unzip();
+        let stored_hashes = self.replication.find_stored_objects(tenant, &hashes, true).await;
+        if hashes.iter().all(|hash| stored_hashes.contains(hash)) {
+            return Ok(report);
+        }
+        let Description { graph, hashes } =
+            self.hash_description(self.load_job_graph(entry).await?).await;
+        let mut steps = list_outputs(&graph);
+        steps.retain(|step| computations.contains(&hashes[*step as usize]));
+        // Unlike the job's other inputs, those of published outputs cannot have been deleted.
+        let graph = extract_ancestries(&graph, steps.into_iter().collect());
+        if let Some(coverage @ Coverage::Packs { .. }) = &entry.coverage {
+            let roots = list_stored_objects(&graph).map(|(_, hash)| hash).collect();
+            if let Err(error) = self.archive.restore_lost_objects(coverage, tenant, roots).await {
+                tracing::debug!(job = %entry.id, %error, "cannot restore the job's inputs");
+            }
+        }
+        // Every poll of every client joins the same job, until more nodes fail.
+        let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
+        let (answers, _) = self.run_free_job(tenant, &graph, &seed).await?;
+        // A recomputation may expose a determinism fault.
+        let statuses: Map<Hash, AnswerStatus> =
+            answers.into_iter().map(|answer| (answer.computation, answer.status)).collect();
+        for answer in &mut report.outputs {
+            if let Some(status) = statuses.get(&answer.computation) {
+                answer.status = status.clone();
+            }
+        }
+        Ok(report)
+    }
+
+    /// A publication shows neither that this job executed a step twice, nor that an output without
+    /// one depended on a determinism fault.
+    fn can_rebuild_report(&self, entry: &JobEntry) -> bool {
+        entry.end.as_ref().is_some_and(|end| end.state != EndState::Failed)
+            || !JobSettings::from_entry(entry).options.execute_twice
+                && self.control.subscribe_faults().borrow().count() == 0
+    }
+
+    /// The description and the publications give everything but usage and some error messages.
+    async fn rebuild_report(&self, entry: &JobEntry) -> Result<StoredReport, JobError> {
+        if entry.end.as_ref().is_some_and(|end| end.state == EndState::Cancelled) {
+            return Ok(StoredReport::default());
+        }
+        let Description { graph, hashes } =
+            self.hash_description(self.load_job_graph(entry).await?).await;
+        let labels = || graph.labels().iter().filter(|label| label.is_output);
+        let keys: Vec<Hash> = labels().map(|label| hashes[label.step as usize]).collect();
+        let mut outputs = self.lookup_results(entry.spec.tenant, &keys).await?;
+        for (answer, label) in outputs.iter_mut().zip(labels()) {
+            answer.name = Some(label.name.clone());
+            if answer.status == AnswerStatus::NotFound {
+                answer.status = AnswerStatus::Failed(LOST_CAUSE_MESSAGE.into());
+            }
+        }
+        Ok(StoredReport { outputs, ..StoredReport::default() })
+    }
+
     pub(super) fn may_have_lost_replicas(&self) -> bool {
         let view = self.get_view();
         let members = view.members().iter();
@@ -37,7 +133,10 @@ impl Node {
         if hashes.is_empty() || !self.may_have_lost_replicas() {
             return false;
         }
+        let deleted_hashes = self.replication.find_deleted_objects(tenant, hashes).await;
         let mut lost_hashes = hashes.to_vec();
+        lost_hashes.retain(|hash| !deleted_hashes.contains(hash));
+        let lost_count = lost_hashes.len();
         for coverage in self.list_packed_jobs(tenant).await.into_iter().filter_map(|e| e.coverage) {
             match self.archive.restore_covered_objects(&coverage, tenant, &lost_hashes).await {
                 Ok(restored) => lost_hashes.retain(|hash| !restored.contains(hash)),
@@ -47,7 +146,7 @@ impl Node {
                 break;
             }
         }
-        lost_hashes.len() < hashes.len()
+        lost_hashes.len() < lost_count
     }
 
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.

@@ -9,7 +9,7 @@ use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, StepRecord, TenantId,
 };
 use hashfold_scheduler::{CheckPurpose, Progress, StepResolution, mark_ancestors};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 impl Node {
     /// A graph of the tenant's that describes `computation`, and the step's index in it.
@@ -59,22 +59,27 @@ impl Node {
         let (graph, step) = self.describe_step(tenant, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
-        let (mut answers, job) = self.run_free_job(tenant, &ancestry).await?;
+        let (mut answers, job) =
+            self.run_free_job(tenant, &ancestry, &self.create_job_seed()).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
-    /// `graph` has at least one output, and so has the result.
-    async fn run_free_job(
+    fn create_job_seed(&self) -> Vec<u8> {
+        [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()].concat()
+    }
+
+    /// `graph` has at least one output, and so has the result. Calls with equal `seed` are one job.
+    pub(super) async fn run_free_job(
         &self,
         tenant: TenantId,
         graph: &Graph,
+        seed: &[u8],
     ) -> Result<(Vec<Answer>, JobId), JobError> {
-        let seed = [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()];
-        let job =
-            JobId(*Kind::Blob.hash_bytes(seed.as_flattened()).0.first_chunk().expect("32 bytes"));
+        let job = JobId(*Kind::Blob.hash_bytes(seed).0.first_chunk().expect("32 bytes"));
         let options = JobOptions { is_free: true, ..JobOptions::default() };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
-        match self.wait_for_report(tenant, job).await?.outputs {
+        let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
+        match self.load_stored_report(&entry).await?.outputs {
             answers if answers.is_empty() => {
                 Err(JobError::Unavailable(format!("job {job} was cancelled")))
             }
@@ -96,7 +101,7 @@ impl Node {
         if answers.iter().all(|answer| answer.status != AnswerStatus::NotFound) {
             return Ok(answers);
         }
-        Ok(self.run_free_job(tenant, &graph.with_outputs(steps)).await?.0)
+        Ok(self.run_free_job(tenant, &graph.with_outputs(steps), &self.create_job_seed()).await?.0)
     }
 
     /// Executes the step, or every step that it depends on too, again on other nodes.
@@ -159,14 +164,19 @@ fn find_verification_error(progress: &Progress, step: StepIndex) -> Option<Answe
 
 /// The graph of `output` and every step that it names. `output` is its last step.
 pub fn extract_ancestry(graph: &Graph, output: StepIndex) -> Graph {
+    extract_ancestries(graph, [output].into())
+}
+
+/// The graph of `outputs` and every step that they name.
+pub(super) fn extract_ancestries(graph: &Graph, outputs: BTreeSet<StepIndex>) -> Graph {
     let mut marks = vec![false; graph.step_count()];
-    marks[output as usize] = true;
+    outputs.iter().for_each(|output| marks[*output as usize] = true);
     mark_ancestors(graph, &mut marks);
     let literals = graph.literals().iter().map(|bytes| (Kind::Blob.hash_bytes(bytes), bytes));
     let literals: Map<Hash, _> = literals.collect();
     let mut builder = GraphBuilder::default();
     let mut new_indexes = vec![0; graph.step_count()];
-    for step in (0..=output).filter(|step| marks[*step as usize]) {
+    for step in (0..graph.step_count() as StepIndex).filter(|step| marks[*step as usize]) {
         let convert_edge = |edge: &Edge| {
             let target = edge.get_target() as usize;
             edge.with_target(match graph.objects().get(target) {
@@ -181,16 +191,18 @@ pub fn extract_ancestry(graph: &Graph, output: StepIndex) -> Graph {
         let added = builder.add_step(graph.get_operation(step), &edges, graph.get_limits(step));
         new_indexes[step as usize] = added.expect("a decoded graph is valid");
     }
-    let mut output_name = None;
+    let mut output_names = Map::default();
     for label in graph.labels().iter().filter(|label| marks[label.step as usize]) {
-        if label.step == output {
-            output_name.get_or_insert_with(|| label.name.clone());
+        if outputs.contains(&label.step) {
+            output_names.entry(label.step).or_insert_with(|| label.name.clone());
         } else {
             let step = new_indexes[label.step as usize];
             builder.add_label(Label { name: label.name.clone(), step, is_output: false });
         }
     }
-    let (name, step) = (output_name.unwrap_or_default(), new_indexes[output as usize]);
-    builder.add_label(Label { name, step, is_output: true });
+    for output in outputs {
+        let name = output_names.remove(&output).unwrap_or_default();
+        builder.add_label(Label { name, step: new_indexes[output as usize], is_output: true });
+    }
     builder.finish().0
 }

@@ -51,6 +51,8 @@ pub struct JobOptions {
     pub budget: Option<u64>,
     /// Set only by the node, for the evaluation of an earlier step.
     pub is_free: bool,
+    /// The job is accepted before it finishes, so that its results outlast a minority too.
+    pub requires_acceptance: bool,
 }
 
 /// The contents of `JobSpec::options`.

@@ -1,7 +1,8 @@
 //! Jobs that lose their coordinator, workers and intermediates.
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
-use hashfold_node::{JobOptions, JobState};
+use hashfold_control::Attachment;
+use hashfold_node::{Answer, AnswerStatus, JobOptions, JobState};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -73,6 +74,41 @@ async fn cancelled_job_ends_without_outputs() {
     cluster.nodes[&2].cancel_job(TENANT, job).await.unwrap();
     let report = cluster.wait_for_report(job).await;
     assert_eq!((report.status.state, report.outputs.len()), (JobState::Cancelled, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn submitted_job_returns_its_bytes_when_a_minority_is_lost_after_it_finished() {
+    let mut cluster = Cluster::start(7).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..300 {
+        let input = format!("input-{index}");
+        lines.push(cluster.upload_blob(&input, index.to_string().into(), index % 7).await);
+        lines.push(create_step(&format!("output-{index}"), "toolbox", "sum 1000", &[&input]));
+    }
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let expected = cluster.wait_for_report(job).await.outputs;
+    let end = cluster.get_gateway().control().get_job(job).unwrap().unwrap().end.unwrap();
+    let Attachment::Stored(report) = end.report else { panic!("the report is inline") };
+    let has_report = |node: &u32| cluster.nodes[node].store().is_durable(&report.hash);
+    let holders: Vec<u32> = (0..7).filter(has_report).collect();
+    assert_eq!(holders.len(), 3);
+    for node in cluster.nodes.values() {
+        node.store().remove_objects(&[report.hash]).unwrap();
+    }
+    holders.into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let count_lost_outputs = || {
+        let is_lost = |answer: &&Answer| {
+            let AnswerStatus::Ok(handle) = answer.status else { panic!("{answer:?}") };
+            !cluster.nodes.values().any(|node| node.store().is_durable(&handle.hash))
+        };
+        expected.iter().filter(is_lost).count()
+    };
+    assert!(count_lost_outputs() > 0);
+
+    assert_eq!(cluster.wait_for_report(job).await.outputs, expected);
+    assert_eq!(count_lost_outputs(), 0);
 }
 
 #[tokio::test(start_paused = true)]

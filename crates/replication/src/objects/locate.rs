@@ -59,6 +59,18 @@ impl State {
         stored_hashes
     }
 
+    pub async fn find_deleted_objects(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Set<Hash> {
+        let is_deleted =
+            |record: &ObjectRecord| record.find_grant(tenant).is_some_and(|g| !g.is_active());
+        let results = hashes.iter().zip(self.search_records(hashes, is_deleted).await);
+        let deleted = results.filter(|(_, (record, _))| record.as_ref().is_some_and(is_deleted));
+        deleted.map(|(hash, _)| *hash).collect()
+    }
+
     /// Reads one replica of each record, and searches further unless it shows a grant.
     pub async fn find_object_records(
         self: &Arc<Self>,
