@@ -114,7 +114,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     join_task(tokio::task::spawn_blocking(work).await).await
 }
 
-async fn join_task<T>(result: Result<T, tokio::task::JoinError>) -> T {
+pub(crate) async fn join_task<T>(result: Result<T, tokio::task::JoinError>) -> T {
     match result.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(value) => value,
         Err(Ok(payload)) => std::panic::resume_unwind(payload),

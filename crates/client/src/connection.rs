@@ -123,7 +123,8 @@ pub(crate) struct Connection {
     retry_timeout: Duration,
 }
 
-fn create_tls_configuration(options: &ClientOptions) -> Result<rustls::ClientConfig> {
+/// Trusts the CA certificate of `options`, or else the system's certificates.
+pub fn create_tls_configuration(options: &ClientOptions) -> Result<rustls::ClientConfig> {
     let mut roots = rustls::RootCertStore::empty();
     if let Some(pem) = &options.ca_certificate_pem {
         let certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).flatten();

@@ -6,33 +6,25 @@
 use crate::api::binary::{decode_frame, encode_hashes, take_bytes};
 use crate::api::{DownloadEntry, ErrorBody, ErrorCode, MAX_BATCHED_BLOB_BYTES};
 use crate::client::{run_blocking, run_concurrently};
-use crate::connection::{AttemptError, Request};
+use crate::connection::Request;
+use crate::large_download::LargeBlob;
 use crate::staging::StagingDirectory;
 use crate::{Client, ClientError, Progress, Result};
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Object, Tree};
-use http_body_util::BodyExt;
 use hyper::Method;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use tokio::sync::mpsc;
 
 const BATCH_BYTES: u64 = 4 << 20;
 const BATCH_LENGTH: usize = 1024;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
-const QUEUED_CHUNK_COUNT: usize = 16;
 /// Trees share subtrees, so a small one can describe more files than any disk holds.
 pub const MAX_DOWNLOAD_ENTRY_COUNT: usize = 20_000_000;
 
 enum Download {
     Complete(Object),
     Large(LargeBlob),
-}
-
-struct LargeBlob {
-    hash: Hash,
-    size: u64,
-    holder_urls: Vec<String>,
 }
 
 /// An object to write at `path`. `size` is its handle's, or 0 if that is unknown.
@@ -208,69 +200,6 @@ impl Client {
             self.report_progress(Progress::Downloaded { byte_count });
         }
         Ok(directories)
-    }
-
-    /// Receives `blob` while another thread hashes and writes it.
-    async fn stream_download<W: Write + Send + 'static>(
-        &self,
-        blob: LargeBlob,
-        mut writer: W,
-        name: &Path,
-    ) -> Result<W> {
-        let (sender, mut receiver) = mpsc::channel::<Bytes>(QUEUED_CHUNK_COUNT);
-        let writing = run_blocking(move || {
-            let mut hasher = blake3::Hasher::new();
-            while let Some(chunk) = receiver.blocking_recv() {
-                hasher.update(&chunk);
-                writer.write_all(&chunk)?;
-            }
-            writer.flush()?;
-            io::Result::Ok((writer, Hash::from(hasher.finalize())))
-        });
-        let (written, received) = tokio::join!(writing, self.receive_chunks(&blob, sender));
-        let (writer, hash) = written.map_err(|error| ClientError::from_write_error(name, error))?;
-        received?;
-        if hash != blob.hash {
-            let message = format!("the bytes received for object {} have hash {hash}", blob.hash);
-            return Err(ClientError::Unavailable(message));
-        }
-        Ok(writer)
-    }
-
-    /// Resumes on another node after a failure. It stops early if the receiver is closed.
-    async fn receive_chunks(&self, blob: &LargeBlob, sender: mpsc::Sender<Bytes>) -> Result<()> {
-        let mut retries = self.connection.start_retries(&blob.holder_urls, true);
-        let mut offset = 0;
-        while offset < blob.size && !sender.is_closed() {
-            let (endpoint, start) = (retries.select_endpoint(), offset);
-            let path = format!("/v1/objects/{}?offset={offset}", blob.hash);
-            let request = Request::new_binary(Method::GET, path, Bytes::new());
-            let attempt = async {
-                let body = request.create_body();
-                let mut response = self.connection.send_request(&endpoint, &request, body).await?;
-                while let Some(frame) = response.frame().await {
-                    let chunk =
-                        frame.map_err(AttemptError::from_cause)?.into_data().unwrap_or_default();
-                    let byte_count = chunk.len() as u64;
-                    if sender.send(chunk).await.is_err() {
-                        return Ok(());
-                    }
-                    offset += byte_count;
-                    self.report_progress(Progress::Downloaded { byte_count });
-                }
-                match offset < blob.size {
-                    true => Err(AttemptError::from_message("the response is truncated")),
-                    false => Ok(()),
-                }
-            };
-            let result = retries.run_attempt(&endpoint, attempt).await;
-            if offset == start {
-                result?;
-            } else {
-                retries.reset_timeout();
-            }
-        }
-        Ok(())
     }
 }
 

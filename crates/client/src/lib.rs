@@ -10,6 +10,7 @@ mod download;
 mod error;
 pub mod graph_file;
 mod jobs;
+mod large_download;
 mod local_object;
 mod placement;
 mod staging;
@@ -21,6 +22,7 @@ pub use client::{Client, ClientOptions, Progress};
 pub use cluster_directory::{
     ClusterDirectory, CredentialsDirectory, LocalNode, write_private_file,
 };
+pub use connection::create_tls_configuration;
 pub use error::{ClientError, Result};
 pub use local_object::{HashedPath, LocalObject, Source, hash_paths};
 pub use staging::validate_output_names;

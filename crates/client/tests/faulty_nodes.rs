@@ -123,3 +123,33 @@ async fn an_interrupted_download_resumes_at_its_offset() {
     let client = create_client(vec![start_node(router).await], Duration::ZERO);
     assert!(client.get_blob(Kind::Blob.hash_bytes(&blob)).await.unwrap() == blob);
 }
+
+#[tokio::test]
+async fn ranges_come_from_every_holder_and_pass_over_one_that_fails() {
+    let blob: Bytes = (0..10_000_001u32).flat_map(u32::to_le_bytes).collect();
+    let request_counts = Arc::new(Mutex::new([0; 3]));
+    let (mut listeners, mut endpoints) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        let (listener, url) = bind_listener().await;
+        listeners.push(listener);
+        endpoints.push(url);
+    }
+    for (node, listener) in listeners.into_iter().enumerate() {
+        let (served_blob, request_counts) = (blob.clone(), request_counts.clone());
+        let get_range = async move |Query(parameters): Parameters| {
+            request_counts.lock()[node] += 1;
+            let [offset, length]: [usize; 2] =
+                ["offset", "length"].map(|name| parameters[name].parse().unwrap());
+            match node {
+                0 => create_error(ErrorCode::Unavailable),
+                _ => served_blob.slice(offset..offset + length).into_response(),
+            }
+        };
+        let entry = DownloadEntry::Large { size: blob.len() as u64, endpoints: endpoints.clone() };
+        let router = create_download_router(entry, b"").route("/v1/objects/{hash}", get(get_range));
+        tokio::spawn(axum::serve(listener, router.route("/v1/health", get("ok"))).into_future());
+    }
+    let client = create_client(endpoints, Duration::from_secs(60));
+    assert!(client.get_blob(Kind::Blob.hash_bytes(&blob)).await.unwrap() == blob);
+    assert!(request_counts.lock().iter().all(|count| *count > 0), "{request_counts:?}");
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const OBJECTS_PER_NODE: usize = 8;
-const OBJECT_BYTES: usize = 128 << 10;
+const OBJECT_BYTES: usize = 64 << 10;
 
 /// One node's counters, or their growth during a phase.
 #[derive(Clone, Copy, Debug, Default)]

@@ -11,6 +11,10 @@ use hashfold_store::{Disk, remove_files};
 use std::time::Duration;
 use tokio::time::sleep;
 
+/// The system allocator takes minutes for the million messages of 1,000 nodes.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SMALL_SIZES: [usize; 600] = [1000; 600];
 
 async fn check_loss_of_minority(node_count: u32, seed: u64, large_sizes: &[usize]) {
