@@ -1,19 +1,20 @@
-//! Runs control logs in this process, over TLS on loopback and real disks.
+//! Runs control logs in this process, over TLS and real disks.
 //!
 //! Publishing tens of millions of results through jobs would measure the executions instead.
 
-use crate::cluster::LocalCluster;
+use crate::cluster::{Cluster, start_node_transport};
 use crate::keys::{derive_key, derive_result};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_client::Client;
 use hashfold_control::{
     Attachment, Bootstrap, Command, Control, ControlError, ControlOptions, Coverage, EndState,
     JobEnd, JobSpec, NodeDescriptor,
 };
-use hashfold_model::{JobId, Outcome, TenantId};
+use hashfold_model::{JobId, NodeIndex, Outcome, TenantId};
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
-use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
+use hashfold_transport::tls::Credentials;
 use serde_json::{Value, json};
 use std::net::TcpListener;
 use std::ops::Range;
@@ -24,9 +25,43 @@ use std::time::{Duration, Instant};
 const TENANT: TenantId = TenantId(0);
 /// The outputs of one large job.
 const PUBLISH_ENTRY_COUNT: u64 = 200_000;
-const LATENCY_SAMPLE_COUNT: u64 = 500;
+const LATENCY_SAMPLE_COUNT: u64 = 200;
 const JOB_COUNT: u64 = 20_000;
 const CONCURRENT_JOB_COUNT: usize = 256;
+
+#[derive(clap::Args)]
+pub struct PublishOptions {
+    /// Its first endpoint must be a running node.
+    #[command(flatten)]
+    cluster: Cluster,
+    /// The stopped node, on whose machine this command runs.
+    #[arg(long)]
+    index: NodeIndex,
+    #[arg(long)]
+    data_directory: PathBuf,
+    #[arg(long)]
+    key_count: u64,
+    #[arg(long, default_value_t = JOB_COUNT)]
+    job_count: u64,
+}
+
+async fn start_node(
+    credentials: Credentials,
+    (index, address): (NodeIndex, String),
+    listener: TcpListener,
+    peers: Vec<(NodeIndex, String)>,
+    directory: &Path,
+    tasks: &Tasks,
+) -> Result<Control> {
+    let transport = start_node_transport(credentials, index, address.clone(), listener, tasks)?;
+    // A node of the real cluster commits its own descriptor again when it starts.
+    let (endpoint, failure_domain) = Default::default();
+    let descriptor = NodeDescriptor { address, endpoint, slot_count: 0, failure_domain };
+    let bootstrap = Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
+    let options = ControlOptions::new(descriptor, peers, Some(bootstrap), rand::random());
+    let disk = Arc::new(RealDisk::open(directory)?);
+    Ok(Control::start(options, disk, transport, tasks.clone()).await?)
+}
 
 async fn start_nodes(directories: &[PathBuf], tasks: &Tasks) -> Result<Vec<Control>> {
     let credentials = Credentials::generate()?;
@@ -37,19 +72,9 @@ async fn start_nodes(directories: &[PathBuf], tasks: &Tasks) -> Result<Vec<Contr
         peers.push((index, listener.local_addr()?.to_string()));
     }
     let mut nodes = Vec::new();
-    for ((index, address), listener) in peers.iter().cloned().zip(listeners) {
-        let (credentials, protocol_version) = (credentials.clone(), PROTOCOL_VERSION);
-        let options = TlsOptions { index, address: address.clone(), credentials, protocol_version };
-        let transport = start_transport(options, listener, tasks)?;
-        // A node of the real cluster commits its own descriptor again when it starts.
-        let (endpoint, failure_domain) = Default::default();
-        let descriptor = NodeDescriptor { address, endpoint, slot_count: 0, failure_domain };
-        let bootstrap =
-            Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
-        let options =
-            ControlOptions::new(descriptor, peers.clone(), Some(bootstrap), rand::random());
-        let disk = Arc::new(RealDisk::open(&directories[index as usize])?);
-        nodes.push(Control::start(options, disk, transport, tasks.clone()).await?);
+    for ((peer, listener), directory) in peers.iter().cloned().zip(listeners).zip(directories) {
+        let node = start_node(credentials.clone(), peer, listener, peers.clone(), directory, tasks);
+        nodes.push(node.await?);
     }
     for node in &nodes {
         node.wait_until_ready().await;
@@ -93,11 +118,11 @@ async fn publish_keys(nodes: &[Control], key_count: u64) -> Result<f64> {
 }
 
 /// The two entries of a job with one output.
-async fn commit_job(node: &Control, number: u64) -> Result<()> {
+async fn commit_job(node: &Control, coordinator: NodeIndex, number: u64) -> Result<()> {
     let (job, attachment) = (JobId(rand::random()), Attachment::Inline(vec![0; 256].into()));
     let (description, options) = (attachment.clone(), Default::default());
     let spec = JobSpec { tenant: TENANT, description, options, submitted_at_ms: 0 };
-    let start = Command::Start { job, spec, coordinator: 0, coverage: Some(Coverage::Empty) };
+    let start = Command::Start { job, spec, coordinator, coverage: Some(Coverage::Empty) };
     propose_with_retries(node, start).await?;
     let (state, totals) = (EndState::Succeeded, Default::default());
     let end = JobEnd { state, totals, report: attachment, finished_at_ms: 0 };
@@ -112,14 +137,11 @@ fn measure_directory_bytes(directory: &Path) -> Result<u64> {
 }
 
 /// The nodes end without a shutdown, as in a crash.
-fn run_with_nodes(
-    directories: &[PathBuf],
-    measure: impl AsyncFnOnce(&[Control]) -> Result<Value>,
-) -> Result<Value> {
+fn run_with_tasks(measure: impl AsyncFnOnce(&Tasks) -> Result<Value>) -> Result<Value> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         let tasks = Tasks::new();
-        let result = async { measure(&start_nodes(directories, &tasks).await?).await }.await;
+        let result = measure(&tasks).await;
         tasks.shut_down();
         result
     });
@@ -127,12 +149,12 @@ fn run_with_nodes(
     result
 }
 
-pub fn load_cluster(cluster: &LocalCluster, key_count: u64) -> Result<Value> {
+pub fn load_cluster(cluster: &Cluster, key_count: u64) -> Result<Value> {
     let nodes = cluster.list_nodes()?;
     cluster.run_command(&["cluster", "down"])?;
     let directories: Vec<_> = nodes.iter().map(|node| node.data_directory.join("store")).collect();
-    run_with_nodes(&directories, async |nodes| {
-        let rate = publish_keys(nodes, key_count).await?;
+    run_with_tasks(async |tasks| {
+        let rate = publish_keys(&start_nodes(&directories, tasks).await?, key_count).await?;
         Ok(json!({
             "publications_per_second": rate.round(),
             "bytes_per_publication": measure_directory_bytes(&directories[0])? / key_count.max(1),
@@ -145,26 +167,56 @@ pub fn measure_commits(node_count: u32, key_count: u64, work_directory: &Path) -
     let parent = tempfile::tempdir_in(work_directory)?;
     let directories: Vec<_> =
         (0..node_count).map(|node| parent.path().join(node.to_string())).collect();
-    run_with_nodes(&directories, async |nodes| {
-        let select_node = |number: u64| &nodes[number as usize % nodes.len()];
-        let mut latencies_us = Vec::new();
-        for number in 0..LATENCY_SAMPLE_COUNT {
-            let started_at = Instant::now();
-            propose_with_retries(select_node(number), create_publish(number..number + 1)).await?;
-            latencies_us.push(started_at.elapsed().as_micros());
-        }
-        latencies_us.sort_unstable();
-        let started_at = Instant::now();
-        let jobs = stream::iter(0..JOB_COUNT).map(|number| commit_job(select_node(number), number));
-        jobs.buffer_unordered(CONCURRENT_JOB_COUNT).try_collect::<()>().await?;
-        let job_rate = JOB_COUNT as f64 / started_at.elapsed().as_secs_f64();
-        let publication_rate = publish_keys(nodes, key_count).await?;
-        Ok(json!({
-            "commit_p50_us": latencies_us[latencies_us.len() / 2],
-            "commit_p99_us": latencies_us[latencies_us.len() * 99 / 100],
-            "jobs_per_second": job_rate.round(),
-            "publications_per_second": publication_rate.round(),
-            "term": nodes[0].get_status().term,
-        }))
+    run_with_tasks(async |tasks| {
+        measure_rates(&start_nodes(&directories, tasks).await?, 0, JOB_COUNT, key_count).await
     })
+}
+
+pub fn publish_as_member(options: &PublishOptions) -> Result<Value> {
+    let PublishOptions { cluster, index, key_count, job_count, .. } = options;
+    run_with_tasks(async |tasks| {
+        let members =
+            Client::new(cluster.get_client_options()?)?.get_cluster_status().await?.members;
+        let peers: Vec<_> =
+            members.into_iter().map(|member| (member.index, member.address)).collect();
+        let peer = peers.iter().find(|(peer, _)| peer == index).cloned();
+        let peer = peer.with_context(|| format!("node {index} is not a member"))?;
+        let (listener, directory) =
+            (TcpListener::bind(&peer.1)?, options.data_directory.join("store"));
+        let node =
+            start_node(cluster.read_credentials()?, peer, listener, peers, &directory, tasks)
+                .await?;
+        node.wait_until_ready().await;
+        measure_rates(&[node], *index, *job_count, *key_count).await
+    })
+}
+
+/// `coordinator` must be one of `nodes`, which run no jobs.
+async fn measure_rates(
+    nodes: &[Control],
+    coordinator: NodeIndex,
+    job_count: u64,
+    key_count: u64,
+) -> Result<Value> {
+    let select_node = |number: u64| &nodes[number as usize % nodes.len()];
+    let mut latencies_us = Vec::new();
+    for number in 0..LATENCY_SAMPLE_COUNT {
+        let started_at = Instant::now();
+        propose_with_retries(select_node(number), create_publish(number..number + 1)).await?;
+        latencies_us.push(started_at.elapsed().as_micros());
+    }
+    latencies_us.sort_unstable();
+    let started_at = Instant::now();
+    let jobs = stream::iter(0..job_count)
+        .map(|number| commit_job(select_node(number), coordinator, number));
+    jobs.buffer_unordered(CONCURRENT_JOB_COUNT).try_collect::<()>().await?;
+    let job_rate = job_count as f64 / started_at.elapsed().as_secs_f64();
+    let publication_rate = publish_keys(nodes, key_count).await?;
+    Ok(json!({
+        "commit_p50_us": latencies_us[latencies_us.len() / 2],
+        "commit_p99_us": latencies_us[latencies_us.len() * 99 / 100],
+        "jobs_per_second": job_rate.round(),
+        "publications_per_second": publication_rate.round(),
+        "term": nodes[0].get_status().term,
+    }))
 }

@@ -1,6 +1,6 @@
 //! The faults and the jobs that run beside the lookups.
 
-use crate::cluster::LocalCluster;
+use crate::cluster::Cluster;
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -9,11 +9,11 @@ use serde_json::json;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-const TOOLBOX_MODULE: &[u8] = include_bytes!("../../../procedures/modules/toolbox.wasm");
+pub const TOOLBOX_MODULE: &[u8] = include_bytes!("../../../procedures/modules/toolbox.wasm");
 
 /// Alternates kills and pauses. Two of three hit the leader. Returns the number of faults.
 pub fn inject_faults(
-    cluster: &LocalCluster,
+    cluster: &Cluster,
     interval: Duration,
     starts_at: Instant,
     ends_at: Instant,
@@ -48,7 +48,7 @@ pub fn inject_faults(
 }
 
 /// Every step is new and is an output. Returns the number of jobs.
-pub fn run_jobs(cluster: &LocalCluster, step_count: u32, ends_at: Instant) -> Result<u32> {
+pub fn run_jobs(cluster: &Cluster, step_count: u32, ends_at: Instant) -> Result<u32> {
     let directory = tempfile::tempdir()?;
     std::fs::write(directory.path().join("toolbox.wasm"), TOOLBOX_MODULE)?;
     let graph_path = directory.path().join("graph.jsonl");

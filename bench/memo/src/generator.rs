@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use tokio::task::{LocalSet, spawn_local};
+use tokio_rustls::TlsConnector;
 
 /// For each node and thread. Further requests wait, and their latency includes that.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -31,7 +32,8 @@ pub enum Pacing {
 
 #[derive(Clone)]
 pub struct Plan {
-    pub addresses: Vec<String>,
+    pub endpoints: Vec<String>,
+    pub connector: TlsConnector,
     pub request_head: String,
     pub keys: KeyDistribution,
     pub batch_size: u32,
@@ -188,8 +190,9 @@ async fn run_attempt(shared: SharedGenerator, node: usize, request: Rc<Request>)
         let mut connection = match idle_connection {
             Some(connection) => connection,
             None => {
-                let address = shared.borrow().plan.addresses[node].clone();
-                Connection::open(&address).await?
+                let endpoint = shared.borrow().plan.endpoints[node].clone();
+                let connector = shared.borrow().plan.connector.clone();
+                Connection::open(&endpoint, connector).await?
             }
         };
         let body = connection.exchange(&request.bytes).await?;
@@ -217,7 +220,7 @@ pub fn run_generator(plan: Plan) -> Result<Measurements> {
     let ends_at = plan.starts_at + plan.duration;
     let latencies = vec![create_histogram(); plan.duration.as_secs() as usize];
     let shared = Rc::new(RefCell::new(Generator {
-        nodes: plan.addresses.iter().map(|_| Node::default()).collect(),
+        nodes: plan.endpoints.iter().map(|_| Node::default()).collect(),
         plan,
         random: rand::SeedableRng::seed_from_u64(rand::random()),
         next_node: 0,

@@ -2,11 +2,16 @@
 
 use anyhow::{Context, Result, ensure};
 use hashfold_client::api::binary::MEDIA_TYPE;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+trait Socket: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Socket for T {}
 
 pub struct Connection {
-    stream: TcpStream,
+    stream: Box<dyn Socket>,
     buffer: Vec<u8>,
 }
 
@@ -31,15 +36,23 @@ fn parse_head(bytes: &[u8]) -> Result<Option<(u16, std::ops::Range<usize>)>> {
 }
 
 impl Connection {
-    pub async fn open(address: &str) -> Result<Self> {
+    /// `endpoint` is `http://HOST:PORT` or `https://HOST:PORT`.
+    pub async fn open(endpoint: &str, connector: TlsConnector) -> Result<Self> {
+        let (scheme, address) = endpoint.split_once("://").context("the endpoint has no scheme")?;
+        let (host, _) = address.rsplit_once(':').context("the endpoint has no port")?;
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        let stream: Box<dyn Socket> = match scheme {
+            "https" => Box::new(connector.connect(host.to_owned().try_into()?, stream).await?),
+            _ => Box::new(stream),
+        };
         Ok(Self { stream, buffer: Vec::with_capacity(16 << 10) })
     }
 
     /// Returns the body of a successful response.
     pub async fn exchange(&mut self, request: &[u8]) -> Result<&[u8]> {
         self.stream.write_all(request).await?;
+        self.stream.flush().await?;
         self.buffer.clear();
         loop {
             ensure!(self.stream.read_buf(&mut self.buffer).await? > 0, "the connection closed");

@@ -1,12 +1,16 @@
-//! The publications of the benchmark, each derived from its number, and their popularity.
+//! The publications and step records of the benchmark, each derived from its number, and their popularity.
 
+use crate::steps::RECORDS_PER_EXECUTION;
 use anyhow::Result;
-use hashfold_model::{Handle, Hash, Kind};
+use hashfold_model::{
+    Evidence, Handle, Hash, JobId, Kind, Origin, Outcome, StepRecord, TenantId, Usage,
+};
 use rand::{Rng, RngExt};
 use rand_distr::{Distribution, Zipf};
 
 /// A prime above any key count. It spreads popular keys over old and new publications.
 const RANK_MULTIPLIER: u128 = 1_000_000_000_039;
+const STEPS_PER_JOB: u64 = 200_000;
 
 /// The SplitMix64 finalizer.
 fn mix_bits(mut value: u64) -> u64 {
@@ -29,7 +33,40 @@ pub fn derive_result(number: u64) -> Handle {
     Handle { kind: Kind::Blob, size: 1024 + number % 1024, hash: derive_hash(number, 2) }
 }
 
-/// Numbers below `key_count` are published.
+/// An even `number` is an execution's computation hash, and the next one is its resolved key.
+pub fn derive_record(number: u64) -> (Hash, StepRecord) {
+    let execution = number / RECORDS_PER_EXECUTION;
+    let job = JobId(*derive_hash(execution / STEPS_PER_JOB, 3).0.first_chunk().expect("32 bytes"));
+    let (outcome, node) = (Outcome::Value(derive_result(execution)), (execution % 1000) as u32);
+    let mut record = StepRecord {
+        evidence: [Evidence { outcome, node }].into(),
+        origins: [Origin { tenant: TenantId(0), job }].into(),
+        ..StepRecord::default()
+    };
+    if !number.is_multiple_of(RECORDS_PER_EXECUTION) {
+        let (fuel, memory_bytes) = (1 << 32, 1 << 27);
+        record.usage = Usage { fuel, input_bytes: 1 << 26, output_bytes: 1 << 20, memory_bytes };
+        record.claims.push(job);
+        record.parents.push(derive_hash(number - 1, 4));
+    }
+    (derive_hash(number, 4), record)
+}
+
+#[derive(clap::Args)]
+pub struct KeyOptions {
+    /// The number of stored keys.
+    #[arg(long)]
+    key_count: u64,
+    #[arg(long, default_value_t = 0.1)]
+    miss_share: f64,
+    #[arg(long, default_value_t = 0.99)]
+    zipf_exponent: f64,
+    /// The share of lookups that go to one key, in addition to its Zipf share.
+    #[arg(long, default_value_t = 0.0)]
+    hot_key_share: f64,
+}
+
+/// Numbers below `key_count` are stored.
 #[derive(Clone, Copy)]
 pub struct KeyDistribution {
     pub key_count: u64,
@@ -39,8 +76,8 @@ pub struct KeyDistribution {
 }
 
 impl KeyDistribution {
-    pub fn new(options: &crate::LookupOptions) -> Result<Self> {
-        let crate::LookupOptions { key_count, miss_share, hot_key_share, .. } = *options;
+    pub fn new(options: &KeyOptions) -> Result<Self> {
+        let KeyOptions { key_count, miss_share, hot_key_share, .. } = *options;
         let ranks = Zipf::new(key_count as f64, options.zipf_exponent)?;
         Ok(Self { key_count, miss_share, hot_key_share, ranks })
     }
