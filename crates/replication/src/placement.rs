@@ -201,7 +201,14 @@ impl Router {
         if nodes.iter().any(|node| !self.avoided_nodes.contains(node)) {
             nodes.retain(|node| !self.avoided_nodes.contains(node));
         }
-        for holders in self.iterate_views().map(|view| view.select_holders(position)) {
+        for view in self.iterate_views() {
+            let mut holders = view.select_holders(position);
+            // A holder that has lost its disk since `view` may not be repaired yet.
+            holders.retain(|node| {
+                let find_incarnation =
+                    |view: &ClusterView| Some(view.find_member(*node)?.incarnation);
+                find_incarnation(view) == find_incarnation(&self.view)
+            });
             if nodes.iter().any(|node| holders.contains(node)) {
                 nodes.retain(|node| holders.contains(node));
             }

@@ -25,6 +25,22 @@ async fn acknowledged_records_survive_a_power_loss_of_every_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_avoids_a_holder_that_has_just_lost_its_disk() {
+    let mut cluster = TestCluster::start(5);
+    let records = create_step_records(0..1000);
+    cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    cluster.wipe_node(1);
+    sleep(Duration::from_millis(500)).await;
+    let keys = list_keys(&records);
+    assert!(!keys.iter().all(|key| cluster.is_record_placed(TableId::Steps, key)));
+    for index in [0, 2, 3, 4] {
+        let found = cluster.get_replication(index).read_step_records(&keys, Effort::Fast).await;
+        assert_eq!(found.iter().flatten().count(), keys.len(), "reader {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_takes_one_round_trip_and_one_sync() {
     let cluster = TestCluster::start(5);
     cluster.nodes.iter().for_each(|node| node.disk.set_sync_latency(Duration::from_millis(100)));
