@@ -26,7 +26,7 @@ pub struct Piece {
 }
 
 pub fn encode_pieces(pieces: &[Piece]) -> Vec<u8> {
-    wire::encode_versioned(FORMAT_VERSION, &pieces)
+    wire::encode_presized(&(FORMAT_VERSION, pieces))
 }
 
 pub fn decode_pieces(payload: &[u8]) -> Option<Vec<Piece>> {

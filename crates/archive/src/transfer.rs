@@ -29,6 +29,7 @@ const SPARE_REQUEST_COUNT: usize = 1;
 #[derive(Clone, Serialize, Deserialize)]
 struct HashedBytes {
     hash: Hash,
+    #[serde(deserialize_with = "wire::deserialize_transient")]
     bytes: Bytes,
 }
 

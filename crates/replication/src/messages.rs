@@ -88,7 +88,7 @@ pub struct ReplicaOffer {
 
 #[derive(Serialize, Deserialize)]
 pub enum ReplicaSource {
-    Inline(Bytes),
+    Inline(#[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")] Bytes),
     /// Nodes to fetch from if the receiver has no copy. With none, the offer only confirms a copy.
     Nodes(NodeList),
 }
@@ -102,6 +102,7 @@ pub struct WriteUploadChunk {
     pub upload: UploadId,
     pub successors: NodeList,
     pub index: u64,
+    #[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")]
     pub bytes: Bytes,
 }
 

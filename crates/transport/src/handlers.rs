@@ -1,7 +1,7 @@
 //! The table of request handlers, with their types erased.
 
 use crate::packet::ReplyStatus;
-use crate::{MAX_MESSAGE_BYTES, Rpc};
+use crate::{Lane, MAX_MESSAGE_BYTES, Rpc};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -15,8 +15,9 @@ type Handler = Arc<dyn Fn(NodeIndex, Bytes) -> BoxFuture<'static, EncodedReply> 
 #[derive(Default)]
 pub(crate) struct Handlers(RwLock<Map<u16, Handler>>);
 
-pub(crate) fn encode_message(message: &impl serde::Serialize) -> Result<Bytes, String> {
-    let body = wire::encode(message);
+pub(crate) fn encode_message(message: &impl serde::Serialize, lane: Lane) -> Result<Bytes, String> {
+    let body =
+        if lane == Lane::Bulk { wire::encode_presized(message) } else { wire::encode(message) };
     if body.len() > MAX_MESSAGE_BYTES {
         return Err(format!("size is {} bytes, limit is {MAX_MESSAGE_BYTES}", body.len()));
     }
@@ -28,11 +29,11 @@ impl Handlers {
         &self,
         handler: impl Fn(NodeIndex, R) -> F + Send + Sync + 'static,
     ) {
-        let encode_reply = |reply: R::Reply| match encode_message(&reply) {
+        let encode_reply = |reply: R::Reply| match encode_message(&reply, R::LANE) {
             Ok(body) => (ReplyStatus::Ok, body),
             Err(reason) => (ReplyStatus::InvalidMessage, reason.into()),
         };
-        let erased: Handler = Arc::new(move |from, body| match wire::decode(&body) {
+        let erased: Handler = Arc::new(move |from, body| match wire::decode_shared(&body) {
             Ok(request) => handler(from, request).map(encode_reply).boxed(),
             Err(error) => {
                 tracing::warn!(from, method = R::METHOD, %error, "request does not decode");

@@ -54,7 +54,7 @@ impl Transport {
     ) -> Result<R::Reply, CallError> {
         let create_error =
             |reason| CallError::InvalidMessage { node: to, method: R::METHOD, reason };
-        let body = encode_message(&request).map_err(create_error)?;
+        let body = encode_message(&request, R::LANE).map_err(create_error)?;
         drop(request);
         let exchange = self.core.exchange(to, R::LANE, R::METHOD, body, is_deferrable);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
@@ -80,7 +80,7 @@ impl Transport {
 
     /// Sends a one-way message to each node in `to`, encoding it once.
     pub fn multicast<R: Rpc<Reply = ()>>(&self, to: &[NodeIndex], message: R) {
-        match encode_message(&message) {
+        match encode_message(&message, R::LANE) {
             Ok(body) => self.core.multicast(to, R::LANE, R::METHOD, body),
             Err(reason) => tracing::error!(method = R::METHOD, reason, "dropped a message"),
         }
