@@ -97,7 +97,7 @@ class Server:
             lambda: self.api.read_metrics(observer)["cluster_unfinished_jobs"], "a new job", 300
         )
         deadline = time.monotonic() + delay_seconds
-        coordinator = self.api.read_json(observer, "/v1/jobs?limit=1")["jobs"][0]["coordinator"]
+        coordinator = self.api.read_json(observer, "/v1/jobs?limit=1")[0]["coordinator"]
         time.sleep(max(0, deadline - time.monotonic()))
         for index in {*leaders, coordinator}.intersection(self.indexes):
             role = "leader" if index in leaders else "coordinator"

@@ -13,6 +13,7 @@ mod identifiers;
 mod object;
 mod outcome;
 mod record;
+mod ring;
 pub mod rules;
 mod thunk;
 mod tree;

@@ -1,12 +1,12 @@
 //! A snapshot of the cluster's members, and the preference order that places records and objects.
 
 use crate::NodeIndex;
+use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 pub const REPLICA_COUNT: usize = 3;
-/// Bounds the number of peers with which a node shares keys, and the imbalance to about 12%.
-const POSITIONS_PER_NODE: u64 = 64;
 /// The ring positions searched for a new failure domain. There may be none, with two racks or with
 /// a rack down, and a search of the whole ring would then make placement quadratic.
 const DOMAIN_SEARCH_LENGTH: usize = 64;
@@ -73,30 +73,15 @@ pub struct ClusterView {
     version: u64,
     /// Sorted by index.
     members: Vec<Member>,
-    /// Sorted positions, each with an index into `members`.
-    ring: Vec<(Position, u32)>,
+    ring: Arc<Ring>,
     has_failure_domains: bool,
-}
-
-/// The `ordinal`-th ring position of `node`, from the SplitMix64 finalizer.
-fn compute_position(node: NodeIndex, ordinal: u64) -> Position {
-    let mut value = (u64::from(node) << 32 | ordinal).wrapping_add(1);
-    value = value.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ value >> 31
 }
 
 impl ClusterView {
     /// `version` is the log index of the last change to `members`.
     pub fn new(version: u64, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| member.index);
-        let mut ring = Vec::with_capacity(members.len() * POSITIONS_PER_NODE as usize);
-        for (offset, member) in members.iter().enumerate() {
-            let ordinals = 0..POSITIONS_PER_NODE;
-            ring.extend(ordinals.map(|n| (compute_position(member.index, n), offset as u32)));
-        }
-        ring.sort_unstable();
+        let ring = Ring::find_or_create(members.iter().map(|member| member.index).collect());
         let has_failure_domains = members.iter().any(|member| !member.failure_domain.is_empty());
         Self { version, members, ring, has_failure_domains }
     }
@@ -110,6 +95,10 @@ impl ClusterView {
     }
 
     pub fn find_member(&self, node: NodeIndex) -> Option<&Member> {
+        // Indexes are consecutive until a member is removed.
+        if let Some(member) = self.members.get(node as usize).filter(|m| m.index == node) {
+            return Some(member);
+        }
         let offset = self.members.binary_search_by_key(&node, |member| member.index).ok()?;
         Some(&self.members[offset])
     }
@@ -120,15 +109,15 @@ impl ClusterView {
 
     /// Positions in the same segment have the same preference order.
     pub fn find_segment(&self, position: Position) -> usize {
-        let segment = self.ring.partition_point(|(point, _)| *point < position);
-        if segment == self.ring.len() { 0 } else { segment }
+        let segment = self.ring.count_points_before(position);
+        if segment == self.ring.points.len() { 0 } else { segment }
     }
 
     /// The first and last position of the segment of `position`, cut at the ends of the ring.
     pub fn get_segment_bounds(&self, position: Position) -> (Position, Position) {
-        let segment = self.ring.partition_point(|(point, _)| *point < position);
-        let first = segment.checked_sub(1).map_or(0, |previous| self.ring[previous].0 + 1);
-        (first, self.ring.get(segment).map_or(Position::MAX, |(point, _)| *point))
+        let (segment, points) = (self.ring.count_points_before(position), &self.ring.points);
+        let first = segment.checked_sub(1).map_or(0, |previous| points[previous].0 + 1);
+        (first, points.get(segment).map_or(Position::MAX, |(point, _)| *point))
     }
 
     /// A position whose preference order starts with `node`. `seed` varies the other holders.
@@ -144,7 +133,7 @@ impl ClusterView {
         count: usize,
         predicate: impl Fn(&Member) -> bool,
     ) -> NodeList {
-        let (before, after) = self.ring.split_at(self.find_segment(position));
+        let (before, after) = self.ring.points.split_at(self.find_segment(position));
         let mut count = count.min(self.members.len());
         let mut selected: SmallVec<[&Member; 4]> = SmallVec::new();
         for requires_new_domain in [self.has_failure_domains, false] {
