@@ -139,7 +139,11 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
     );
     register_counters(
         registry,
-        &[("executions", "Steps run, repetitions included", load.execution_count)],
+        &[
+            ("executions", "Steps run, repetitions included", load.execution_count),
+            ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
+            ("relocations", "Steps moved from here to their awaited values", load.relocation_count),
+        ],
     );
     let seconds = ConstCounter::new(load.executing_time.as_secs_f64());
     registry.register("executing_seconds", "Slot time of finished executions", seconds);

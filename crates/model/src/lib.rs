@@ -31,7 +31,7 @@ pub use graph_builder::GraphBuilder;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
 pub use object::{Handle, Kind, Location, Object};
-pub use outcome::{Failure, Outcome, TrapKind, Usage};
+pub use outcome::{FUEL_PER_CREDIT, Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, Origin, StepRecord};
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};

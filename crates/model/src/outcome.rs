@@ -96,7 +96,7 @@ pub struct Usage {
     pub memory_bytes: u64,
 }
 
-const FUEL_PER_CREDIT: u64 = 1_000_000;
+pub const FUEL_PER_CREDIT: u64 = 1_000_000;
 const BYTES_PER_CREDIT: u64 = 1 << 20;
 
 impl Usage {

@@ -3,6 +3,7 @@
 use hashfold_control::ControlOptions;
 use hashfold_replication::ReplicationOptions;
 use hashfold_scheduler::PlacementPolicy;
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -16,6 +17,11 @@ pub struct NodeOptions {
     pub prefetch_budget_bytes: u64,
     /// Caps each step's `memory_bytes` and `output_bytes`, since both are held in memory.
     pub max_step_bytes: u64,
+    /// The wall time after which a step's first execution is aborted and retried, at the default
+    /// fuel limit. Each retry gets longer, so no value can fail a job.
+    pub execution_timeout: Duration,
+    /// A step that has read more than this of remote awaited values may move to the rest.
+    pub relocation_threshold_bytes: u64,
     /// The share of executions that is repeated on another node, in idle slots.
     pub check_rate: f64,
     pub placement: PlacementPolicy,
@@ -40,6 +46,8 @@ impl NodeOptions {
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
             max_step_bytes: 16 << 30,
+            execution_timeout: Duration::from_secs(3600),
+            relocation_threshold_bytes: 1 << 20,
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
             always_delegates_records: false,

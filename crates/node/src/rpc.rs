@@ -2,7 +2,9 @@
 
 use crate::jobs::LiveStatus;
 use hashfold_model::{Handle, Hash, JobId, Location, StepRecord, TenantId};
-use hashfold_scheduler::{Assignment, KnownValue, Report, RunContext, RunId, WorkerStatus};
+use hashfold_scheduler::{
+    Assignment, KnownValue, Report, RunContext, RunId, Spending, Ticket, WorkerStatus,
+};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -78,6 +80,14 @@ define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
 #[derive(Serialize, Deserialize)]
 pub struct DelegateRecords(pub Arc<Vec<(Hash, StepRecord)>>);
 define_rpc!(DelegateRecords, 410, bool);
+
+/// From a nested run to its job's coordinator. The reply is false if the job's run has ended.
+#[derive(Serialize, Deserialize)]
+pub struct ReportSpending {
+    pub payer: Ticket,
+    pub spending: Spending,
+}
+define_rpc!(ReportSpending, 421, bool);
 
 /// The reply is the cached blob of the module's code, or `None` if the peer's code has another key.
 #[derive(Clone, Serialize, Deserialize)]

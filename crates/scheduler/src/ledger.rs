@@ -13,6 +13,14 @@ pub struct Charge {
     pub usage: Usage,
 }
 
+/// What a step has used so far, apart from a report of its outcome.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Spending {
+    pub charges: Vec<Charge>,
+    /// What aborted executions would cost. They are free, but count toward the budget.
+    pub aborted_price: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcedureTotals {
     pub execution_count: u64,
@@ -28,7 +36,8 @@ pub struct Ledger {
     keys: Set<u64>,
     procedures: BTreeMap<u64, ProcedureTotals>,
     price: u64,
-    /// Kept only by a nested run, which passes its charges to the awaiting step.
+    aborted_price: u64,
+    /// Kept only by a nested run, which passes its charges on.
     charges: Option<Vec<Charge>>,
 }
 
@@ -54,6 +63,15 @@ impl Ledger {
         }
     }
 
+    pub fn add_spending(&mut self, spending: Spending) {
+        spending.charges.into_iter().for_each(|charge| self.add_charge(charge));
+        self.aborted_price = self.aborted_price.saturating_add(spending.aborted_price);
+    }
+
+    pub fn exceeds_budget(&self, budget: Option<u64>) -> bool {
+        budget.is_some_and(|budget| self.price.saturating_add(self.aborted_price) > budget)
+    }
+
     pub fn execution_count(&self) -> u64 {
         self.keys.len() as u64
     }
@@ -67,7 +85,8 @@ impl Ledger {
         &self.procedures
     }
 
-    pub fn take_charges(&mut self) -> Vec<Charge> {
-        self.charges.take().unwrap_or_default()
+    pub fn take_spending(&mut self) -> Spending {
+        let aborted_price = std::mem::take(&mut self.aborted_price);
+        Spending { charges: self.charges.take().unwrap_or_default(), aborted_price }
     }
 }

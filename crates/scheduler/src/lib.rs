@@ -14,7 +14,7 @@ mod progress;
 mod queue;
 mod topology;
 
-pub use ledger::{Charge, Ledger, ProcedureTotals};
+pub use ledger::{Charge, Ledger, ProcedureTotals, Spending};
 pub use messages::{
     AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Report,
     RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,

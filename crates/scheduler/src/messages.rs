@@ -1,6 +1,6 @@
 //! What coordinators and workers tell each other. Every message is safe to repeat.
 
-use crate::Charge;
+use crate::{Charge, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
     Edge, Hash, JobId, Limits, Location, NodeIndex, NodeList, Operation, Outcome, StepIndex,
@@ -30,6 +30,30 @@ pub struct RunContext {
     pub thunk_limit: u64,
     /// Nodes that cache the descriptions of lazy arguments.
     pub thunk_holders: NodeList,
+    /// The price in credits at which the job stops.
+    pub budget: Option<u64>,
+    /// In a nested run, the described step that pays for its executions.
+    pub payer: Option<Ticket>,
+    /// If the run's step was moved to its data, the bytes that it found there.
+    pub relocated_bytes: u64,
+}
+
+impl RunContext {
+    /// The context of a job's description.
+    pub fn new(job: JobId, tenant: TenantId, thunk_limit: u64) -> Self {
+        Self {
+            job,
+            tenant,
+            depth: 0,
+            executes_twice: false,
+            distrusts_records: false,
+            thunk_limit,
+            thunk_holders: NodeList::new(),
+            budget: None,
+            payer: None,
+            relocated_bytes: 0,
+        }
+    }
 }
 
 /// An input of a step, by its index in the run's graph.
@@ -96,6 +120,8 @@ pub struct AssignedStep {
     pub pushes_bytes: bool,
     /// The value will be returned to the client, so it must become durable.
     pub is_returned: bool,
+    /// The earlier executions that timed out. Each lengthens the timeout.
+    pub timeout_count: u8,
     pub mode: ExecutionMode,
 }
 
@@ -142,12 +168,14 @@ pub struct MissingInput {
 pub enum StepResult {
     Finished(FinishedStep),
     /// The step exceeded a limit of its job, or an awaited thunk has no outcome.
-    Aborted(String),
+    Aborted(String, Spending),
     /// A thunk that the step awaited or tail-called has a determinism fault.
     Faulted,
     Missing(MissingInput),
     /// The machine failed to execute the step. Another one should.
     Unable,
+    /// The execution outlasted the node's wall-time timeout, and should be retried with a longer one.
+    TimedOut,
     /// The worker received this value from the step's producer, and then another one.
     Disagreement {
         key_prefix: u64,

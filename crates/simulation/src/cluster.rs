@@ -150,6 +150,9 @@ impl Cluster {
         let mut options = NodeOptions {
             memory_cache_bytes: settings.memory_cache_bytes,
             disk_cache_bytes: settings.disk_cache_bytes,
+            // Both follow the cache size, because another draw would change every seed's faults.
+            relocation_threshold_bytes: settings.memory_cache_bytes / 64,
+            execution_timeout: Duration::from_micros(4 * settings.memory_cache_bytes),
             check_rate: settings.check_rate,
             // Not drawn, so that every seed keeps its other settings.
             always_delegates_records: index.is_multiple_of(2),

@@ -25,6 +25,9 @@ pub struct Report {
     pub reported_job_count: usize,
     pub returned_result_count: usize,
     pub reported_fault_count: usize,
+    /// This and `timeout_count` cover only the processes that run at the end.
+    pub relocation_count: usize,
+    pub timeout_count: usize,
 }
 
 thread_local! {
@@ -56,13 +59,15 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         let cluster =
             Arc::new(Cluster::new(options, checker.clone(), Random::new(random.draw_seed())));
         run_scenario(cluster.clone(), random).await;
+        let nodes = cluster.list_running_nodes();
         (
+            nodes.iter().map(|node| node.get_worker_load()).collect::<Vec<_>>(),
             started_at.elapsed(),
             cluster.network.get_packet_count(),
             cluster.network.get_trace_digest(),
         )
     };
-    let (virtual_time, packet_count, trace_digest) =
+    let (loads, virtual_time, packet_count, trace_digest) =
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(run))).unwrap_or_default();
     drop(runtime);
     let panics = PANICS.take().unwrap_or_default().into_iter();
@@ -76,6 +81,8 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         reported_job_count: checker.list_jobs().iter().filter(|job| job.is_reported).count(),
         returned_result_count: checker.list_returned_results().len(),
         reported_fault_count: checker.count_reported_faults(),
+        relocation_count: loads.iter().map(|load| load.relocation_count as usize).sum(),
+        timeout_count: loads.iter().map(|load| load.timeout_count as usize).sum(),
     }
 }
 

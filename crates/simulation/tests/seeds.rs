@@ -26,6 +26,8 @@ fn promises_hold_under_random_faults() {
     assert!(sum(|report| report.reported_job_count) > 1000);
     assert!(sum(|report| report.returned_result_count) > 5000);
     assert!(sum(|report| report.reported_fault_count) > 0);
+    assert!(sum(|report| report.relocation_count) > 10);
+    assert!(sum(|report| report.timeout_count) > 10);
 }
 
 /// `journal/simulation.md` describes what each one found. A seed keeps its graphs and settings

@@ -5,7 +5,7 @@ use super::records::RecordQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex};
-use hashfold_scheduler::{Progress, Report, RunId, WorkerStatus};
+use hashfold_scheduler::{Progress, Report, RunId, Spending, WorkerStatus};
 use hashfold_store::PinGuard;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
@@ -28,6 +28,7 @@ const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
     AssignmentReply { node: NodeIndex, status: Option<WorkerStatus>, is_provisional: bool },
+    Spending(StepIndex, Spending),
     RecordsWritten,
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
     Located(Vec<(u32, Location)>),
@@ -178,6 +179,7 @@ impl RunDriver {
                 }
                 self.has_failed_call |= status.is_none();
             }
+            Event::Spending(step, spending) => self.progress.add_spending(step, spending),
             Event::RecordsWritten => self.records.pending_write_count -= 1,
             Event::Persisted(node, results) => self.handle_persistence(node, results),
             Event::Located(locations) => {

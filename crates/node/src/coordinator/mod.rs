@@ -11,7 +11,7 @@ pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};
 
 use crate::Node;
-use crate::rpc::{DelegateRecords, Persist, ReportSteps};
+use crate::rpc::{DelegateRecords, Persist, ReportSpending, ReportSteps};
 use driver::Event;
 use hashfold_model::{ClusterView, Map};
 use hashfold_scheduler::WorkerCapacity;
@@ -45,6 +45,11 @@ impl Node {
         });
         self.register(|node, _, DelegateRecords(records)| async move {
             node.write_delegated_records(records).await
+        });
+        self.register(|node, _, ReportSpending { payer, spending }| async move {
+            let (senders, event) =
+                (node.runs.senders.lock(), Event::Spending(payer.step, spending));
+            senders.get(&payer.run.serial).is_some_and(|sender| sender.send(event).is_ok())
         });
         self.register(
             |node, _, request: Persist| async move { node.persist_values(request).await },

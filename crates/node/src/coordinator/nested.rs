@@ -2,12 +2,13 @@
 
 use super::{RunDriver, RunGoal};
 use crate::Node;
-use crate::jobs::describe_step_error;
+use crate::jobs::{describe_budget_stop, describe_step_error};
+use crate::rpc::{CALL_TIMEOUT, ReportSpending};
 use crate::worker::Stop;
 use futures::future::join_all;
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeList, Outcome, StepIndex,
-    StepRecord, Thunk,
+    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
+    StepIndex, StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{Charge, Progress, RunContext, StepError, StepResolution};
@@ -15,6 +16,9 @@ use std::sync::Arc;
 
 /// The holders of a smaller object are not worth a lookup before planning.
 const LOCATION_THRESHOLD_BYTES: u64 = 256 << 10;
+/// Fewer charges go up with the awaiting step's report, so most awaits never contact the job's
+/// coordinator. Passing all of them up would be quadratic in the depth of a recursion.
+const MIN_REPORTED_CHARGE_COUNT: usize = 64;
 
 pub(crate) struct NestedRequest {
     pub context: RunContext,
@@ -25,6 +29,8 @@ pub(crate) struct NestedRequest {
     pub locations: Map<Hash, Location>,
     pub limits: Limits,
     pub meter: TransferMeter,
+    /// Where the first thunk should start.
+    pub preferred_worker: Option<NodeIndex>,
 }
 
 pub(crate) struct Evaluated {
@@ -127,6 +133,9 @@ impl Node {
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
             self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
+        if let Some(node) = request.preferred_worker {
+            progress.prefer_worker(progress.outputs()[0], node);
+        }
         let loading = self.load_records(&mut progress, |_| !request.context.distrusts_records);
         let (locations, ()) =
             tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
@@ -140,8 +149,11 @@ impl Node {
 
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         // The waiting step has no outcome after any abort, and only it can replace a lost input.
-        let should_stop =
-            |p: &mut Progress| p.find_abort().is_some() || !p.unlocated_objects().is_empty();
+        let should_stop = |progress: &mut Progress| {
+            progress.find_abort().is_some()
+                || !progress.unlocated_objects().is_empty()
+                || progress.ledger().exceeds_budget(request.context.budget)
+        };
         let (mut is_complete, _) = tokio::join!(biased; driver.drive(should_stop), linking);
         while is_complete && request.context.executes_twice && driver.progress.request_all_checks()
         {
@@ -149,7 +161,23 @@ impl Node {
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-        collect_outcomes(&mut driver.progress)
+        let result = collect_outcomes(&mut driver.progress);
+        let spending = driver.progress.ledger().take_spending();
+        drop(driver);
+
+        // A budget needs a current total, and a step without an outcome passes no charges up.
+        let is_urgent = request.context.budget.is_some() || result.is_err();
+        let is_due = spending.charges.len()
+            >= if is_urgent { 1 } else { MIN_REPORTED_CHARGE_COUNT }
+            || spending.aborted_price > 0;
+        if let Some(payer) = request.context.payer.filter(|_| is_due) {
+            let report = ReportSpending { payer, spending: spending.clone() };
+            if let Ok(true) = self.transport.call(payer.run.coordinator, report, CALL_TIMEOUT).await
+            {
+                return result;
+            }
+        }
+        result.map(|evaluated| Evaluated { charges: spending.charges, ..evaluated })
     }
 }
 
@@ -202,6 +230,10 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         // If the input is a tree, the job must restore the entry that is missing.
         return Err(Stop::Missing(progress.take_missing_objects().pop_first().unwrap_or(input)));
     }
+    let budget = progress.context().budget;
+    if progress.ledger().exceeds_budget(budget) && !progress.is_finished() {
+        return Err(Stop::Aborted(describe_budget_stop(budget)));
+    }
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
     for step in progress.outputs() {
         let holders = progress.find_value(*step).map(|value| value.holders.clone());
@@ -217,5 +249,5 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     }
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
-    Ok(Evaluated { outcomes, charges: progress.ledger().take_charges(), transferred_bytes })
+    Ok(Evaluated { outcomes, charges: Vec::new(), transferred_bytes })
 }

@@ -14,7 +14,7 @@ mod submission;
 mod supervisor;
 mod types;
 
-pub(crate) use report::{append_diagnostic, describe_step_error};
+pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
 pub use steps::extract_ancestry;
 pub(crate) use supervisor::{JobRegistry, LiveStatus};
 pub use types::{

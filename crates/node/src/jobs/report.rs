@@ -33,6 +33,10 @@ pub(crate) fn describe_step_error(error: &StepError) -> String {
     }
 }
 
+pub(crate) fn describe_budget_stop(budget: Option<u64>) -> String {
+    format!("the job stopped at its budget of {} credits", budget.unwrap_or_default())
+}
+
 pub(super) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
 
 /// Copies a run's progress to its `LiveJob` at intervals, and enforces the budget.
@@ -64,7 +68,7 @@ impl<'a> ProgressObserver<'a> {
             self.next_status = now + self.sample_interval.min(MAX_STATUS_INTERVAL);
             self.update_status(progress);
         }
-        self.options.budget.is_some_and(|budget| progress.ledger().price() > budget)
+        progress.ledger().exceeds_budget(self.options.budget)
     }
 
     /// Like the periodic update, with the totals that take a pass over the graph.
@@ -208,10 +212,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
             AnswerStatus::Ok(handle)
         }
         // Only the budget stops a job before its outputs are complete.
-        _ => AnswerStatus::Failed(format!(
-            "the job stopped at its budget of {} credits",
-            options.budget.unwrap_or_default()
-        )),
+        _ => AnswerStatus::Failed(describe_budget_stop(options.budget)),
     };
     let create_answer = |label: &hashfold_model::Label| Answer {
         name: Some(label.name.clone()),

@@ -154,13 +154,10 @@ impl Node {
         options: &JobOptions,
     ) -> RunContext {
         RunContext {
-            job,
-            tenant,
-            depth: 0,
             executes_twice: options.execute_twice,
-            distrusts_records: false,
-            thunk_limit: THUNK_LIMIT,
             thunk_holders: [self.index][..].into(),
+            budget: options.budget,
+            ..RunContext::new(job, tenant, THUNK_LIMIT)
         }
     }
 

@@ -3,6 +3,7 @@
 use super::Task;
 use super::execution::{Continuation, Stop};
 use super::recording::CompletedStep;
+use super::relocation::{Destination, RelocationRequest};
 use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -15,6 +16,8 @@ use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 
 const MAX_AWAIT_DEPTH: u32 = 4096;
+/// Running a reduction at its data takes a level of nesting, which must not exhaust the limit.
+pub(super) const MAX_PLACEMENT_DEPTH: u32 = MAX_AWAIT_DEPTH / 2;
 /// A tail call that would read more remote bytes than this is placed near its data instead.
 const MAX_PULLED_BYTES: u64 = 1 << 20;
 /// An execution that still misses an object after this many fetches should run elsewhere.
@@ -30,6 +33,8 @@ pub(super) enum Suspension {
     /// The current reduction is long, and may be memoized.
     Lookup,
     Fetch(Handle),
+    /// The current reduction reads large awaited values from other nodes.
+    Relocation(RelocationRequest),
 }
 
 enum Resumption {
@@ -61,6 +66,7 @@ impl Node {
         task: &Task,
         continuation: &Continuation,
         thunks: Vec<Hash>,
+        destination: Option<Destination>,
     ) -> Evaluation {
         let (node, run) = (self.clone(), task.run.clone());
         let mut thunk_holders = run.context.thunk_holders.clone();
@@ -76,12 +82,15 @@ impl Node {
                 depth: run.context.depth + 1,
                 thunk_holders,
                 distrusts_records,
+                payer: run.context.payer.or(Some(task.ticket)),
+                relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 ..run.context
             },
             parent_key: continuation.key,
             locations: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
             limits: task.limits,
             meter: run.meter.clone(),
+            preferred_worker: destination.map(|destination| destination.node),
             thunks,
         };
         let evaluation = self.tasks.spawn_with_result(async move {
@@ -125,7 +134,7 @@ impl Node {
                 );
                 state.complete_step(completed, false);
             }
-            Err(stop) => state.stop_step(task.ticket, stop),
+            Err(stop) => state.stop_step(&task, continuation, stop),
         });
     }
 
@@ -142,6 +151,14 @@ impl Node {
                 return self.prepare_tail_call(task, continuation, thunk).await;
             }
             Suspension::Lookup => return Ok(self.look_up_reduction(task, continuation).await),
+            Suspension::Relocation(request) => {
+                if let Some(destination) =
+                    self.choose_destination(task, continuation, request).await
+                {
+                    self.worker.state.lock().relocation_count += 1;
+                    return self.delegate_reduction(task, continuation, Some(destination)).await;
+                }
+            }
             Suspension::Fetch(handle) => {
                 continuation.fetch_count += 1;
                 if continuation.fetch_count > MAX_FETCH_COUNT {
@@ -183,7 +200,7 @@ impl Node {
             self.load_thunk(hash, hints, meter).await.ok_or(Stop::Missing(hash))?;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
-            let evaluation = self.start_evaluation(task, continuation, demands);
+            let evaluation = self.start_evaluation(task, continuation, demands, None);
             continuation.add_evaluation(&*evaluation.await)?;
         }
         let mut values = SmallVec::new();
@@ -235,20 +252,31 @@ impl Node {
             Some(Selector::Range { length, .. }) => length,
             _ => remote.iter().fold(0u64, |total, handle| total.saturating_add(handle.size)),
         };
-        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_AWAIT_DEPTH / 2 {
-            let arguments = continuation.values.iter().map(Value::to_argument).collect();
-            let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
-            self.store.insert_cached(Object::from_thunk(&thunk));
-            let key = continuation.key;
-            let evaluation = self.start_evaluation(task, continuation, vec![key]);
-            continuation.add_evaluation(&*evaluation.await)?;
-            let outcome = continuation.awaited[&key];
-            let holders = outcome.get_value().map(|h| continuation.locate_object(task, h).holders);
-            return Ok(Resumption::Known(outcome, holders.unwrap_or_default()));
+        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_PLACEMENT_DEPTH {
+            return self.delegate_reduction(task, continuation, None).await;
         }
         let locations = remote.iter().map(|h| continuation.locate_object(task, *h));
         // An input that cannot be fetched is reported by the execution, if it reads it.
         let fetching = self.replication.fetch_closures(locations.collect(), &task.run.meter);
         Ok(tokio::join!(biased; self.look_up_reduction(task, continuation), fetching).0)
+    }
+
+    /// Evaluates the current reduction as a thunk of its own, at `destination` or else at its
+    /// arguments. The step keeps its tail calls and charges here, and reports as usual.
+    async fn delegate_reduction(
+        &self,
+        task: &Task,
+        continuation: &mut Continuation,
+        destination: Option<Destination>,
+    ) -> Result<Resumption, Stop> {
+        let arguments = continuation.values.iter().map(Value::to_argument).collect();
+        let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
+        self.store.insert_cached(Object::from_thunk(&thunk));
+        let key = continuation.key;
+        let evaluation = self.start_evaluation(task, continuation, vec![key], destination);
+        continuation.add_evaluation(&*evaluation.await)?;
+        let outcome = continuation.awaited[&key];
+        let holders = outcome.get_value().map(|h| continuation.locate_object(task, h).holders);
+        Ok(Resumption::Known(outcome, holders.unwrap_or_default()))
     }
 }

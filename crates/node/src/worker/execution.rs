@@ -5,11 +5,12 @@ use super::host::NodeHost;
 use super::recording::CompletedStep;
 use super::{State, Task};
 use crate::Node;
+use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
-    Abort, Argument, Completion, Handle, Hash, Kind, Limit, Limits, Location, Map, NodeList,
-    Operation, Outcome, Selector, Thunk, Usage, Value, rules,
+    Abort, Argument, Completion, FUEL_PER_CREDIT, Handle, Hash, Kind, Limit, Limits, Location, Map,
+    NodeList, Operation, Outcome, Selector, Thunk, Usage, Value, rules,
 };
-use hashfold_scheduler::{Charge, ExecutionMode, StepResult, Ticket};
+use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -38,9 +39,13 @@ pub(crate) struct Continuation {
     /// Objects that the step learned of at run time.
     pub(super) locations: Map<Hash, Location>,
     pub(super) tail_calls: Vec<TailCall>,
-    /// Executions of awaited thunks that the job pays for.
+    /// The sum of the prices of `tail_calls`.
+    pub(super) tail_call_price: u64,
+    /// Executions of awaited thunks that the job pays for, and that its coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
+    /// The current reduction moves only for more remote bytes than this.
+    pub(super) min_relocation_bytes: u64,
 }
 
 pub(super) enum Ending {
@@ -61,6 +66,7 @@ pub(crate) enum Stop {
     Faulted,
     Missing(Hash),
     Unable,
+    TimedOut,
 }
 
 pub(super) struct Attempt {
@@ -84,8 +90,10 @@ impl Continuation {
             awaited: Map::default(),
             locations: Map::default(),
             tail_calls: Vec::new(),
+            tail_call_price: 0,
             charges: Vec::new(),
             fetch_count: 0,
+            min_relocation_bytes: task.run.context.relocated_bytes.saturating_mul(2),
         }
     }
 
@@ -126,16 +134,37 @@ impl Continuation {
         self.key = rules::compute_resolved_key(&operation, &values, &mut Vec::new());
         (self.operation, self.values) = (Arc::new(operation), values);
         self.awaited.clear();
-        (self.usage, self.fetch_count) = (Usage::default(), 0);
+        (self.usage, self.fetch_count, self.min_relocation_bytes) = (Usage::default(), 0, 0);
+    }
+
+    /// The fuel with which the current reduction alone would take the job beyond its budget.
+    fn compute_affordable_fuel(&self, task: &Task) -> u64 {
+        let budget = task.run.context.budget.filter(|_| task.mode == ExecutionMode::First);
+        budget.map_or(u64::MAX, |budget| {
+            budget.saturating_sub(self.tail_call_price).saturating_mul(FUEL_PER_CREDIT)
+        })
     }
 }
 
 impl State {
-    pub(super) fn stop_step(&mut self, ticket: Ticket, stop: Stop) {
+    pub(super) fn stop_step(&mut self, task: &Task, continuation: Continuation, stop: Stop) {
+        let ticket = task.ticket;
         tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
         let result = match stop {
             Stop::Missing(object) => return self.queue.report_missing_object(ticket, object),
-            Stop::Aborted(message) => StepResult::Aborted(message),
+            Stop::Aborted(message) => {
+                let price = continuation.tail_call_price + continuation.usage.compute_price();
+                let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
+                StepResult::Aborted(
+                    message,
+                    Spending { charges: continuation.charges, aborted_price },
+                )
+            }
+            Stop::TimedOut => {
+                tracing::warn!(?ticket, task.timeout_count, "an execution timed out; retrying");
+                self.timeout_count += 1;
+                StepResult::TimedOut
+            }
             Stop::Faulted => StepResult::Faulted,
             Stop::Unable => StepResult::Unable,
         };
@@ -144,11 +173,11 @@ impl State {
 }
 
 impl Node {
-    pub(super) fn execute_task(&self, task: &mut Task) -> Attempt {
+    pub(super) fn execute_task(&self, task: &mut Task, cancellation_group: u64) -> Attempt {
         let start_time = Instant::now();
         let mut continuation =
             task.continuation.take().map_or_else(|| Continuation::new(task), |c| *c);
-        let mut host = NodeHost::new(self, task, &mut continuation);
+        let mut host = NodeHost::new(self, task, &mut continuation, cancellation_group);
         let ending = loop {
             if let Some(ending) = self.reduce_once(task, &mut host) {
                 break ending;
@@ -175,18 +204,20 @@ impl Node {
             (host.continuation.operation.clone(), host.continuation.values.clone());
         let is_speculative = host.continuation.is_speculative;
         let fuel = task.limits.fuel.min(if is_speculative { SPECULATION_FUEL } else { u64::MAX });
+        let affordable_fuel = host.continuation.compute_affordable_fuel(task);
         let [memory_bytes, output_bytes] = [task.limits.memory_bytes, task.limits.output_bytes]
             .map(|limit| limit.min(self.options.max_step_bytes));
         let reduction = rules::Reduction {
             operation: &operation,
             values: &values,
-            limits: Limits { memory_bytes, fuel, output_bytes },
-            cancellation_group: task.run.cancellation_group,
+            limits: Limits { memory_bytes, fuel: fuel.min(affordable_fuel), output_bytes },
+            cancellation_group: host.cancellation_group,
             use_alternate_backend: matches!(
                 task.mode,
                 ExecutionMode::Check { uses_alternate_backend: true, .. }
             ),
         };
+        host.begin_reduction();
         let execution = rules::reduce(&reduction, &*self.engine, host);
         let interruption = host.interruption.take();
         let continuation = &mut *host.continuation;
@@ -199,6 +230,8 @@ impl Node {
                 let procedure = continuation.find_procedure().unwrap_or_default();
                 let (key, usage) = (continuation.key, execution.usage);
                 continuation.tail_calls.push(TailCall { key, thunk, procedure, usage });
+                continuation.tail_call_price +=
+                    std::mem::take(&mut continuation.usage).compute_price();
                 continuation.record_handles(&references);
                 let thunk_limit = task.run.context.thunk_limit;
                 if task.run.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit {
@@ -220,8 +253,11 @@ impl Node {
                 }
             }
             (Err(_), Some(ending)) => ending,
+            (Err(Abort::Limit(Limit::Fuel(_))), None) if affordable_fuel < fuel => {
+                Ending::Stopped(Stop::Aborted(describe_budget_stop(task.run.context.budget)))
+            }
             (Err(Abort::Limit(limit)), None) => {
-                let message = crate::jobs::append_diagnostic(limit, &execution.diagnostic);
+                let message = append_diagnostic(limit, &execution.diagnostic);
                 Ending::Stopped(Stop::Aborted(message))
             }
             (Err(Abort::MissingObject(handle)), None) => {
@@ -291,7 +327,7 @@ impl Node {
                 self.tasks.spawn(self.clone().resume_when_ready(task, continuation, suspension));
             }
             Ending::NeedsLookup => state.queue.request_lookup(&task),
-            Ending::Stopped(stop) => state.stop_step(task.ticket, stop),
+            Ending::Stopped(stop) => state.stop_step(&task, continuation, stop),
         }
     }
 }

@@ -4,6 +4,7 @@ use super::Task;
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
+use super::relocation::ReplayEstimate;
 use crate::Node;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
@@ -31,11 +32,15 @@ pub(super) struct NodeHost<'a> {
     node: &'a Node,
     task: &'a Task,
     pub continuation: &'a mut Continuation,
+    pub cancellation_group: u64,
     /// Why the host aborted the execution, if the `Abort` does not say.
     pub interruption: Option<Ending>,
     pub last_stored: Option<Hash>,
     pub blocked_time: Duration,
     pub data_wait_time: Duration,
+    replay: ReplayEstimate,
+    /// When the current reduction began, moved later by the time that it has been blocked since.
+    reduction_start: Instant,
     streams: Vec<Stream>,
     arguments: Option<ArgumentReadAhead>,
 }
@@ -68,19 +73,41 @@ impl Host for LocalHost<'_> {
 }
 
 impl<'a> NodeHost<'a> {
-    pub fn new(node: &'a Node, task: &'a Task, continuation: &'a mut Continuation) -> Self {
+    pub fn new(
+        node: &'a Node,
+        task: &'a Task,
+        continuation: &'a mut Continuation,
+        cancellation_group: u64,
+    ) -> Self {
         Self {
             node,
             task,
             continuation,
+            cancellation_group,
             interruption: None,
             last_stored: None,
             blocked_time: Duration::ZERO,
             data_wait_time: Duration::ZERO,
+            replay: ReplayEstimate::default(),
+            reduction_start: Instant::now(),
             streams: Vec::new(),
             // The simulation cannot block an execution.
             arguments: ArgumentReadAhead::new(task).filter(|_| !node.tasks.is_simulated()),
         }
+    }
+
+    pub fn begin_reduction(&mut self) {
+        (self.replay, self.reduction_start) = (ReplayEstimate::default(), Instant::now());
+    }
+
+    /// Suspends the execution if it should move instead of reading `length` remote bytes of `blob`.
+    fn check_relocation(&mut self, blob: &Handle, length: u64) -> Result<(), Abort> {
+        let (step, elapsed) = ((self.task, &*self.continuation), self.reduction_start.elapsed());
+        let request =
+            self.node.consider_relocation(step, &mut self.replay, (blob, length), elapsed);
+        let Some(request) = request else { return Ok(()) };
+        self.interruption = Some(Ending::Suspended(Suspension::Relocation(request)));
+        Err(Abort::Suspended)
     }
 
     /// A tree may name objects that the step received by reference or awaited.
@@ -97,7 +124,9 @@ impl<'a> NodeHost<'a> {
         let (start_time, cancellation) = (Instant::now(), self.task.run.cancellation.clone());
         let future = cancellation.run_until_cancelled_owned(future);
         let result = self.node.block_without_slot(is_optional, future).flatten();
-        self.blocked_time += start_time.elapsed();
+        let blocked_time = start_time.elapsed();
+        self.blocked_time += blocked_time;
+        self.reduction_start += blocked_time;
         result
     }
 
@@ -170,6 +199,8 @@ impl<'a> NodeHost<'a> {
         length_hint: u64,
     ) -> Result<Bytes, Abort> {
         if self.node.tasks.is_simulated() {
+            // The whole blob would be fetched before a replay.
+            self.check_relocation(blob, blob.size)?;
             return Err(Abort::MissingObject(*blob));
         }
         let position = self.streams.iter().position(|stream| stream.blob == blob.hash);
@@ -182,6 +213,8 @@ impl<'a> NodeHost<'a> {
                 // A window ends on a chunk boundary, since whole chunks move anyway.
                 let end =
                     (offset + length_hint.clamp(1, MAX_WINDOW_BYTES)).next_multiple_of(CHUNK_BYTES);
+                let window_bytes = previous.as_ref().map_or(0, |stream| stream.window.len() as u64);
+                self.check_relocation(blob, window_bytes.max(length_hint).min(blob.size - offset))?;
                 let request = (previous.and_then(|stream| stream.read_ahead))
                     .unwrap_or_else(|| self.request_range(blob, offset, end - offset));
                 let window = self.wait_for_data(blob, request)?;
@@ -249,18 +282,23 @@ impl Host for NodeHost<'_> {
         if self.continuation.is_speculative {
             return Err(Abort::Suspended);
         }
+        self.replay.await_count = self.replay.await_count.saturating_add(1);
         let awaited = &self.continuation.awaited;
         let unknown: Vec<Hash> =
             thunks.iter().filter(|t| !awaited.contains_key(t)).copied().collect();
         if !unknown.is_empty() {
             self.continuation.record_handles(references);
-            let evaluation = self.node.start_evaluation(self.task, self.continuation, unknown);
+            let evaluation =
+                self.node.start_evaluation(self.task, self.continuation, unknown, None);
             let retained = evaluation.clone();
-            let ticket = self.task.ticket;
+            let (ticket, start_time) = (self.task.ticket, Instant::now());
             self.node.update_worker(|state| state.queue.set_awaiting(ticket, true));
             let result = self
                 .block_on(true, async { tokio::time::timeout(INSTANCE_RETENTION, retained).await });
-            self.node.update_worker(|state| state.queue.set_awaiting(ticket, false));
+            self.node.update_worker(|state| {
+                state.queue.set_awaiting(ticket, false);
+                state.executions.extend_timeout(self.cancellation_group, start_time.elapsed());
+            });
             let result = match result {
                 Some(Ok(evaluated)) => {
                     self.continuation.add_evaluation(&evaluated).map_err(Ending::Stopped)

@@ -7,8 +7,10 @@ mod execution;
 mod host;
 mod read_ahead;
 mod recording;
+mod relocation;
 mod single_flight;
 mod slots;
+mod timeouts;
 mod tree_cache;
 
 use crate::rpc::{Assign, Compile, Deliver, EndRun};
@@ -35,7 +37,8 @@ type Task = hashfold_scheduler::Task<Arc<WorkerRun>, Continuation>;
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
     context: RunContext,
-    cancellation_group: u64,
+    /// Differs from that of an earlier session of the same run.
+    serial: u64,
     cancellation: CancellationToken,
     /// Set by the first assignment that is not provisional.
     confirmation: SetOnce<()>,
@@ -52,7 +55,7 @@ struct State {
     /// Steps to record and then report.
     completed: Vec<CompletedStep>,
     thunk_counts: Map<JobId, Weak<AtomicU64>>,
-    next_cancellation_group: u64,
+    executions: timeouts::RunningExecutions,
     busy_slot_count: u32,
     /// Threads whose execution has given up its slot.
     blocked_count: u32,
@@ -61,6 +64,8 @@ struct State {
     is_closed: bool,
     execution_count: u64,
     executing_time: Duration,
+    timeout_count: u64,
+    relocation_count: u64,
 }
 
 /// A node's current load, and its totals since it started.
@@ -71,6 +76,9 @@ pub struct WorkerLoad {
     pub runnable_step_count: u64,
     pub execution_count: u64,
     pub executing_time: Duration,
+    pub timeout_count: u64,
+    /// Steps that left this node for the values that they awaited.
+    pub relocation_count: u64,
 }
 
 pub(crate) struct Worker {
@@ -100,13 +108,15 @@ impl Worker {
                 queue: Queue::new(queue_options, options.seed),
                 completed: Vec::new(),
                 thunk_counts: Map::default(),
-                next_cancellation_group: 0,
+                executions: Default::default(),
                 busy_slot_count: 0,
                 blocked_count: 0,
                 resuming_count: 0,
                 is_closed: false,
                 execution_count: 0,
                 executing_time: Duration::ZERO,
+                timeout_count: 0,
+                relocation_count: 0,
             }),
             step_available: Condvar::new(),
             slot_available: Condvar::new(),
@@ -150,6 +160,8 @@ impl Node {
             runnable_step_count: state.queue.count_runnable_steps() as u64,
             execution_count: state.execution_count,
             executing_time: state.executing_time,
+            timeout_count: state.timeout_count,
+            relocation_count: state.relocation_count,
         }
     }
 
@@ -232,15 +244,14 @@ impl Node {
         }
         self.cache_inline_values(&mut assignment.values);
         self.update_worker(|state| {
-            let State { queue, thunk_counts, next_cancellation_group, .. } = state;
+            let State { queue, thunk_counts, .. } = state;
             queue.handle_assignment(run, &context, assignment, || {
                 let counter = thunk_counts.entry(context.job).or_default();
                 let thunk_count = counter.upgrade().unwrap_or_default();
                 *counter = Arc::downgrade(&thunk_count);
-                *next_cancellation_group += 1;
                 Arc::new(WorkerRun {
                     context: context.clone(),
-                    cancellation_group: *next_cancellation_group,
+                    serial: self.runs.create_serial(),
                     cancellation: CancellationToken::new(),
                     confirmation: SetOnce::new(),
                     meter: TransferMeter::default(),
@@ -259,7 +270,7 @@ impl Node {
     fn end_run(&self, id: RunId) {
         if let Some(run) = self.update_worker(|state| state.queue.remove_run(id)) {
             run.cancellation.cancel();
-            self.engine.cancel(run.cancellation_group);
+            self.cancel_due_executions();
         }
     }
 

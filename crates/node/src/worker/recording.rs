@@ -191,7 +191,7 @@ impl Node {
         let mut batches: BTreeMap<u64, (Arc<WorkerRun>, Vec<CompletedStep>)> = BTreeMap::new();
         for mut step in completed.extract_if(.., |step| step.provisional_run.is_some()) {
             let run = step.provisional_run.take().expect("the filter checked it");
-            batches.entry(run.cancellation_group).or_insert((run, Vec::new())).1.push(step);
+            batches.entry(run.serial).or_insert((run, Vec::new())).1.push(step);
         }
         for (run, steps) in batches.into_values() {
             let node = self.clone();

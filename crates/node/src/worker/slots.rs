@@ -1,6 +1,6 @@
 //! The threads that execute steps. At most `slot_count` of them run at once.
 
-use super::execution::Attempt;
+use super::execution::{Attempt, Ending, Stop};
 use super::{State, Task};
 use crate::Node;
 use parking_lot::MutexGuard;
@@ -31,6 +31,7 @@ impl Node {
             let _guard = guard;
             std::future::pending().await
         });
+        self.tasks.spawn(self.clone().enforce_timeouts());
         for index in 0..self.options.count_execution_threads() {
             let node = self.clone();
             #[expect(clippy::disallowed_methods, reason = "a simulated node has returned above")]
@@ -60,7 +61,15 @@ impl Node {
         let mut state = self.worker.state.lock();
         while !state.is_closed {
             if let Some(mut task) = self.take_slot(&mut state) {
-                let attempt = MutexGuard::unlocked(&mut state, || self.execute_task(&mut task));
+                let group = state.executions.insert(&task, self.compute_timeout(&task));
+                let mut attempt =
+                    MutexGuard::unlocked(&mut state, || self.execute_task(&mut task, group));
+                // An execution that finished before it noticed its cancellation is valid.
+                if state.executions.remove(group)
+                    && matches!(attempt.ending, Ending::Stopped(Stop::Unable))
+                {
+                    attempt.ending = Ending::Stopped(Stop::TimedOut);
+                }
                 self.release_slot(&mut state, task, attempt);
             } else {
                 self.worker.step_available.wait(&mut state);
@@ -76,9 +85,15 @@ impl Node {
                 self.worker.simulated_step_available.notified().await;
                 continue;
             };
-            let mut attempt = self.execute_task(&mut task);
+            let timeout = self.compute_timeout(&task);
+            let group = self.worker.state.lock().executions.insert(&task, timeout);
+            let mut attempt = self.execute_task(&mut task, group);
+            self.worker.state.lock().executions.remove(group);
             let fuel = attempt.continuation.usage.fuel;
             attempt.executing = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
+            if attempt.executing > timeout {
+                (attempt.executing, attempt.ending) = (timeout, Ending::Stopped(Stop::TimedOut));
+            }
             tokio::time::sleep(attempt.executing).await;
             self.release_slot(&mut self.worker.state.lock(), task, attempt);
         }

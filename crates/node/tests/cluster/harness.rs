@@ -7,7 +7,7 @@ use hashfold_model::{
     Abort, ClusterView, Engine, Execution, Graph, Handle, Hash, Host, JobId, NodeIndex, Object,
     Outcome, Request, TenantId,
 };
-use hashfold_node::{AnswerStatus, JobOptions, JobReport, Node, NodeOptions};
+use hashfold_node::{AnswerStatus, JobOptions, JobReport, Node, NodeOptions, WorkerLoad};
 use hashfold_sandbox::{Sandbox, SandboxOptions};
 use hashfold_store::SimulatedDisk;
 use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
@@ -55,19 +55,35 @@ pub struct Cluster {
     engines: Vec<Arc<dyn Engine>>,
     objects: Vec<Object>,
     serial: u64,
+    configure: fn(&mut NodeOptions),
 }
 
 impl Cluster {
     pub async fn start(node_count: u32) -> Self {
-        Self::start_with_engines(vec![ENGINE.clone(); node_count as usize]).await
+        Self::start_with_options(node_count, |_| {}).await
+    }
+
+    pub async fn start_with_options(node_count: u32, configure: fn(&mut NodeOptions)) -> Self {
+        Self::start_nodes(vec![ENGINE.clone(); node_count as usize], configure).await
     }
 
     pub async fn start_with_engines(engines: Vec<Arc<dyn Engine>>) -> Self {
+        Self::start_nodes(engines, |_| {}).await
+    }
+
+    async fn start_nodes(engines: Vec<Arc<dyn Engine>>, configure: fn(&mut NodeOptions)) -> Self {
         let node_count = engines.len() as u32;
         let disks = (0..node_count).map(|node| SimulatedDisk::new(node.into())).collect();
         let network = SimulatedNetwork::new(1);
-        let mut cluster =
-            Self { nodes: BTreeMap::new(), network, disks, engines, objects: vec![], serial: 0 };
+        let mut cluster = Self {
+            nodes: BTreeMap::new(),
+            network,
+            disks,
+            engines,
+            objects: vec![],
+            serial: 0,
+            configure,
+        };
         for node in 0..node_count {
             cluster.start_node(node).await;
         }
@@ -95,19 +111,20 @@ impl Cluster {
         let tasks = Tasks::simulated();
         let transport = self.network.attach(node, &tasks);
         let disk = Arc::new(self.disks[node as usize].clone());
-        let starting = Node::start(
-            NodeOptions::new(control),
-            disk,
-            transport,
-            tasks,
-            self.engines[node as usize].clone(),
-        );
+        let mut options = NodeOptions::new(control);
+        (self.configure)(&mut options);
+        let starting =
+            Node::start(options, disk, transport, tasks, self.engines[node as usize].clone());
         self.nodes.insert(node, starting.await.unwrap());
     }
 
     pub fn crash_node(&mut self, node: NodeIndex) {
         self.nodes.remove(&node).unwrap().tasks().shut_down();
         self.disks[node as usize].crash();
+    }
+
+    pub fn sum_loads(&self, get_count: fn(WorkerLoad) -> u64) -> u64 {
+        self.nodes.values().map(|node| get_count(node.get_worker_load())).sum()
     }
 
     pub fn get_gateway(&self) -> &Node {

@@ -7,5 +7,7 @@ mod failures;
 mod harness;
 mod isolation;
 mod large_cluster;
+mod limits;
 mod recording_engine;
+mod relocation;
 mod static_graphs;

@@ -70,6 +70,7 @@ struct StepState {
     /// How often an attempt at the step missed any object.
     miss_count: u8,
     move_count: u8,
+    timeout_count: u8,
     is_large: bool,
     /// The step was given to a second worker after it had started.
     is_copied: bool,
@@ -141,6 +142,8 @@ pub struct Progress {
     /// The usage of charged steps that are not settled, for their computation records.
     usages: Map<StepIndex, Usage>,
     exclusions: Map<StepIndex, NodeList>,
+    /// A step, and the node for its first assignment.
+    preferred_worker: Option<(StepIndex, NodeIndex)>,
     check_outcomes: BTreeMap<StepIndex, (NodeIndex, Outcome)>,
 
     capacities: Vec<WorkerCapacity>,
@@ -200,6 +203,7 @@ impl Progress {
             diagnostics: Map::default(),
             usages: Map::default(),
             exclusions: Map::default(),
+            preferred_worker: None,
             check_outcomes: BTreeMap::new(),
             capacities: Vec::new(),
             workers: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! Turns records, reports and faults into settled outcomes and errors.
 
 use super::{CheckPurpose, Progress, StepError};
-use crate::{Charge, FinishedStep, StepReport, StepResult, ValueId};
+use crate::{Charge, FinishedStep, Spending, StepReport, StepResult, ValueId};
 use hashfold_model::{
     Argument, Edge, Evidence, Graph, Hash, Location, NodeIndex, NodeList, Operation, Origin,
     Outcome, Selector, StepIndex, StepRecord, rules,
@@ -142,14 +142,33 @@ impl Progress {
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
             _ if !is_assignee => {}
-
-            StepResult::Aborted(message) => self.fail_step(step, StepError::Aborted(message)),
+            StepResult::Aborted(message, spending) => {
+                self.add_spending(step, spending);
+                self.fail_step(step, StepError::Aborted(message));
+            }
+            StepResult::TimedOut => {
+                let state = &mut self.steps[step as usize];
+                state.timeout_count = state.timeout_count.saturating_add(1);
+                // With every node excluded, a check could run on the step's own executor.
+                if state.check.is_none() {
+                    self.exclusions.entry(step).or_default().push(node);
+                }
+                self.unassign_step(step, Some(node));
+                self.needs_replanning = true;
+            }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => {
                 self.exclusions.entry(step).or_default().push(node);
                 self.unassign_step(step, Some(node));
                 self.needs_replanning = true;
             }
+        }
+    }
+
+    /// Accounts for executions on behalf of `step` that no report of its outcome will list.
+    pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
+        if self.steps.get(step as usize).is_some_and(|state| !state.is_paid) {
+            self.ledger.add_spending(spending);
         }
     }
 
@@ -486,15 +505,7 @@ mod tests {
         let second =
             builder.add_step(&operation, &[Edge::Strict(first)], Limits::default()).unwrap();
         let (graph, hashes) = builder.finish();
-        let context = RunContext {
-            job: JobId(Default::default()),
-            tenant: TenantId(0),
-            depth: 0,
-            executes_twice: false,
-            distrusts_records: false,
-            thunk_limit: 0,
-            thunk_holders: NodeList::new(),
-        };
+        let context = RunContext::new(JobId(Default::default()), TenantId(0), 0);
         let outcome = Outcome::Value(Object::from_blob("value").handle());
         let record = StepRecord {
             evidence: smallvec![Evidence { outcome, node: 0 }],

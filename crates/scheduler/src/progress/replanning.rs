@@ -1,6 +1,7 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
 use super::Progress;
+use super::stealing::MAX_MOVE_COUNT;
 use crate::planner::Planner;
 use crate::{MissingInput, ValueId, WorkerCapacity};
 use hashfold_model::{NodeIndex, Selector, Set, StepIndex};
@@ -167,6 +168,13 @@ impl Progress {
         }
     }
 
+    /// Starts `step` on `node` if that is usable, because it reads more there than its arguments
+    /// show. It is not stolen, and is planned like any other step after a failure.
+    pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
+        self.preferred_worker = Some((step, node));
+        self.steps[step as usize].move_count = MAX_MOVE_COUNT;
+    }
+
     pub fn needs_replanning(&self) -> bool {
         self.needs_replanning
     }
@@ -193,7 +201,10 @@ impl Progress {
         for (step, choice) in unassigned.into_iter().zip(choices) {
             let state = &mut self.steps[step as usize];
             (state.anchor, state.is_large) = (choice.anchor, choice.is_large);
-            self.assign_step(step, choice.node, self.plan_count > 0);
+            let preferred = self.preferred_worker.take_if(|(preferred, _)| *preferred == step);
+            let node = (preferred.map(|(_, node)| node))
+                .filter(|node| workers.iter().any(|worker| worker.node == *node));
+            self.assign_step(step, node.unwrap_or(choice.node), self.plan_count > 0);
         }
         self.plan_count += 1;
     }

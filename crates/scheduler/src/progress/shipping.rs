@@ -286,6 +286,7 @@ impl AssignmentBuilder {
             consumers,
             pushes_bytes,
             is_returned: progress.context.depth == 0 && state.is_output && !state.is_settled,
+            timeout_count: state.timeout_count,
             mode: progress.choose_mode(step),
         });
     }

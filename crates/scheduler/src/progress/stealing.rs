@@ -20,7 +20,7 @@ const STRAGGLER_FACTOR: f64 = 3.0;
 /// A smaller shared input reaches every node about as soon as a move would.
 const LARGE_SHARED_INPUT_BYTES: u64 = 16 << 20;
 /// A thief may itself be busy with another job, so steps could otherwise move forever.
-const MAX_MOVE_COUNT: u8 = 6;
+pub(super) const MAX_MOVE_COUNT: u8 = 6;
 /// Rebalancing visits every assigned step, and may take about a tenth of the coordinator's time.
 const INTERVAL_PER_STEP: Duration = Duration::from_nanos(500);
 

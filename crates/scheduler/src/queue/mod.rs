@@ -16,6 +16,7 @@ use fairness::{Account, FairQueue, Priority};
 use hashfold_model::{
     Edge, Hash, Limits, Location, Map, NodeIndex, NodeList, Operation, Set, StepIndex, Value,
 };
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 pub(crate) use stages::identify_procedure;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -33,7 +34,7 @@ pub struct QueueOptions {
     pub shared_input_limit_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     pub run: RunId,
     pub step: StepIndex,
@@ -51,6 +52,7 @@ pub struct Task<R, C> {
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,
     pub is_returned: bool,
+    pub timeout_count: u8,
     /// The resolved key was not looked up, so the execution should stop early if it is long.
     pub is_speculative: bool,
     pub continuation: Option<Box<C>>,
@@ -108,6 +110,7 @@ struct QueuedStep<C> {
     consumers: NodeList,
     pushes_bytes: bool,
     is_returned: bool,
+    timeout_count: u8,
     mode: ExecutionMode,
     rank: u32,
     stage: Stage,
@@ -380,6 +383,7 @@ impl<C> QueuedStep<C> {
             consumers,
             pushes_bytes,
             is_returned: assigned.is_returned,
+            timeout_count: assigned.timeout_count,
             mode,
             rank,
             stage: Stage::AwaitingArguments,

@@ -342,6 +342,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             computation: queued.computation,
             mode: queued.mode,
             is_returned: queued.is_returned,
+            timeout_count: queued.timeout_count,
             is_speculative: queued.needs_lookup,
             continuation: queued.continuation.take(),
         })

@@ -1,7 +1,9 @@
 //! Shapes of run-time graphs, for tests and benchmarks of tail calls and awaits.
 
 use dynamic::{Result, apply_self, get_input, parse_number, read_number, run_command};
-use hashfold_guest::{Handle, await_values, create_collection, set_result};
+use hashfold_guest::{
+    Handle, await_values, create_collection, find_argument, list_argument_paths, set_result,
+};
 use std::process::ExitCode;
 
 const USAGE: &str = "usage:
@@ -12,6 +14,7 @@ const USAGE: &str = "usage:
   await-each N     their sum, by N awaits in sequence
   await-nested N   N, by N procedures that each await the next
   await-waiters N  N, by N procedures that all await the thunk /in/gate
+  await-read N     the sum of the first N bytes of each of the thunks /in/*, awaited in turn
   try              the value of the thunk /in/0, or \"failed\"
   diverge N        tail calls without end
   cycle            a tail call to itself
@@ -60,6 +63,13 @@ fn run_numbered_shape(shape: &str, number: u64) -> Result {
                 |index| apply_self(&[&"wait", &index]).with_thunk("gate", gate).create_thunk();
             print!("{}", await_sum(&(0..number).map(create_waiter).collect::<Vec<_>>())?);
         }
+        ("await-read", _) => {
+            let mut total = 0;
+            for thunk in list_argument_paths().iter().filter_map(|path| find_argument(path)) {
+                total += sum_bytes(thunk.await_value()?, number);
+            }
+            print!("{total}");
+        }
         ("wait", _) => {
             get_input("gate")?.await_value()?;
             print!("1");
@@ -67,6 +77,16 @@ fn run_numbered_shape(shape: &str, number: u64) -> Result {
         _ => return Err(USAGE.into()),
     }
     Ok(())
+}
+
+fn sum_bytes(blob: Handle, max_length: u64) -> u64 {
+    let mut buffer = vec![0; 64 << 10];
+    let sum_part = |offset: u64| {
+        let length = (max_length - offset).min(buffer.len() as u64) as usize;
+        let length = blob.read_at(offset, &mut buffer[..length]);
+        u64::from(buffer[..length].iter().map(|byte| u32::from(*byte)).sum::<u32>())
+    };
+    (0..blob.size().min(max_length)).step_by(64 << 10).map(sum_part).sum()
 }
 
 fn await_sum(thunks: &[Handle]) -> Result<u64> {
