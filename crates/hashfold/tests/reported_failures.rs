@@ -1,9 +1,12 @@
-//! Lost nodes and hangs that users of similar systems reported.
+//! Lost nodes, full disks and hangs that users of similar systems reported.
 
 mod common;
 
+use common::file_system::SmallFileSystem;
 use common::graph::GraphText;
+use common::oracle::check_outputs;
 use common::{Cluster, get_count, get_text, wait_until};
+use hashfold_client::graph_file::Retention;
 use serde_json::json;
 
 fn wait_until_down(cluster: &Cluster, observer: usize, index: usize) {
@@ -110,4 +113,36 @@ fn a_chain_finishes_after_its_nodes_are_paused_resumed_and_wiped() {
     cluster.kill_nodes(&[worker]);
     cluster.wipe_node(worker);
     assert_total(&cluster, &job, 5);
+}
+
+/// <https://github.com/bazelbuild/bazel/issues/4276>: a worker's full disk poisoned the cache.
+#[test]
+fn a_node_with_a_disk_smaller_than_its_outputs_memoizes_no_truncated_result() {
+    let Some(file_system) = SmallFileSystem::create(16 << 20) else { return };
+    let cluster = Cluster::start_with(5, &["--slots", "1"], &[("HASHFOLD_MEMORY_CACHE", "16MiB")]);
+    cluster.kill_nodes(&[1]);
+    let data_directory = cluster.get_node(1).data_directory;
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    file_system.link_directory(&data_directory);
+    cluster.restart();
+    wait_until("the node to vote", || {
+        cluster.run_command(&["cluster", "status"]).parse_records()[1]["role"] == "voter"
+    });
+
+    let mut graph = GraphText::new();
+    for index in 0..10 {
+        let (bytes, parts) = (format!("bytes-{index}"), format!("parts-{index}"));
+        graph.add_step(&bytes, &format!("generate {} {index}", 32 << 20), &[]);
+        graph.add_step(&parts, "split 1", &[&bytes]).set_key("result", "directory");
+        if index > 0 {
+            graph.add_step(&format!("checksum-{index}"), "checksum", &[&parts]);
+        }
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    // The second run reads the memo table.
+    for node in [1, 2] {
+        let arguments = ["run", "graph.jsonl", "--output-directory", &format!("results-{node}")];
+        let output = cluster.run_on_node(node, &arguments).expect_status(0);
+        check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
+    }
 }

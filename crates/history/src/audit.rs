@@ -18,12 +18,12 @@ impl Recorder {
         let obligations = Facts::collect(&history).list_obligations(&history, &audit);
         let lookups = Vec::from_iter(obligations.lookups);
         let lookups = lookups.chunks(LOOKUP_BATCH_LENGTH);
-        // A stage may depend on the one before: `eval` restores the bytes that `get` reads.
+        // `wait` must restore the bytes that `get` reads. `eval` would too, so it comes later.
         let stages: [Vec<Request>; 5] = [
             lookups.map(|batch| Request::Lookup(batch.to_vec())).collect(),
             obligations.jobs.into_iter().map(Request::Wait).collect(),
-            obligations.evaluations.into_iter().map(Request::Evaluate).collect(),
             obligations.objects.into_iter().map(Request::Get).collect(),
+            obligations.evaluations.into_iter().map(Request::Evaluate).collect(),
             obligations.verifications.into_iter().map(Request::Verify).collect(),
         ];
         for requests in stages {

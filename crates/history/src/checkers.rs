@@ -92,9 +92,7 @@ fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
             (Request::Submit(job, _), Reply::Absent(_)) => &history.jobs[job].inputs,
             _ => continue,
         };
-        if hashes.iter().all(|hash| facts.objects.is_before(hash, event.start_us))
-            && !history.is_under(FaultClass::MinorityLoss, event.end_us)
-        {
+        if hashes.iter().all(|hash| facts.objects.is_before(hash, event.start_us)) {
             messages.push(format!("an acknowledged object is absent: {}", describe_event(event)));
         }
     }

@@ -1,8 +1,13 @@
 //! What a history obliges the cluster to remember, and since when.
 
-use crate::history::{AnswerStatus, Audit, AuditScope, History, JobState, Reply, Request};
+use crate::history::{
+    AnswerStatus, Audit, AuditScope, History, JobState, Milestone, Reply, Request,
+};
 use hashfold_model::{Hash, JobId};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// The report of a job with up to this many outputs fits into the control log.
+const MAX_INLINE_OUTPUT_COUNT: usize = 20;
 
 /// The time of the first reply about each key.
 pub struct FirstTimes<K>(BTreeMap<K, u64>);
@@ -34,8 +39,8 @@ pub struct Facts {
     pub wrong_results: FirstTimes<Hash>,
     /// Jobs that were seen accepted or finished.
     pub jobs: FirstTimes<JobId>,
-    /// Jobs that were seen accepted and unfinished, so that their inputs are packed.
-    pub running_jobs: FirstTimes<JobId>,
+    /// Jobs that `submit` returned or that were seen running, so that their inputs are packed.
+    pub accepted_jobs: FirstTimes<JobId>,
 }
 
 /// What an audit must read.
@@ -43,7 +48,6 @@ pub struct Facts {
 pub struct Obligations {
     pub jobs: BTreeSet<JobId>,
     pub lookups: BTreeSet<Hash>,
-    /// Their bytes may be lost, so they are evaluated before they are read.
     pub evaluations: BTreeSet<Hash>,
     pub verifications: BTreeSet<Hash>,
     pub objects: BTreeSet<Hash>,
@@ -56,7 +60,7 @@ impl Facts {
             results: FirstTimes::new(),
             wrong_results: FirstTimes::new(),
             jobs: FirstTimes::new(),
-            running_jobs: FirstTimes::new(),
+            accepted_jobs: FirstTimes::new(),
         };
         for event in &history.events {
             match (&event.request, &event.reply, event.get_job()) {
@@ -65,8 +69,9 @@ impl Facts {
                 }
                 (_, Reply::Job(summary), Some(job)) if summary.state != JobState::Pending => {
                     facts.jobs.insert(job, event.end_us);
-                    if summary.state == JobState::Running {
-                        facts.running_jobs.insert(job, event.end_us);
+                    let is_submit = event.request == Request::Submit(job, Milestone::Accepted);
+                    if is_submit || summary.state == JobState::Running {
+                        facts.accepted_jobs.insert(job, event.end_us);
                     }
                 }
                 _ => {}
@@ -97,7 +102,11 @@ impl Facts {
             obligations.verifications = self.wrong_results.list_before(audit.start_us);
             return obligations;
         }
-        for job in self.running_jobs.list_before(audit.start_us) {
+        obligations.jobs.retain(|job| {
+            self.accepted_jobs.is_before(job, audit.start_us)
+                || history.jobs[job].outputs.len() <= MAX_INLINE_OUTPUT_COUNT
+        });
+        for job in self.accepted_jobs.list_before(audit.start_us) {
             let job = &history.jobs[&job];
             obligations.objects.extend(&job.inputs);
             for output in &job.outputs {

@@ -22,7 +22,7 @@ pub struct History {
 pub enum FaultClass {
     /// One node computes wrong outputs.
     FaultyHardware,
-    /// More than two nodes, but fewer than half, are lost for good.
+    /// More than two nodes, but fewer than half, are lost for good, and are not replaced.
     MinorityLoss,
 }
 

@@ -9,6 +9,7 @@ mod checkers;
 mod facts;
 mod history;
 mod load;
+mod probes;
 mod recorder;
 mod workload;
 

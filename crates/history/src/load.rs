@@ -101,7 +101,11 @@ impl Recorder {
             false => session.random.random(),
         };
         let spin_count = if key % 11 == 10 { SPIN_COUNT } else { 0 };
-        let specification = GraphSpecification { key, spin_count, execute_twice: key % 3 == 2 };
+        let execute_twice = key % 3 == 2;
+        // Enough for a report that does not fit into the control log.
+        let extra_output_count = if key % 23 == 22 { 80 } else { 0 };
+        let specification =
+            GraphSpecification { key, spin_count, execute_twice, extra_output_count };
         let workload = self.create_workload(specification);
         if !session.upload_inputs(&workload) {
             return;

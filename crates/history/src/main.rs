@@ -4,10 +4,13 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 use hashfold_client::ClientOptions;
 use hashfold_history::{AuditScope, FaultClass, History, Recorder, check_history};
+use signal_hook::consts::SIGINT;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 const PRINTED_VIOLATION_COUNT: usize = 5;
 
@@ -31,7 +34,7 @@ struct RecordArguments {
     token: String,
     #[arg(long, env = "HASHFOLD_CA_CERTIFICATE", value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
-    /// The duration of the load. A majority must be up afterwards
+    /// The duration of the load, which Ctrl-C ends sooner. A majority must be up afterwards
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     #[arg(long, default_value_t = 8)]
@@ -39,7 +42,7 @@ struct RecordArguments {
     /// Determines the data, which must be new to the cluster [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// `accepted-jobs` permits the loss of any minority, and `everything` that of two nodes
+    /// `accepted-jobs` permits the loss of any minority that stays down, and `everything` that of two nodes
     #[arg(long, default_value = "everything")]
     audit: AuditScope,
     #[arg(long, default_value_t = 180, value_name = "SECONDS")]
@@ -62,7 +65,17 @@ fn record_history(arguments: RecordArguments) -> Result<History> {
         recorder.declare_fault_class(FaultClass::MinorityLoss);
     }
     let duration = Duration::from_secs(arguments.seconds);
-    recorder.run_under_load(arguments.clients, 0, || std::thread::sleep(duration));
+    let is_load_stopped = Arc::new(AtomicBool::new(false));
+    // A Ctrl-C during the audit ends the process.
+    signal_hook::flag::register_conditional_default(SIGINT, is_load_stopped.clone())?;
+    signal_hook::flag::register(SIGINT, is_load_stopped.clone())?;
+    recorder.run_under_load(arguments.clients, 0, || {
+        let start = Instant::now();
+        while start.elapsed() < duration && !is_load_stopped.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    });
+    is_load_stopped.store(true, Ordering::Relaxed);
     recorder.run_audit(arguments.audit, Duration::from_secs(arguments.audit_timeout));
     println!("seed {seed}, {} s with the audit", recorder.get_time_us() / 1_000_000);
     let history = recorder.get_history();

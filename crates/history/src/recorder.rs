@@ -14,7 +14,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,7 +37,7 @@ pub struct Recorder {
     pub(crate) seed: u64,
     pub(crate) history: Mutex<History>,
     uploaded_objects: Mutex<BTreeSet<Hash>>,
-    /// The nodes at which the last attempt timed out.
+    /// The nodes at which the last attempt failed after [`CONNECT_TIMEOUT`] or longer.
     silent_nodes: Mutex<BTreeSet<usize>>,
 }
 
@@ -156,6 +156,7 @@ impl Recorder {
             recorder: self,
             random,
             node: 0,
+            permitted_nodes: (0..self.options.endpoints.len()).collect(),
             avoids_silent_nodes: true,
             retry_timeout,
             request_timeout,
@@ -215,6 +216,7 @@ pub struct Session<'a> {
     pub(crate) random: SmallRng,
     /// The index of the endpoint for the next request.
     node: usize,
+    permitted_nodes: Vec<usize>,
     /// Without it, a paused node soon blocks every client, and the other nodes get no load.
     pub(crate) avoids_silent_nodes: bool,
     pub(crate) retry_timeout: Duration,
@@ -222,10 +224,17 @@ pub struct Session<'a> {
 }
 
 impl Session<'_> {
+    /// Sends all further requests to `nodes`.
+    pub(crate) fn restrict_nodes(&mut self, nodes: &[usize]) {
+        self.permitted_nodes = nodes.to_vec();
+        self.change_node();
+    }
+
     pub(crate) fn change_node(&mut self) {
         let silent_nodes = self.recorder.silent_nodes.lock();
         for _ in 0..MAX_DRAW_COUNT {
-            self.node = self.random.random_range(0..self.recorder.options.endpoints.len());
+            self.node =
+                *self.permitted_nodes.choose(&mut self.random).expect("a node is permitted");
             if !self.avoids_silent_nodes || !silent_nodes.contains(&self.node) {
                 break;
             }
@@ -244,16 +253,17 @@ impl Session<'_> {
             let (node, start_us) = (self.node, recorder.get_time_us());
             let attempt = async { tokio::time::timeout(self.request_timeout, send(node)).await };
             let reply = recorder.runtime.block_on(attempt);
-            match reply {
-                Ok(_) => recorder.silent_nodes.lock().remove(&node),
-                Err(_) => recorder.silent_nodes.lock().insert(node),
-            };
             let reply = reply.unwrap_or_else(|_| Reply::Indefinite("timeout".into()));
+            let is_indefinite = matches!(reply, Reply::Indefinite(_));
+            let duration = Duration::from_micros(recorder.get_time_us() - start_us);
+            match is_indefinite && duration >= CONNECT_TIMEOUT {
+                true => recorder.silent_nodes.lock().insert(node),
+                false => recorder.silent_nodes.lock().remove(&node),
+            };
             let mut history = recorder.history.lock();
             let (end_us, request) = (recorder.get_time_us(), request.clone());
             history.events.push(Event { node, start_us, end_us, request, reply: reply.clone() });
             drop(history);
-            let is_indefinite = matches!(reply, Reply::Indefinite(_));
             if is_indefinite {
                 self.change_node();
                 std::thread::sleep(RETRY_DELAY);
@@ -280,21 +290,29 @@ impl Session<'_> {
 
     /// Uploads the inputs that were never acknowledged. Returns whether all are now.
     pub fn upload_inputs(&mut self, workload: &Workload) -> bool {
+        workload.uploads.iter().all(|objects| self.upload_objects(objects))
+    }
+
+    /// `objects` is a blob, or the entries of a tree and then the tree.
+    pub(crate) fn upload_objects(&mut self, objects: &[Object]) -> bool {
         let recorder = self.recorder;
-        workload.uploads.iter().all(|objects| {
-            let hashes: Vec<_> = objects.iter().map(|object| object.handle().hash).collect();
-            if recorder.uploaded_objects.lock().contains(&hashes[0]) {
-                return true;
-            }
-            let request = Request::Put(hashes.clone());
-            let send = async |node| match &objects[..] {
-                [blob] => recorder.send_http(node, &request, blob.bytes().clone(), "").await,
-                _ => recorder.upload_tree(node, objects).await,
-            };
-            let is_stored = self.repeat_request(&request, send, |_| true) == Reply::Stored;
-            recorder.uploaded_objects.lock().extend(is_stored.then_some(hashes[0]));
-            is_stored
-        })
+        let hashes: Vec<_> = objects.iter().map(|object| object.handle().hash).collect();
+        if recorder.uploaded_objects.lock().contains(&hashes[0]) {
+            return true;
+        }
+        let request = Request::Put(hashes.clone());
+        let send = async |node| match objects {
+            [blob] => recorder.send_http(node, &request, blob.bytes().clone(), "").await,
+            _ => recorder.upload_tree(node, objects).await,
+        };
+        let is_stored = self.repeat_request(&request, send, |_| true) == Reply::Stored;
+        recorder.uploaded_objects.lock().extend(is_stored.then_some(hashes[0]));
+        is_stored
+    }
+
+    /// Returns whether `job` has finished, without reading its report.
+    pub fn has_job_finished(&mut self, job: JobId) -> bool {
+        matches!(self.send_request(&Request::Status(job)), Reply::Job(s) if s.state.is_finished())
     }
 
     /// Repeats one submission under one job ID. The summary is the last reply, if it is a status.

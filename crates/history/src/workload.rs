@@ -19,6 +19,8 @@ pub struct GraphSpecification {
     /// The loop count of a step that precedes every read of the graph's own inputs.
     pub spin_count: u64,
     pub execute_twice: bool,
+    /// Further outputs, each a small blob of its own.
+    pub extra_output_count: usize,
 }
 
 pub struct Workload {
@@ -32,7 +34,7 @@ pub struct Workload {
     pub main_result: Bytes,
 }
 
-fn generate_input(seed: u64, key: u64, index: u64) -> Object {
+pub(crate) fn generate_input(seed: u64, key: u64, index: u64) -> Object {
     let mut hasher = blake3::Hasher::new();
     let mut reader =
         hasher.update([seed, key, index].map(u64::to_le_bytes).as_flattened()).finalize_xof();
@@ -131,7 +133,8 @@ impl Builder {
 
 impl Workload {
     pub(crate) fn create(seed: u64, specification: GraphSpecification) -> Self {
-        let GraphSpecification { key, spin_count, execute_twice } = specification;
+        let GraphSpecification { key, spin_count, execute_twice, extra_output_count } =
+            specification;
         // A step that is executed twice must not be answered by a single execution of another job.
         let mut builder = Builder { salt: format!("{seed}-{execute_twice}"), ..Builder::default() };
         builder.add_input("toolbox", vec![Object::from_blob(TOOLBOX)]);
@@ -164,6 +167,10 @@ impl Workload {
         let terms = ["shared-sum", "blob-sum", "tree-sum", "part-sum", "range"];
         builder.add_concatenation("main", &terms);
         builder.mark_output();
+        for index in 0..extra_output_count {
+            builder.add_concatenation(&format!("extra-{index}"), &["main"]);
+            builder.mark_output();
+        }
         if key % 8 == 7 {
             builder.add_step("failure", "exit 7", &["blob-sum"], |_| Vec::new());
             builder.mark_output();
@@ -189,6 +196,11 @@ impl Workload {
         }
         let main_result = builder.read_lines(&["main"]).into();
         Self { text, execute_twice, uploads: builder.uploads, steps, outputs, main_result }
+    }
+
+    /// Bytes that occur only in a stored report: the first output's name and computation hash.
+    pub fn get_report_fragment(&self) -> Vec<u8> {
+        hashfold_model::wire::encode(&("shared-sum", self.outputs[0]))
     }
 
     /// The bytes of an input that no other key reads.

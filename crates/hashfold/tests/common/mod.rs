@@ -4,6 +4,7 @@
 
 pub mod browser;
 pub mod disk;
+pub mod file_system;
 pub mod graph;
 pub mod oracle;
 

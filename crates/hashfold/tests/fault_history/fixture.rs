@@ -1,6 +1,6 @@
 //! Node processes behind proxies, with a recorder.
 
-use crate::common::{Workspace, send_request, wait_for, wait_until};
+use crate::common::{Workspace, run_command, send_request, wait_for, wait_until};
 use crate::network::{API_PORT, Network, PEER_PORT};
 use hashfold_client::{ClientOptions, CredentialsDirectory};
 use hashfold_history::{AuditScope, Recorder, check_history};
@@ -27,7 +27,8 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    pub fn start(node_count: usize, seed: u64) -> Self {
+    /// Starts no node.
+    pub fn create(node_count: usize, seed: u64) -> Self {
         // SAFETY: ignoring a signal installs no handler. Nodes inherit it for `limit_file_size`.
         unsafe { signal(Signal::SIGXFSZ, SigHandler::SigIgn) }.unwrap();
         let (workspace, network) = (Workspace::create(), Network::start(node_count));
@@ -37,16 +38,14 @@ impl Fixture {
         let format_endpoint =
             |node| format!("http://{}:{API_PORT}", network.get_advertised_address(node));
         let options = ClientOptions::new((0..node_count).map(format_endpoint).collect(), token);
-        let fixture = Self {
+        Self {
             recorder: Recorder::new(options.clone(), seed).unwrap(),
             processes: Mutex::new((0..node_count).map(|_| None).collect()),
             network,
             node_count,
             workspace,
             options,
-        };
-        fixture.restart_nodes();
-        fixture
+        }
     }
 
     pub fn log_action(&self, description: &str) {
@@ -92,26 +91,46 @@ impl Fixture {
                 self.start_node(node, &[]);
             }
         }
-        self.wait_for_all_nodes("all nodes to vote", |status| {
+        self.wait_for_voters(&self.list_other_nodes(&[]));
+    }
+
+    /// Waits until each of `nodes` serves, and sees that `nodes` are the voters that are up.
+    pub fn wait_for_voters(&self, nodes: &[usize]) {
+        self.wait_for_status(nodes, &format!("{nodes:?} to vote"), |status| {
             let members = status["members"].as_array().into_iter().flatten();
-            members.filter(|member| member["role"] == "voter" && member["is_up"] == true).count()
-                == self.node_count
+            let voters =
+                members.filter(|member| member["role"] == "voter" && member["is_up"] == true);
+            voters.map(|member| &member["index"]).eq(nodes.iter().copied())
         });
-        self.log_action("all nodes vote");
+        self.log_action(&format!("{nodes:?} vote"));
+    }
+
+    /// Runs `hashfold cluster remove`, which returns once `node` has left.
+    pub fn remove_node(&self, node: usize) {
+        self.log_action(&format!("removing {node}"));
+        let mut command = self.workspace.create_command(&["cluster", "remove", &node.to_string()]);
+        command.env("HASHFOLD_ENDPOINT", self.options.endpoints.join(","));
+        command.env("HASHFOLD_TOKEN", &self.options.token);
+        run_command(&mut command, b"").expect_status(0);
     }
 
     /// Follows the runbook: before the next disk is lost, nothing may be under-replicated.
     pub fn wait_for_repair(&self) {
-        self.wait_for_all_nodes("repair to finish", |status| {
+        self.wait_for_status(&self.list_other_nodes(&[]), "repair to finish", |status| {
             let mut counters = status["health"].as_object().into_iter().flatten();
             counters.all(|(name, count)| !name.contains("under_replicated") || count == 0)
         });
         self.log_action("nothing is under-replicated");
     }
 
-    fn wait_for_all_nodes(&self, description: &str, is_reached: impl Fn(&Value) -> bool) {
+    fn wait_for_status(
+        &self,
+        nodes: &[usize],
+        description: &str,
+        is_reached: impl Fn(&Value) -> bool,
+    ) {
         wait_until(description, || {
-            (0..self.node_count).all(|node| self.get_status(node).is_some_and(|s| is_reached(&s)))
+            nodes.iter().all(|node| self.get_status(*node).is_some_and(|s| is_reached(&s)))
         });
     }
 
@@ -156,7 +175,11 @@ impl Fixture {
     }
 
     pub fn kill_nodes(&self, nodes: &[usize]) {
-        self.signal_nodes(nodes, Signal::SIGKILL);
+        self.stop_nodes(nodes, Signal::SIGKILL);
+    }
+
+    pub fn stop_nodes(&self, nodes: &[usize], signal: Signal) {
+        self.signal_nodes(nodes, signal);
         for node in nodes {
             self.processes.lock()[*node].take().unwrap().wait().unwrap();
         }
@@ -193,7 +216,7 @@ impl Drop for Fixture {
         for mut process in self.processes.get_mut().iter_mut().filter_map(Option::take) {
             let _ = process.kill().and_then(|()| process.wait());
         }
-        if std::thread::panicking() {
+        if std::thread::panicking() || std::env::var_os("HASHFOLD_KEEP_HISTORY").is_some() {
             let history = serde_json::to_vec(&self.recorder.get_history()).unwrap();
             self.workspace.write_file("history.json", history);
             self.workspace.keep_files();

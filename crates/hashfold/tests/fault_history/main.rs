@@ -8,88 +8,16 @@
 mod common;
 mod fixture;
 mod network;
+mod scenario;
 
-use common::{disk, wait_until};
+use common::file_system::SmallFileSystem;
+use common::{disk, wait_for, wait_until};
 use fixture::{Fixture, RETRY_TIMEOUT};
-use hashfold_history::{AuditScope, FaultClass, GraphSpecification, JobState, Milestone, Workload};
+use hashfold_history::{AuditScope, FaultClass, GraphSpecification, Milestone};
 use nix::sys::signal::Signal;
-use std::sync::atomic::{AtomicU64, Ordering};
+use scenario::*;
 use std::thread::sleep;
-use std::time::Duration;
-
-const CLIENT_COUNT: u64 = 6;
-/// Longer than an election and than a lease.
-const FAULT_DURATION: Duration = Duration::from_secs(6);
-/// About a second, so that the job is unfinished when its nodes fail.
-const LONG_SPIN_COUNT: u64 = 2_000_000_000;
-
-fn get_seed() -> u64 {
-    std::env::var("HASHFOLD_HISTORY_SEED").map_or(1, |seed| seed.parse().expect("an integer"))
-}
-
-/// Waits until the load has finished more jobs, so that every fault has new work to hit.
-fn wait_for_progress(fixture: &Fixture) {
-    let initial_count = fixture.count_events("run");
-    wait_until("jobs to finish", || {
-        sleep(Duration::from_millis(100));
-        fixture.count_events("run") >= initial_count + 20
-    });
-}
-
-/// Uploads the inputs of a graph that the load does not use.
-fn prepare_workload(fixture: &Fixture, spin_count: u64) -> Workload {
-    static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 40);
-    let key = NEXT_KEY.fetch_add(1, Ordering::Relaxed);
-    let specification = GraphSpecification { key, spin_count, execute_twice: false };
-    let workload = fixture.recorder.create_workload(specification);
-    assert!(fixture.recorder.open_session(key, RETRY_TIMEOUT).upload_inputs(&workload));
-    workload
-}
-
-/// Returns the coordinator once the job has reached `milestone`.
-fn submit_workload(fixture: &Fixture, workload: &Workload, milestone: Milestone) -> usize {
-    let mut session = fixture.recorder.open_session(fixture.recorder.get_time_us(), RETRY_TIMEOUT);
-    let summary = session.submit_job(workload, milestone).1.expect("the job starts");
-    assert!(summary.state != JobState::Pending, "{summary:?}");
-    assert!(summary.state.is_finished() || milestone == Milestone::Accepted, "{summary:?}");
-    summary.coordinator
-}
-
-/// Submits a long job, and returns its coordinator and, unless they are equal, the leader.
-fn find_coordinator_and_leader(fixture: &Fixture) -> Vec<usize> {
-    let workload = prepare_workload(fixture, LONG_SPIN_COUNT);
-    let mut nodes =
-        vec![submit_workload(fixture, &workload, Milestone::Accepted), fixture.find_leader()];
-    nodes.dedup();
-    nodes
-}
-
-fn list_holders(fixture: &Fixture, bytes: &[u8]) -> Vec<usize> {
-    let has_copy =
-        |node: &usize| !disk::find_copies(&fixture.get_data_directory(*node), bytes).is_empty();
-    let holders: Vec<_> = (0..fixture.node_count).filter(has_copy).collect();
-    assert!(holders.len() >= 3, "an acknowledged object is only on nodes {holders:?}");
-    holders
-}
-
-fn partition_nodes(fixture: &Fixture, nodes: &[usize]) {
-    fixture.log_action(&format!("cutting off {nodes:?}"));
-    let other_nodes = fixture.list_other_nodes(nodes);
-    fixture.network.cut_links(nodes, &other_nodes);
-    fixture.network.cut_links(&other_nodes, nodes);
-}
-
-/// Runs `inject_faults` under load on a new cluster, then checks everything.
-fn check_scenario(node_count: usize, inject_faults: impl FnOnce(&Fixture)) -> Fixture {
-    let fixture = Fixture::start(node_count, get_seed());
-    fixture.recorder.run_under_load(CLIENT_COUNT, 0, || {
-        wait_for_progress(&fixture);
-        inject_faults(&fixture);
-        wait_for_progress(&fixture);
-    });
-    fixture.check_promises(AuditScope::Everything);
-    fixture
-}
+use std::time::{Duration, Instant};
 
 #[test]
 fn promises_hold_while_processes_are_killed_and_paused() {
@@ -139,6 +67,52 @@ fn promises_hold_during_partitions() {
         sleep(FAULT_DURATION);
         fixture.network.heal_links();
     });
+}
+
+/// A minority acknowledges uploads until its leases expire, on nodes that the majority cannot ask.
+fn check_uploads_through_a_minority(node_count: usize, minority_size: usize) {
+    check_scenario(node_count, |fixture| {
+        let first_node = get_seed() as usize % node_count;
+        let minority = Vec::from_iter((first_node..).take(minority_size).map(|n| n % node_count));
+        let majority = fixture.list_other_nodes(&minority);
+        let hashes = wait_for("the minority to acknowledge uploads", || {
+            fixture.network.heal_links();
+            fixture.restart_nodes();
+            submit_long_job(fixture);
+            partition_nodes(fixture, &minority);
+            Some(fixture.recorder.upload_new_blobs(&minority, 200)).filter(|h| h.len() >= 20)
+        });
+        fixture.log_action(&format!("the minority acknowledged {} uploads", hashes.len()));
+        fixture.recorder.read_objects(&majority, &hashes);
+        let majority_hashes = fixture.recorder.upload_new_blobs(&majority, 50);
+        fixture.recorder.read_objects(&minority, &majority_hashes);
+        fixture.wait_for_voters(&majority);
+        fixture.recorder.read_objects(&majority, &hashes);
+
+        // A restart forgets the views in which the minority was up.
+        fixture.kill_nodes(&majority);
+        majority.iter().for_each(|node| fixture.start_node(*node, &[]));
+        fixture.wait_for_voters(&majority);
+        fixture.recorder.read_objects(&majority, &hashes);
+        wait_for_progress(fixture);
+
+        // These reads run during the handoff from the substitutes.
+        fixture.network.heal_links();
+        let all_hashes = [hashes, majority_hashes].concat();
+        let all_nodes = fixture.list_other_nodes(&[]);
+        (0..5).for_each(|_| fixture.recorder.read_objects(&all_nodes, &all_hashes));
+    });
+}
+
+#[test]
+fn promises_hold_with_uploads_through_three_of_seven_nodes() {
+    check_uploads_through_a_minority(7, 3);
+}
+
+/// A search asks nine nodes, so here it asks only some.
+#[test]
+fn promises_hold_with_uploads_through_five_of_thirteen_nodes() {
+    check_uploads_through_a_minority(13, 5);
 }
 
 #[test]
@@ -201,6 +175,39 @@ fn promises_hold_while_disks_refuse_writes() {
 }
 
 #[test]
+fn promises_hold_on_full_file_systems() {
+    let file_systems: Option<Vec<_>> = (0..5).map(|_| SmallFileSystem::create(256 << 20)).collect();
+    let Some(file_systems) = file_systems else { return };
+    let fixture = Fixture::create(5, get_seed());
+    (0..5).for_each(|node| file_systems[node].link_directory(&fixture.get_data_directory(node)));
+    run_scenario(fixture, |fixture| {
+        let keep_full = |nodes: &[usize]| {
+            fixture.log_action(&format!("no space on {nodes:?}"));
+            let start = Instant::now();
+            while start.elapsed() < FAULT_DURATION {
+                nodes.iter().for_each(|node| file_systems[*node].fill_free_space());
+                sleep(Duration::from_millis(50));
+            }
+        };
+        let nodes = find_coordinator_and_leader(fixture);
+        keep_full(&nodes);
+        wait_for_progress(fixture);
+
+        submit_long_job(fixture);
+        keep_full(&[0, 1, 2, 3, 4]);
+        // One node is killed without space, and the others recover without a restart.
+        fixture.kill_nodes(&nodes[..1]);
+        file_systems.iter().for_each(SmallFileSystem::release_filled_space);
+        fixture.restart_nodes();
+        wait_for_progress(fixture);
+
+        // What the nodes acknowledged must be on their disks.
+        fixture.kill_nodes(&[0, 1, 2, 3, 4]);
+        fixture.restart_nodes();
+    });
+}
+
+#[test]
 fn promises_hold_with_old_copies_of_data_directories() {
     check_scenario(5, |fixture| {
         let leader = fixture.find_leader();
@@ -226,6 +233,65 @@ fn promises_hold_with_old_copies_of_data_directories() {
 }
 
 #[test]
+fn promises_hold_with_two_lost_disks_while_a_third_node_is_down() {
+    check_scenario(7, |fixture| {
+        let [wiped_node, old_node, down_node] = [0, 1, 2].map(|n| (get_seed() as usize + n) % 7);
+        let backup_path = fixture.workspace.get_path("backup");
+        fixture.kill_nodes(&[old_node]);
+        disk::copy_directory(&fixture.get_data_directory(old_node), &backup_path);
+        fixture.restart_nodes();
+        // One in 35 has its record on exactly these nodes, and as many their bytes.
+        let mut hashes = Vec::new();
+        wait_until("300 uploads", || {
+            hashes.extend(fixture.recorder.upload_new_blobs(&fixture.list_other_nodes(&[]), 100));
+            hashes.len() >= 300
+        });
+        wait_for_progress(fixture);
+
+        submit_long_job(fixture);
+        fixture.kill_nodes(&[wiped_node, old_node, down_node]);
+        std::fs::remove_dir_all(fixture.get_data_directory(wiped_node)).unwrap();
+        disk::restore_directory(&backup_path, &fixture.get_data_directory(old_node));
+        [wiped_node, old_node].into_iter().for_each(|node| fixture.start_node(node, &[]));
+        let live_nodes = fixture.list_other_nodes(&[down_node]);
+        fixture.recorder.read_objects(&live_nodes, &hashes);
+        fixture.wait_for_voters(&live_nodes);
+        fixture.recorder.read_objects(&live_nodes, &hashes);
+        wait_for_progress(fixture);
+
+        fixture.start_node(down_node, &[]);
+        fixture.recorder.read_objects(&live_nodes, &hashes);
+        fixture.restart_nodes();
+    });
+}
+
+/// Going from seven voters to five and back, jobs are accepted with packs and without.
+#[test]
+fn promises_hold_while_nodes_leave_join_and_restart_in_turn() {
+    check_scenario(7, |fixture| {
+        let leader = fixture.find_leader();
+        let nodes = [leader, (leader + 3) % 7];
+        for node in nodes {
+            submit_long_job(fixture);
+            fixture.remove_node(node);
+        }
+        // A removed node has handed off everything, so two more may fail.
+        fixture.destroy_nodes(&nodes);
+        let remaining_nodes = fixture.list_other_nodes(&nodes);
+        fixture.kill_nodes(&remaining_nodes[..2]);
+        wait_for_progress(fixture);
+        fixture.recorder.run_audit(AuditScope::Everything, RETRY_TIMEOUT);
+
+        submit_long_job(fixture);
+        fixture.restart_nodes();
+        for node in 0..7 {
+            fixture.stop_nodes(&[node], Signal::SIGTERM);
+            fixture.restart_nodes();
+        }
+    });
+}
+
+#[test]
 fn accepted_jobs_finish_after_the_loss_of_three_of_seven_nodes() {
     let fixture = check_scenario(7, |fixture| {
         partition_nodes(fixture, &find_coordinator_and_leader(fixture));
@@ -242,6 +308,24 @@ fn accepted_jobs_finish_after_the_loss_of_three_of_seven_nodes() {
         fixture.destroy_nodes(&holders[..3]);
         sleep(FAULT_DURATION);
     });
+    fixture.check_promises(AuditScope::AcceptedJobs);
+}
+
+#[test]
+fn finished_jobs_return_their_outputs_after_the_loss_of_three_of_seven_nodes() {
+    let fixture = Fixture::create(7, get_seed());
+    fixture.restart_nodes();
+    let specification = GraphSpecification { extra_output_count: 300, ..Default::default() };
+    let workloads: Vec<_> = (0..4).map(|_| prepare_graph(&fixture, specification)).collect();
+    let mut session = fixture.recorder.open_session(0, RETRY_TIMEOUT);
+    for workload in &workloads {
+        let (job, _) = session.submit_job(workload, Milestone::Accepted);
+        wait_until("the job to finish", || session.has_job_finished(job));
+    }
+    // These nodes also hold all three copies of about 35 outputs.
+    let holders = list_holders(&fixture, &workloads[0].get_report_fragment());
+    fixture.recorder.declare_fault_class(FaultClass::MinorityLoss);
+    fixture.destroy_nodes(&holders[..3]);
     fixture.check_promises(AuditScope::AcceptedJobs);
 }
 

@@ -119,3 +119,27 @@ fn faulty_hardware_excuses_only_a_single_execution_that_verify_detects() {
     history.steps.get_mut(&STEP).unwrap().is_executed_twice = true;
     assert_eq!(list_violated(&history), [Promise::Correctness]);
 }
+
+#[test]
+fn the_loss_of_a_minority_excuses_only_the_bytes_of_a_job_that_was_not_submitted() {
+    let mut history = create_history(RESULT);
+    history.fault_classes.insert(FaultClass::MinorityLoss, 0);
+    history.audits[0].scope = AuditScope::AcceptedJobs;
+    add_event(
+        &mut history,
+        Request::Evaluate(STEP),
+        create_answers(AnswerStatus::Ok, Some(RESULT)),
+    );
+    history.events[1].reply = history.events[2].reply.clone();
+    assert_eq!(list_violated(&history), []);
+
+    history.events[6].reply = Reply::Indefinite(String::new());
+    assert_eq!(list_violated(&history), [Promise::Durability]);
+
+    history.events[1].request = Request::Submit(JOB, Milestone::Finished);
+    assert_eq!(list_violated(&history), []);
+
+    // Nodes that are down may still return, so nothing is absent.
+    history.events[6].reply = Reply::Absent(String::new());
+    assert_eq!(list_violated(&history), [Promise::Durability]);
+}
