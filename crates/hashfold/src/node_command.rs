@@ -43,13 +43,16 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     let configuration = arguments.resolve()?;
     start_logging(configuration.log_format)?;
     raise_file_limit();
-    #[cfg(target_os = "linux")]
     if configuration.slot_count <= 1 || configuration.memory_cache_bytes < 256 << 20 {
+        #[cfg(target_os = "linux")]
         disable_huge_pages();
+    } else {
+        delay_memory_purging();
     }
     // Executions have their own threads. These move, hash and encrypt their data.
-    // With only one, a busy coordinator would keep the API from answering.
-    let worker_count = configuration.slot_count.min(get_core_count()).max(2);
+    // With only one, a busy coordinator would keep the API from answering. With one for each slot,
+    // they limit a wide step's transfers although cores are idle.
+    let worker_count = (2 * configuration.slot_count).min(get_core_count()).max(2);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count as usize)
         .thread_name("runtime")
@@ -90,6 +93,18 @@ pub fn raise_file_limit() {
     limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Memory that is returned to the kernel is zeroed again on its next use, which costs a large job
+/// about a twentieth of its time (journal/performance.md).
+fn delay_memory_purging() {
+    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        // SAFETY: the call is not thread-safe, and the node has not started a thread yet.
+        unsafe {
+            libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS);
+        }
     }
 }
 
