@@ -18,6 +18,8 @@ const MAX_ATTEMPTS_PER_ITEM: usize = 24;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node is slow when it has not answered for this long after the others have.
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How often a waiting write looks for a node that does not answer pings either.
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_HEDGED_NODE_COUNT: usize = 8;
 /// Sets timeouts and hedge delays in proportion to the bytes that a message moves.
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
@@ -126,23 +128,33 @@ impl QuorumWrite {
                 time.max(hedged_at) + delay.max(time - started_at)
             });
             let reply = match hedge_time {
-                Some(time) => tokio::time::timeout_at(time, replies.next()).await.ok().flatten(),
+                Some(time) => {
+                    let deadline = time.min(Instant::now() + OVERDUE_CHECK_INTERVAL);
+                    tokio::time::timeout_at(deadline, replies.next()).await.ok().flatten()
+                }
                 None => replies.next().await,
             };
             let can_retry = acknowledged_at.unwrap_or(started_at).elapsed() < PROGRESS_TIMEOUT;
             let Some((id, rejected_offsets)) = reply else {
+                let is_due = hedge_time.is_some_and(|time| Instant::now() >= time);
                 let awaited = messages.values().filter(|message| !message.is_hedged);
-                let slow_count = awaited.map(|message| message.node).collect::<Set<_>>().len();
+                let mut slow_nodes: Set<_> = awaited.map(|message| message.node).collect();
+                slow_nodes.retain(|node| is_due || state.transport.is_overdue(*node));
                 // Hedging against many nodes would multiply the load of a writer that is itself slow.
-                let is_isolated = slow_count <= MIN_HEDGED_NODE_COUNT.max(windows.len() / 8);
-                for message in
-                    messages.values_mut().filter(|message| is_isolated && !message.is_hedged)
-                {
+                if slow_nodes.len() > MIN_HEDGED_NODE_COUNT.max(windows.len() / 8) {
+                    slow_nodes.clear();
+                }
+                let is_slow = |message: &&mut Message| {
+                    slow_nodes.contains(&message.node) && !message.is_hedged
+                };
+                for message in messages.values_mut().filter(is_slow) {
                     state.avoid_node(message.node);
                     self.finish_message(message, None, true);
                     message.is_hedged = true;
                 }
-                hedged_at = Instant::now();
+                if is_due {
+                    hedged_at = Instant::now();
+                }
                 continue;
             };
             let message = messages.remove(&id).expect("each message has one reply");

@@ -126,6 +126,11 @@ impl Core {
         self.state.lock().liveness.is_reachable(node)
     }
 
+    pub fn is_overdue(&self, node: NodeIndex) -> bool {
+        let state = self.state.lock();
+        state.liveness.is_overdue(node, Timeouts::for_cluster(state.grid.get_node_count()))
+    }
+
     pub fn get_grid_width(&self) -> Option<NodeIndex> {
         self.state.lock().grid.get_width()
     }

@@ -84,6 +84,12 @@ impl Liveness {
         self.get_reachability(node) == Reachability::Reachable
     }
 
+    /// Whether `node` has left a ping unanswered for a whole ping interval.
+    pub fn is_overdue(&self, node: NodeIndex, timeouts: Timeouts) -> bool {
+        let peer = self.peers.get(&node);
+        peer.is_some_and(|peer| peer.silent_tick_count >= 2 * timeouts.ping_interval)
+    }
+
     /// Starts to count silence, unless already counting.
     pub fn expect_response(&mut self, node: NodeIndex) {
         self.get_peer(node);

@@ -123,6 +123,12 @@ impl Transport {
         self.core.is_reachable(node)
     }
 
+    /// True for a called node about halfway to its silence timeout. It may only be starved of CPU,
+    /// so this justifies asking another node as well, but no verdict.
+    pub fn is_overdue(&self, node: NodeIndex) -> bool {
+        self.core.is_overdue(node)
+    }
+
     /// In a large cluster, node `index` is in column `index % width` of a grid, and should contact
     /// only its row and its column.
     pub fn get_grid_width(&self) -> Option<NodeIndex> {

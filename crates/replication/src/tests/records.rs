@@ -70,6 +70,21 @@ async fn a_write_returns_the_union_and_reports_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_node_that_misses_pings_is_passed_over_early() {
+    for is_paused in [true, false] {
+        let cluster = TestCluster::start(5);
+        match is_paused {
+            true => cluster.get_node(1).tasks.pause(),
+            false => cluster.get_node(1).disk.set_sync_latency(Duration::from_millis(800)),
+        }
+        let started_at = Instant::now();
+        cluster.get_replication(0).write_step_records(create_step_records(0..200)).await.unwrap();
+        let elapsed = started_at.elapsed();
+        assert_eq!(elapsed < Duration::from_millis(600), is_paused, "{elapsed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_pass_over_crashed_paused_full_and_slow_nodes() {
     let faults: [fn(&TestCluster); 4] = [
         |cluster| cluster.crash_node(1),
