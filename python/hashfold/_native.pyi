@@ -11,7 +11,8 @@ KERNELS: bytes
 
 def hash_blob(contents: bytes) -> str: ...
 
-class UploadedGraph: ...
+class UploadedGraph:
+    file_hashes: dict[str, str]
 
 class Connection:
     def __init__(

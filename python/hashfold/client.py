@@ -185,6 +185,7 @@ class Client:
             uploaded = self._connection.upload_graph(graph_file, blobs, bars)
         # Checked after hashing, so that no change can come between the two.
         graph._check_file_versions()
+        graph._file_hashes = uploaded.file_hashes
         return uploaded
 
     def _start_job(

@@ -67,6 +67,8 @@ class Graph:
         self._output_names: set[str] = set()
         self._blobs: dict[str, tuple[Node, bytes]] = {}
         self._file_versions: dict[str, str] = {}
+        # By absolute path, as of the last submission.
+        self._file_hashes: dict[str, str] = {}
 
     def _add_line(self, name: str | None, definition: str) -> Node:
         node = Node(self._token, f"#{len(self._definitions)}" if name is None else name)
@@ -134,6 +136,8 @@ class Graph:
         for key, value in options.items():
             if key == "args" and isinstance(value, list | tuple):
                 text = f"[{','.join(map(quote_string, value))}]"
+            elif key in ("salt", "result") and isinstance(value, str):
+                text = quote_string(value)
             elif key in ("mounts", "references", "thunks") and isinstance(value, Mapping):
                 text = self._encode_nodes(value)
             elif key in StepOptions.__annotations__:
@@ -219,5 +223,5 @@ class Graph:
 
     def _check_file_versions(self) -> None:
         for path, version in self._file_versions.items():
-            if get_file_version(path) != version:
+            if not os.path.exists(path) or get_file_version(path) != version:
                 raise InvalidInputError(f"{path} changed after it was opened; open it again")

@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import h5py
 import hashfold
@@ -284,6 +285,52 @@ def test_metadata_is_cached_until_the_file_changes(
     assert hashfold.open_dataset(tmp_path / "data.nc", decode_times=False).time.dtype.kind == "i"
     monkeypatch.delattr("hashfold.arrays.dataset.open_netcdf")
     xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+
+
+@pytest.mark.parametrize("min_age_seconds", [0, 3600])
+def test_hash_is_cached_only_for_an_old_unchanged_file(
+    tmp_path: Path, min_age_seconds: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("hashfold.arrays.remote.MIN_FILE_AGE_SECONDS", min_age_seconds)
+    hashed_counts = []
+    check_versions = hashfold.Graph._check_file_versions
+
+    def count_file_lines(graph: hashfold.Graph) -> None:
+        hashed_counts.append(sum('"file":' in line for line in graph._definitions.values()))
+        check_versions(graph)
+
+    monkeypatch.setattr(hashfold.Graph, "_check_file_versions", count_file_lines)
+    for expected in (create_dataset(3), create_dataset(4)):
+        expected.to_netcdf(tmp_path / "data.nc")
+        for _ in range(2):
+            xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+    assert hashed_counts == ([1, 1, 1, 1] if min_age_seconds else [1, 0, 1, 0])
+
+    dataset = hashfold.open_dataset(tmp_path / "data.nc")
+    with hashfold.LocalCluster(node_count=1, slot_count=1):
+        xr.testing.assert_equal(dataset.compute(), expected)
+    create_dataset(5).to_netcdf(tmp_path / "data.nc")
+    with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
+        dataset.compute()
+
+
+def test_many_files_are_indexed_by_other_processes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    expected = create_dataset(8)
+    for day in range(8):
+        expected.isel(time=[day]).to_netcdf(tmp_path / f"{day}.nc")
+    monkeypatch.setattr("hashfold.arrays.dataset.MIN_PARALLEL_FILE_COUNT", 4)
+    monkeypatch.setattr("hashfold.arrays.indexing.MIN_FILES_PER_PROCESS", 1)
+    monkeypatch.setattr("hashfold.arrays.indexing.count_cores", lambda: 2)
+    open_netcdf = Mock(wraps=hashfold.arrays.dataset.open_netcdf)
+    monkeypatch.setattr("hashfold.arrays.dataset.open_netcdf", open_netcdf)
+    xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "*.nc").compute(), expected)
+    assert open_netcdf.call_count == 1
+
+    (tmp_path / "4.nc").write_text("a,b")
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"4\.nc starts with"):
+        hashfold.open_dataset(tmp_path / "*.nc", decode_times=False)
 
 
 def test_unusable_cache_is_skipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

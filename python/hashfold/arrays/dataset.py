@@ -24,11 +24,13 @@ import numpy as np
 import xarray as xr
 import zarr
 from fsspec import AbstractFileSystem
+from fsspec.implementations.local import LocalFileSystem
 
 from hashfold import _native
 from hashfold.arrays.array import LazyArray, convert_to_lazy
 from hashfold.arrays.cache import FileCache, open_cache
 from hashfold.arrays.expressions import Source, is_supported_dtype
+from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
 from hashfold.arrays.netcdf import ClassicHeader, index_hdf5_variable
 from hashfold.arrays.remote import describe_file
 from hashfold.arrays.storage import StoredArray, StoredFile
@@ -204,6 +206,18 @@ def open_file(
     return dataset
 
 
+def cache_files(paths: Iterable[str], options: dict[str, Any], topic: str) -> None:
+    """The work of one process of `index_files`."""
+    with open_cache(topic) as cache:
+        for path in paths:
+            open_file(LocalFileSystem(), path, options, cache)
+
+
+def is_uncached_local_file(file_system: AbstractFileSystem, path: str, cache: FileCache) -> bool:
+    is_local_file = isinstance(file_system, LocalFileSystem) and os.path.isfile(path)
+    return is_local_file and cache.find_value(describe_file(file_system, path)) is None
+
+
 @functools.cache
 def describe_libraries() -> str:
     """Identifies the code that a cached dataset depends on, including edits to this package."""
@@ -249,8 +263,18 @@ def open_dataset(
     patterns = [paths] if isinstance(paths, str | os.PathLike) else paths
     datasets = []
     topic = f"{describe_libraries()} {_native.hash_blob(pickle.dumps(decoding_options))}"
+    matches = list(expand_paths(patterns, storage_options or {}))
     with open_cache(topic) as cache:
-        for file_system, path in expand_paths(patterns, storage_options or {}):
+        uncached_paths = [
+            path for system, path in matches if is_uncached_local_file(system, path, cache)
+        ]
+        # The first file shows whether the cache takes entries of this kind.
+        if len(uncached_paths) > MIN_PARALLEL_FILE_COUNT:
+            file_system, path = LocalFileSystem(), uncached_paths.pop(0)
+            open_file(file_system, path, decoding_options, cache)
+            if not is_uncached_local_file(file_system, path, cache):
+                index_files(uncached_paths, decoding_options, topic)
+        for file_system, path in matches:
             dataset = open_file(file_system, path, decoding_options, cache)
             dataset = rechunk_dataset(dataset, chunks) if chunks else dataset
             datasets.append(preprocess(dataset) if preprocess else dataset)

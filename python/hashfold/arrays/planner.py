@@ -17,10 +17,15 @@ from numpy.typing import NDArray
 from hashfold.arrays.expressions import Expression, Reduction
 from hashfold.arrays.kernels import add_kernels
 from hashfold.arrays.lowering import Indexes, ProgramBuilder
-from hashfold.arrays.remote import upload_remote_files
+from hashfold.arrays.remote import (
+    find_stored_hashes,
+    is_version_final,
+    save_hashes,
+    upload_remote_files,
+)
 from hashfold.arrays.storage import Blob, Chunk, Coordinates, StepResult, StoredFile
 from hashfold.arrays.views import orient_key
-from hashfold.client import Client
+from hashfold.client import Client, Job
 from hashfold.graph import Graph, Node
 
 PROGRAM_VERSION = 1
@@ -187,11 +192,24 @@ class Plan:
         name = f"{kind} {next(self._step_numbers)}{name_suffix}"
         return self.graph.add_step(self._kernels, inputs, args=arguments, name=name)
 
+    def _run_graph(self, client: Client) -> Job:
+        """Does not read a local file that an earlier run has hashed and stored."""
+        files = [file for file in self._files if file.file_system is None]
+        hashes = find_stored_hashes(files, client)
+        for file, hash in hashes.items():
+            self.graph._replace_object(self._files[file], hash)
+        new_files = [file for file in files if file not in hashes and is_version_final(file)]
+        job = client.run_graph(self.graph)
+        save_hashes(
+            {file: self.graph._file_hashes[os.path.abspath(file.path)] for file in new_files}
+        )
+        return job
+
     def compute_arrays(self, client: Client) -> list[NDArray[Any]]:
         arrays = [np.empty(root.shape, root.dtype) for root in self._roots]
         if not self._outputs:
             return arrays
-        results = client.run_graph(self.graph).get_results()
+        results = self._run_graph(client).get_results()
         hashes = list({result.hash: None for result in results.values()})
         blobs = dict(zip(hashes, client.read_blobs(hashes), strict=True))
         for index, coordinates, node, offset in self._outputs:

@@ -1,8 +1,9 @@
-"""Finds files through fsspec, and copies those of an object store into the cluster."""
+"""Finds files through fsspec, remembers their hashes, and copies remote ones into the cluster."""
 
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -17,6 +18,8 @@ from hashfold.graph import get_file_version
 # Objects pass through the temporary directory in batches of about this size.
 BATCH_BYTES = 1 << 30
 BATCH_LENGTH = 1024
+# A file can change again without a new version while its timestamp is current. FAT's unit is 2 s.
+MIN_FILE_AGE_SECONDS = 3.0
 
 
 def get_remote_version(details: dict[str, Any]) -> str:
@@ -86,6 +89,31 @@ def copy_batch(files: list[StoredFile], client: Client) -> list[str]:
         return client.put_paths(paths)
 
 
+def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
+    """The hashes of those of `files` that were hashed in this version, and that the tenant has."""
+    if not files:
+        return {}
+    with open_cache("hash") as cache:
+        hashes = {file: value.decode() for file in files if (value := cache.find_value(file))}
+    missing_hashes = client.find_missing_objects(hashes.values())
+    return {file: hash for file, hash in hashes.items() if hash not in missing_hashes}
+
+
+def save_hashes(hashes: Mapping[StoredFile, str]) -> None:
+    if hashes:
+        with open_cache("hash") as cache:
+            for file, hash in hashes.items():
+                cache.store_value(file, hash.encode())
+
+
+def is_version_final(file: StoredFile) -> bool:
+    """Whether any later change to the local `file` will give it another version."""
+    try:
+        return time.time() - os.stat(file.path).st_ctime >= MIN_FILE_AGE_SECONDS
+    except OSError:
+        return False
+
+
 def upload_remote_files(
     files: Sequence[StoredFile], client: Client | None
 ) -> dict[StoredFile, str]:
@@ -93,12 +121,9 @@ def upload_remote_files(
     if not files:
         return {}
     client = client or get_default_client()
-    with open_cache("hash") as cache:
-        hashes = {file: value.decode() for file in files if (value := cache.find_value(file))}
-        missing_hashes = client.find_missing_objects(hashes.values())
-        pending = [file for file in files if file not in hashes or hashes[file] in missing_hashes]
-        for batch in split_into_batches(pending):
-            for file, hash in zip(batch, copy_batch(batch, client), strict=True):
-                hashes[file] = hash
-                cache.store_value(file, hash.encode())
+    hashes = find_stored_hashes(files, client)
+    for batch in split_into_batches([file for file in files if file not in hashes]):
+        new_hashes = dict(zip(batch, copy_batch(batch, client), strict=True))
+        save_hashes(new_hashes)
+        hashes |= new_hashes
     return hashes

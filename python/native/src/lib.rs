@@ -83,7 +83,12 @@ impl Counters {
 
 /// A graph whose files are stored.
 #[pyclass(frozen)]
-struct UploadedGraph(Graph);
+struct UploadedGraph {
+    graph: Graph,
+    /// By the paths of its `file` lines.
+    #[pyo3(get)]
+    file_hashes: HashMap<String, String>,
+}
 
 #[pyclass(frozen)]
 struct Connection {
@@ -158,8 +163,11 @@ impl Connection {
         self.run_request(python, on_progress, async |client| {
             let mut file = GraphFile::parse(graph_file)?;
             client.put_blobs(blobs.into_iter().map(Bytes::from_owner).collect()).await?;
-            client.upload_files(&mut file, Path::new("")).await?;
-            Ok(UploadedGraph(file.into_graph(Retention::Outputs)?))
+            let paths: Vec<String> =
+                file.list_files().iter().map(|file| file.path.into()).collect();
+            let hashes = client.upload_files(&mut file, Path::new("")).await?;
+            let file_hashes = paths.into_iter().zip(hashes.iter().map(Hash::to_string)).collect();
+            Ok(UploadedGraph { graph: file.into_graph(Retention::Outputs)?, file_hashes })
         })
     }
 
@@ -175,9 +183,9 @@ impl Connection {
         let options = JobOptions { execute_twice, budget };
         self.run_request(python, on_progress, async |client| {
             Ok(encode_report(match waits_for_end {
-                true => client.run_graph(&graph.0, &options).await?,
+                true => client.run_graph(&graph.graph, &options).await?,
                 false => JobReport {
-                    status: client.submit_graph(&graph.0, &options).await?,
+                    status: client.submit_graph(&graph.graph, &options).await?,
                     outputs: vec![],
                     small_results: vec![],
                 },
@@ -186,7 +194,7 @@ impl Connection {
     }
 
     fn estimate_graph(&self, python: Python<'_>, graph: &UploadedGraph) -> PyResult<String> {
-        self.run_request(python, None, async |client| client.estimate_graph(&graph.0).await)
+        self.run_request(python, None, async |client| client.estimate_graph(&graph.graph).await)
             .map(encode_json)
     }
 
