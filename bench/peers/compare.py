@@ -4,6 +4,7 @@ Every run starts a new, warmed-up cluster of 8 nodes with 2 slots under `run_iso
 """
 
 import argparse
+import itertools
 import json
 import statistics
 import subprocess
@@ -67,6 +68,21 @@ def measure_case(system: str, case: Case, seed: int, options: argparse.Namespace
     return float(record["p50_ms"] / 1000 if "p50_ms" in record else record["makespan_seconds"])
 
 
+def measure_group(
+    cases: list[Case], options: argparse.Namespace
+) -> dict[Case, dict[str, list[float]]]:
+    times: dict[Case, dict[str, list[float]]] = {
+        case: {system: [] for system in options.systems} for case in cases
+    }
+    for seed in range(options.seed, options.seed + options.repeats):
+        for system in options.systems:
+            for case in cases:
+                if system in PEERS or case is cases[0]:
+                    seconds = measure_case(system, case, seed, options)
+                times[case][system].append(seconds)
+    return times
+
+
 def format_row(case: Case, times: dict[str, list[float]]) -> str:
     cells = [", ".join(f"{seconds:.3g}" for seconds in runs) for runs in times.values()]
     medians = {system: statistics.median(runs) for system, runs in times.items()}
@@ -82,6 +98,7 @@ def main() -> None:
     parser.add_argument("--cases", nargs="+", choices=case_names, default=case_names)
     parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=0, help="of the first run's data")
     parser.add_argument("--scale", type=float, default=1, help="factor of every case's size")
     parser.add_argument("--work-directory", default="/tmp", help="parent of Hashfold's node data")
     default_directory = DIRECTORY.parents[1] / "target" / "release"
@@ -90,12 +107,10 @@ def main() -> None:
 
     print(f"| case | {' | '.join(f'{system}, s' for system in options.systems)} | speedup |")
     print("| --- " * (len(options.systems) + 2) + "|", flush=True)
-    for case in list_cases(options.scale):
-        if case.name in options.cases:
-            times: dict[str, list[float]] = {system: [] for system in options.systems}
-            for seed in range(options.repeats):
-                for system, runs in times.items():
-                    runs.append(measure_case(system, case, seed, options))
+    cases = [case for case in list_cases(options.scale) if case.name in options.cases]
+    # Cases that differ only for the peers share Hashfold's runs.
+    for _, group in itertools.groupby(cases, lambda case: case.hashfold_arguments):
+        for case, times in measure_group(list(group), options).items():
             print(format_row(case, times), flush=True)
 
 

@@ -32,6 +32,8 @@ DASK_CONFIGURATION = {"distributed.worker.profile.enabled": False, "logging.dist
 
 def write_month(path: Path, month: int) -> None:
     """Daily temperatures with weather-like noise, compressed as CMIP6 files are."""
+    if path.exists():
+        return
     start = xr.date_range("1950-01-01", periods=month + 1, freq="MS")[-1]
     days = xr.date_range(start, periods=start.days_in_month)
     latitudes = np.linspace(-89.75, 89.75, GRID_SHAPE[0])
@@ -40,7 +42,10 @@ def write_month(path: Path, month: int) -> None:
     coordinates = {"time": days, "lat": latitudes, "lon": np.arange(GRID_SHAPE[1]) / 2}
     dataset = xr.Dataset({"tas": (list(coordinates), values.astype(np.float32))}, coordinates)
     encoding = {"zlib": True, "shuffle": True, "complevel": 2, "chunksizes": (1, *GRID_SHAPE)}
-    dataset.to_netcdf(path, encoding={"tas": encoding | {"_FillValue": 1e20}})
+    dataset.to_netcdf(
+        f"{path}.tmp", engine="netcdf4", encoding={"tas": encoding | {"_FillValue": 1e20}}
+    )
+    os.rename(f"{path}.tmp", path)
 
 
 def open_with_dask(paths: list[Path]) -> xr.Dataset:
@@ -101,13 +106,16 @@ def main() -> None:
     )
     parser.add_argument("--size-gb", type=float, default=10, help="size of the compressed files")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--file-directory", type=Path, help="keeps the files for later runs")
     options = parser.parse_args()
     workload.require_isolation()
 
     old_count = max(24, round(options.size_gb * 1e9 / FILE_SIZE_BYTES))
     with tempfile.TemporaryDirectory(dir=options.work_directory) as directory:
         months = range(math.ceil(old_count * (1 + APPENDED_SHARE)))
-        paths = [Path(directory, f"tas_{month:05}.nc") for month in months]
+        paths = [
+            Path(options.file_directory or directory, f"tas_{month:05}.nc") for month in months
+        ]
         with ProcessPoolExecutor(workload.CLUSTER_SIZE * workload.SLOT_COUNT) as pool:
             list(pool.map(write_month, paths, months))
         size_bytes = sum(path.stat().st_size for path in paths[:old_count])
