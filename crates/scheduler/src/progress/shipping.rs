@@ -6,8 +6,11 @@ use crate::{AssignedStep, Assignment, ExecutionMode, KnownValue, Report, ValueId
 use hashfold_model::{Edge, Map, NodeIndex, NodeList, Set, StepIndex};
 use std::{sync::Arc, time::Duration};
 
-/// The first assignment is small, so that every worker starts before the rest is built.
-const FIRST_ASSIGNMENT_STEP_COUNT: usize = 512;
+/// The first assignments are small, so that every worker starts before the rest is built. Together
+/// they have about this many steps.
+const FIRST_ROUND_STEP_COUNT: usize = 32_768;
+const MIN_FIRST_ASSIGNMENT_STEP_COUNT: usize = 32;
+const MAX_FIRST_ASSIGNMENT_STEP_COUNT: usize = 512;
 const ASSIGNMENT_STEP_COUNT: usize = 8192;
 /// A worker with assigned steps that is silent for this long is asked for its status.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -159,9 +162,10 @@ impl Progress {
     }
 
     fn build_assignment(&mut self, node: NodeIndex) -> Assignment {
+        let first_limit = (FIRST_ROUND_STEP_COUNT / self.workers.len())
+            .clamp(MIN_FIRST_ASSIGNMENT_STEP_COUNT, MAX_FIRST_ASSIGNMENT_STEP_COUNT);
         let worker = self.get_worker(node);
-        let is_first = worker.status.is_none();
-        let limit = if is_first { FIRST_ASSIGNMENT_STEP_COUNT } else { ASSIGNMENT_STEP_COUNT };
+        let limit = if worker.status.is_none() { first_limit } else { ASSIGNMENT_STEP_COUNT };
         let steps: Vec<_> = worker.unshipped.drain(..limit.min(worker.unshipped.len())).collect();
         let (forwarded, mut revoked) =
             (std::mem::take(&mut worker.forwarded), std::mem::take(&mut worker.revoked));
