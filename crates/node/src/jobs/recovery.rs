@@ -16,11 +16,14 @@ use hashfold_model::{
 };
 use hashfold_replication::LocateError;
 use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 /// The number of a tenant's newest jobs that are searched.
 const MAX_SEARCHED_JOB_COUNT: usize = 10_000;
 /// A job with a lost input that no output needs can finish, but can never be accepted.
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The recomputation continues, and the client's retry joins it.
+const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
     "the step has no result, and the job's report is on nodes that are down; run the graph again";
 
@@ -30,7 +33,7 @@ impl Node {
         live.acceptance_requested.notify_one();
         live.status.lock().waiting_for = Some("the packs of its inputs".into());
         let waiting = self.wait_for_job(entry.spec.tenant, entry.id, |job| job.coverage.is_some());
-        tokio::time::timeout(COVERAGE_TIMEOUT, waiting).await.ok();
+        timeout(COVERAGE_TIMEOUT, waiting).await.ok();
     }
 
     /// Replaces a finished job's lost report, and computes its lost outputs again.
@@ -48,6 +51,10 @@ impl Node {
                 return Err(JobError::Unavailable(message));
             }
         };
+        // Without its inputs, the recomputation would stay pending forever.
+        if !matches!(entry.coverage, Some(Coverage::Empty)) && !self.has_live_packs(entry) {
+            return Ok(report);
+        }
         let values = report.outputs.iter().filter_map(|answer| match answer.status {
             AnswerStatus::Ok(handle) => Some((answer.computation, handle.hash)),
             _ => None,
@@ -71,7 +78,9 @@ impl Node {
         }
         // Every poll of every client joins the same job, until more nodes fail.
         let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
-        let (answers, _) = self.run_free_job(tenant, &graph, &seed).await?;
+        let recomputing = timeout(RECOMPUTATION_TIMEOUT, self.run_free_job(tenant, &graph, &seed));
+        let message = format!("the lost outputs of job {} are being recomputed", entry.id);
+        let (answers, _) = recomputing.await.map_err(|_| JobError::Unavailable(message))??;
         // A recomputation may expose a determinism fault.
         let statuses: Map<Hash, AnswerStatus> =
             answers.into_iter().map(|answer| (answer.computation, answer.status)).collect();
@@ -116,14 +125,17 @@ impl Node {
         members.filter(|member| !self.is_reachable(&view, member.index)).count() >= REPLICA_COUNT
     }
 
+    fn has_live_packs(&self, entry: &JobEntry) -> bool {
+        let horizon_ms = self.control.get_pack_horizon_ms();
+        matches!(entry.coverage, Some(Coverage::Packs { renewed_at_ms, .. }) if renewed_at_ms >= horizon_ms)
+    }
+
     /// The tenant's jobs whose packs have not expired, newest first.
     async fn list_packed_jobs(&self, tenant: TenantId) -> Vec<JobEntry> {
-        let (control, horizon_ms) = (self.control.clone(), self.control.get_pack_horizon_ms());
+        let control = self.control.clone();
         let list_jobs = move || control.list_jobs(tenant, 0, MAX_SEARCHED_JOB_COUNT);
         let mut jobs = self.tasks.run_blocking(list_jobs).await.unwrap_or_default();
-        jobs.retain(|entry| {
-            matches!(entry.coverage, Some(Coverage::Packs { renewed_at_ms, .. }) if renewed_at_ms >= horizon_ms)
-        });
+        jobs.retain(|entry| self.has_live_packs(entry));
         jobs
     }
 

@@ -8,7 +8,7 @@ use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
 
-const NODE_COUNT: u32 = 81;
+const CLUSTER_SIZE: u32 = 81;
 const WRITE_RECORDS: u16 = 200;
 const REPORT_STEPS: u16 = 402;
 const DELEGATE_RECORDS: u16 = 410;
@@ -34,7 +34,7 @@ async fn assert_recorded(node: &Node, keys: &[Hash]) {
 
 #[tokio::test(start_paused = true)]
 async fn neighbors_write_the_records_of_the_coordinator() {
-    let mut cluster = Cluster::start(NODE_COUNT).await;
+    let mut cluster = Cluster::start(CLUSTER_SIZE).await;
     let lines = create_lines(&mut cluster).await;
     cluster.run_checked(&lines).await;
     let coordinator = cluster.get_gateway();
@@ -47,7 +47,7 @@ async fn neighbors_write_the_records_of_the_coordinator() {
 
 #[tokio::test(start_paused = true)]
 async fn records_are_written_although_most_neighbors_are_paused() {
-    let mut cluster = Cluster::start(NODE_COUNT).await;
+    let mut cluster = Cluster::start(CLUSTER_SIZE).await;
     let lines = create_lines(&mut cluster).await;
     let graph = parse_graph(&lines);
     let job = cluster.submit_graph(&graph, JobOptions::default()).await;

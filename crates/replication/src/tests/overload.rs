@@ -4,14 +4,14 @@ use super::cluster::*;
 use crate::records::TableId;
 use std::time::Duration;
 
-const NODE_COUNT: u32 = 200;
+const CLUSTER_SIZE: u32 = 200;
 const SLOW_SYNC_LATENCY: Duration = Duration::from_secs(5);
 
 /// A writer that stalls sees the same: some replies, and then seconds without any.
 #[tokio::test(start_paused = true)]
 async fn write_with_many_late_replies_neither_hedges_nor_avoids_nodes() {
-    let cluster = TestCluster::start(NODE_COUNT);
-    for node in &cluster.nodes[NODE_COUNT as usize / 4..] {
+    let cluster = TestCluster::start(CLUSTER_SIZE);
+    for node in &cluster.nodes[CLUSTER_SIZE as usize / 4..] {
         node.disk.set_sync_latency(SLOW_SYNC_LATENCY);
     }
     for seeds in [0..2000, 2000..4000] {
@@ -24,11 +24,11 @@ async fn write_with_many_late_replies_neither_hedges_nor_avoids_nodes() {
 
 #[tokio::test(start_paused = true)]
 async fn writer_that_found_every_node_slow_still_prefers_most_holders() {
-    let cluster = TestCluster::start(NODE_COUNT);
+    let cluster = TestCluster::start(CLUSTER_SIZE);
     let state = &cluster.get_replication(0).state;
-    (1..NODE_COUNT).for_each(|node| state.avoid_node(node));
+    (1..CLUSTER_SIZE).for_each(|node| state.avoid_node(node));
     let (mut router, view) = (state.create_router(), cluster.get_view());
-    (1..NODE_COUNT).for_each(|node| router.avoid_node(node));
+    (1..CLUSTER_SIZE).for_each(|node| router.avoid_node(node));
 
     let mut unchanged_count = 0;
     for position in (0..1000).map(|seed| create_key(seed).get_prefix()) {
