@@ -16,7 +16,7 @@ use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use hashfold_transport::tls::Credentials;
 use serde_json::{Value, json};
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -43,6 +43,15 @@ pub struct PublishOptions {
     key_count: u64,
     #[arg(long, default_value_t = JOB_COUNT)]
     job_count: u64,
+}
+
+/// Listens on all interfaces, unless `address` is a loopback address.
+fn bind_like_node(address: &str) -> Result<TcpListener> {
+    let mut socket = address.to_socket_addrs()?.next().context("the address does not resolve")?;
+    if !socket.ip().is_loopback() {
+        socket.set_ip(Ipv4Addr::UNSPECIFIED.into());
+    }
+    Ok(TcpListener::bind(socket)?)
 }
 
 async fn start_node(
@@ -182,7 +191,7 @@ pub fn publish_as_member(options: &PublishOptions) -> Result<Value> {
         let peer = peers.iter().find(|(peer, _)| peer == index).cloned();
         let peer = peer.with_context(|| format!("node {index} is not a member"))?;
         let (listener, directory) =
-            (TcpListener::bind(&peer.1)?, options.data_directory.join("store"));
+            (bind_like_node(&peer.1)?, options.data_directory.join("store"));
         let node =
             start_node(cluster.read_credentials()?, peer, listener, peers, &directory, tasks)
                 .await?;
