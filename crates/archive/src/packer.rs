@@ -292,8 +292,8 @@ impl State {
 
     /// Creates packs for all `inputs`, and adds them to the index.
     async fn pack_batch(&self, requirement: &Requirement, inputs: Vec<Input>) -> Result<()> {
-        let data_count =
-            requirement.choose_data_count(self.list_available_disks(requirement).len());
+        let targets = &self.list_available_disks(requirement);
+        let data_count = requirement.choose_data_count(targets.len());
         // Fragments of less than a chunk share segment files and syncs on their holders.
         let chunk_count = data_count.ok_or(ArchiveError::Unavailable)? as u64 * 7 / 8;
         let pack_bytes = (chunk_count * CHUNK_BYTES).clamp(CHUNK_BYTES, BATCH_BYTES);
@@ -305,8 +305,9 @@ impl State {
         let mut creations = Vec::new();
         for (group_index, group) in groups.iter().enumerate() {
             creations.extend(plan_packs(group, pack_bytes).into_iter().map(|plan| async move {
-                let (pack, status) =
-                    self.create_pack(requirement, self.load_pieces(plan).await?).await?;
+                let (pack, status) = self
+                    .create_pack(requirement, targets.clone(), self.load_pieces(plan).await?)
+                    .await?;
                 Ok::<_, ArchiveError>((group_index, pack, status))
             }));
         }

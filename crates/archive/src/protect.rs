@@ -177,7 +177,8 @@ impl State {
             let object = Object::from_blob(manifest);
             let piece =
                 Piece { handle: object.handle(), position: 0, bytes: object.bytes().clone() };
-            let (pack, status) = self.create_pack(&requirement, vec![piece]).await?;
+            let targets = self.list_available_disks(&requirement);
+            let (pack, status) = self.create_pack(&requirement, targets, vec![piece]).await?;
             receipt.include_pack(&requirement, &status);
             manifest = Manifest::Packed { pack, hash: object.handle().hash }.encode();
         }

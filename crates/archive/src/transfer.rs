@@ -106,14 +106,15 @@ impl State {
     }
 
     /// Encodes `pieces` as a new pack that meets `requirement`. Returns its name and status.
+    /// `targets` are the disks for which the caller sized it. Fewer would multiply its fragments.
     pub async fn create_pack(
         &self,
         requirement: &Requirement,
+        mut targets: Vec<DiskId>,
         pieces: Vec<Piece>,
     ) -> Result<(Hash, PackStatus)> {
         let pieces = Arc::new(pieces);
         let payload_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
-        let mut targets = self.list_available_disks(requirement);
         for attempt in 0..ATTEMPT_COUNT {
             let Some(data_count) = requirement.choose_data_count(targets.len()) else { break };
             if attempt > 0 && !is_affordable(payload_bytes, data_count, targets.len()) {

@@ -102,7 +102,9 @@ async fn check_load_of_every_phase(node_count: usize) {
     let objects = upload_on_every_node(&mut cluster).await;
     let loads = meter.finish(&cluster, "upload");
     assert!(find_maximum(&loads).peer_count <= grid_peer_count + 6 * OBJECTS_PER_NODE);
-    assert!(compute_mean(&loads).sent_bytes < 5 * node_bytes / 2);
+    // Two copies. Above 256 nodes, messages as small as these take two hops.
+    let hop_count = if node_count > 256 { 2 } else { 1 };
+    assert!(compute_mean(&loads).sent_bytes < hop_count * 5 * node_bytes / 2);
 
     let meter = Meter::start(&cluster);
     let protections = cluster.processes.values().zip(objects.chunks(OBJECTS_PER_NODE)).map(
@@ -148,7 +150,7 @@ async fn each_of_196_nodes_has_few_peers_in_every_phase() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "takes minutes and 12 GB; prints the figures of docs/scaling.md"]
+#[ignore = "takes minutes and 23 GB; prints the figures of docs/scaling.md"]
 async fn each_of_1000_nodes_has_few_peers_in_every_phase() {
     check_load_of_every_phase(1000).await;
 }
