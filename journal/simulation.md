@@ -70,3 +70,8 @@ The failures are in the table above, apart from one error of the checker.
 Seeds 200,000 to 223,999 then ran on one build, and one failed. A coordinator's disk hung in an idle
 cluster. No entry needed its sync, so it was never marked down, and its outputs never became durable.
 A job that runs for a minute now proposes an empty entry, which the hung node fails to sync.
+
+Seed 300178 found a node with a full disk whose log still had preallocated space, so it was never marked
+down. It lost an awaiting step's thunks on every attempt. A node now refuses steps while its cache cannot
+write. Seed 310152 was an error of the simulated network: a connection attempt to a machine without power
+never timed out.

@@ -280,10 +280,15 @@ impl Channel for Link {
             let reason = "the local node has shut down".into();
             return Err(CallError::Unreachable { node: remote.node, reason });
         }
+        let event = Event::Packet(self.lane, packet);
         if state.find_process(remote).is_some() {
-            state.transmit(local, remote, Event::Packet(self.lane, packet));
-        } else if remote.process_id == 0 && !state.is_blocked(local.node, remote.node) {
-            state.transmit(remote, local, Event::Reset);
+            state.transmit(local, remote, event);
+        } else if remote.process_id != 0
+            || state.is_blocked(local.node, remote.node)
+            || !state.transmit(remote, local, Event::Reset)
+        {
+            // A connection attempt that gets no answer times out.
+            state.notify_caller_of_loss(local, remote, &event);
         }
         Ok(())
     }
