@@ -4,8 +4,11 @@ use crate::{Hash, JobId, NodeIndex, Outcome, TenantId, Usage};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// A popular thunk has any number of parents, and its record must stay small.
-const MAX_PARENT_COUNT: usize = 64;
+/// A popular thunk has any number of parents, and its record must stay small. Once it has this
+/// many, writers put further ones in its overflow records, which may overflow in turn.
+const FULL_PARENT_COUNT: usize = 64;
+const OVERFLOW_RECORD_COUNT: u8 = 64;
+const OVERFLOW_DOMAIN: &[u8; 32] = b"hashfold/parent-overflow/1......";
 
 /// An outcome, with a node that produced it and may still cache its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +70,7 @@ impl StepRecord {
             }
         }
         for parent in &newer.parents {
-            if self.parents.len() < MAX_PARENT_COUNT && !self.parents.contains(parent) {
+            if !self.parents.contains(parent) {
                 self.parents.push(*parent);
                 is_changed = true;
             }
@@ -91,6 +94,21 @@ impl StepRecord {
         }
     }
 
+    /// Whether further parents may be in the overflow records.
+    pub fn has_full_parents(&self) -> bool {
+        self.parents.len() >= FULL_PARENT_COUNT
+    }
+
+    pub fn list_overflow_keys(key: &Hash) -> impl Iterator<Item = Hash> {
+        (0..OVERFLOW_RECORD_COUNT).map(|index| compute_overflow_key(key, index))
+    }
+
+    /// The overflow record of `key` for `parent`. The choice is independent at each level.
+    pub fn select_overflow_key(key: &Hash, parent: &Hash) -> Hash {
+        let draw = blake3::keyed_hash(&key.0, &parent.0).as_bytes()[0];
+        compute_overflow_key(key, draw % OVERFLOW_RECORD_COUNT)
+    }
+
     pub fn has_conflict(&self) -> bool {
         self.evidence.len() > 1
     }
@@ -102,4 +120,8 @@ impl StepRecord {
     pub fn find_origin(&self, tenant: TenantId) -> Option<Origin> {
         self.origins.iter().find(|origin| origin.tenant == tenant).copied()
     }
+}
+
+fn compute_overflow_key(key: &Hash, index: u8) -> Hash {
+    blake3::Hasher::new_keyed(OVERFLOW_DOMAIN).update(&key.0).update(&[index]).finalize().into()
 }

@@ -2,17 +2,16 @@
 
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use hashfold_control::{Command, Fault};
 use hashfold_model::{Evidence, Graph, Hash, Set, StepIndex, StepRecord};
 use hashfold_replication::{Effort, FaultReporter};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use smallvec::smallvec;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const MAX_QUEUED_CONFLICT_COUNT: usize = 1024;
-const MAX_RELATED_KEY_COUNT: usize = 4096;
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// One faulty node causes many faults, and each third execution would name the same node.
 const MAX_ARBITRATIONS_PER_RUN: usize = 4;
@@ -58,8 +57,16 @@ impl Node {
                             && fault.evidence.len() < conflict.record.evidence.len()
                 })
             };
-            let faults = conflicts.iter().filter(is_new).map(|c| self.describe_fault(c));
-            self.commit_faults(futures::future::join_all(faults).await).await;
+            // Many writers of one key would each repeat the search for its parents.
+            let mut records: BTreeMap<Hash, StepRecord> = BTreeMap::new();
+            for Conflict { key, record, .. } in conflicts.iter().filter(is_new) {
+                tracing::error!(%key, evidence = ?record.evidence, "executions disagree");
+                records.entry(*key).or_default().merge(record);
+            }
+            let keys: Vec<Hash> = records.keys().copied().collect();
+            let describe = |(key, record)| self.describe_fault(key, record, Effort::Fast);
+            self.commit_faults(join_all(records.into_iter().map(describe)).await).await;
+            self.tasks.spawn(self.clone().complete_faults(keys));
             for conflict in conflicts.drain(..) {
                 conflict.committed.send(()).ok();
             }
@@ -78,28 +85,48 @@ impl Node {
     }
 
     /// Adds the keys that share the conflicting outcome or awaited it, and their tenants.
-    async fn describe_fault(&self, conflict: &Conflict) -> Fault {
-        let Conflict { key, record, .. } = conflict;
-        tracing::error!(%key, evidence = ?record.evidence, "executions disagree");
-        let mut tenants: Vec<_> = record.origins.iter().map(|origin| origin.tenant).collect();
-        let (mut related_keys, mut visited) = (Vec::new(), Set::from_iter([*key]));
-        let mut parents = record.parents.clone();
-        loop {
-            parents.retain(|parent| visited.insert(*parent));
-            if parents.is_empty() || related_keys.len() >= MAX_RELATED_KEY_COUNT {
-                break;
-            }
-            let records = self.replication.read_step_records(&parents, Effort::Fast).await;
-            related_keys.append(&mut parents);
-            for record in records.into_iter().flatten() {
+    async fn describe_fault(&self, key: Hash, record: StepRecord, effort: Effort) -> Fault {
+        let (evidence, mut tenants) = (record.evidence.to_vec(), Vec::new());
+        let (mut related_keys, mut visited) = (Vec::new(), Set::from_iter([key]));
+        let mut level = vec![(key, record)];
+        while !level.is_empty() {
+            let mut keys = Vec::new();
+            for (key, mut record) in level {
+                if record.has_full_parents() {
+                    keys.extend(StepRecord::list_overflow_keys(&key));
+                }
                 tenants.extend(record.origins.iter().map(|origin| origin.tenant));
-                parents.extend(record.parents);
+                record.parents.retain(|parent| visited.insert(*parent));
+                related_keys.extend_from_slice(&record.parents);
+                keys.append(&mut record.parents);
             }
+            let records = self.replication.read_step_records(&keys, effort).await;
+            level = keys.into_iter().zip(records).filter_map(|(k, r)| Some((k, r?))).collect();
         }
         tenants.sort_unstable();
         tenants.dedup();
         let engines = vec![format!("node {}: {}", self.index, self.engine.get_description())];
-        Fault { key: *key, related_keys, evidence: record.evidence.to_vec(), engines, tenants }
+        Fault { key, related_keys, evidence, engines, tenants }
+    }
+
+    /// Adds the parents that were recorded while the faults of `keys` were being committed. A step
+    /// checks for faults after it has recorded its edges, so it is either found here or stopped.
+    async fn complete_faults(self, mut keys: Vec<Hash>) {
+        while !keys.is_empty() {
+            self.control.wait_for_fault_propagation().await;
+            let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
+            let describe = |(key, record): (Hash, Option<StepRecord>)| {
+                self.describe_fault(key, record.unwrap_or_default(), Effort::Thorough)
+            };
+            let mut faults = join_all(keys.into_iter().zip(records).map(describe)).await;
+            let known = self.control.subscribe_faults().borrow().clone();
+            faults.retain_mut(|fault| {
+                fault.related_keys.retain(|key| !known.contains(key));
+                !fault.related_keys.is_empty()
+            });
+            keys = faults.iter().map(|fault| fault.key).collect();
+            self.commit_faults(faults).await;
+        }
     }
 
     /// Makes the run's faults visible to its tenant on every node, and starts third executions.

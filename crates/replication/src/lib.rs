@@ -124,7 +124,7 @@ impl Replication {
         &self,
         records: Vec<(Hash, StepRecord)>,
     ) -> Result<Vec<StepRecord>, Unavailable> {
-        self.begin_foreground_work().write_records(records).await
+        self.begin_foreground_work().write_step_records(records).await
     }
 
     /// Finds durable objects. With a `tenant`, only those that are granted to it.

@@ -38,6 +38,8 @@ declare_rpcs! {
 #[derive(Serialize, Deserialize)]
 pub struct WriteRecords {
     pub table: TableId,
+    /// The records are another replica's, so nothing in them may be dropped.
+    pub is_repair: bool,
     pub keys: PackedKeys,
     pub records: PackedEntries,
 }

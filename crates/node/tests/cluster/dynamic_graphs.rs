@@ -1,7 +1,9 @@
 //! Tail calls, collections and awaits. In the simulation no instance is kept, so every await replays.
 
-use crate::harness::{Cluster, create_step, get_error};
+use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use crate::recording_engine::RecordingEngine;
+use hashfold_model::{Evidence, Object, Outcome, StepRecord};
+use hashfold_node::AnswerStatus;
 use serde_json::json;
 
 #[tokio::test(start_paused = true)]
@@ -79,4 +81,32 @@ async fn thunk_that_many_steps_await_is_executed_once_on_a_node() {
     cluster.run_checked(&lines).await;
     let commands = engine.commands.lock().unwrap();
     assert_eq!(commands.iter().filter(|command| *command == "square 7").count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fault_of_a_thunk_reaches_every_step_that_awaited_it() {
+    const WAITER_COUNT: usize = 4500;
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = vec![
+        cluster.upload_module("recursion").await,
+        create_step("gate", "recursion", "square 7", &[]),
+    ];
+    lines.extend((0..WAITER_COUNT).map(|index| {
+        json!({"name": format!("waiter-{index}"), "procedure": "recursion",
+               "args": ["wait", index.to_string()], "thunks": {"gate": "gate"}})
+    }));
+    assert!(cluster.run_lines(&lines).await.outputs.iter().all(|a| a.get_result().is_some()));
+
+    let hashes = parse_graph(&lines).compute_hashes();
+    let outcome = Outcome::Value(Object::from_blob("not 49").handle());
+    let record =
+        StepRecord { evidence: [Evidence { outcome, node: 0 }].into(), ..Default::default() };
+    let gateway = cluster.get_gateway();
+    gateway.replication().write_step_records(vec![(hashes[0], record)]).await.unwrap();
+    let answers = gateway.lookup_results(TENANT, &hashes[1..]).await.unwrap();
+    let is_faulted = |status: &AnswerStatus| matches!(status, AnswerStatus::DeterminismFault(_));
+    assert_eq!(answers.iter().filter(|answer| is_faulted(&answer.status)).count(), WAITER_COUNT);
+
+    lines.push(create_step("consumer", "recursion", "square 8", &["waiter-4499"]));
+    assert!(cluster.run_lines(&lines).await.outputs.iter().all(|a| is_faulted(&a.status)));
 }

@@ -42,7 +42,7 @@ impl EncodedRecords {
             packer.push(offset, self.get_value(*index as usize));
         }
         let keys = indexes.iter().map(|index| &self.keys[*index as usize]).collect();
-        WriteRecords { table: R::TABLE, keys, records: packer.finish() }
+        WriteRecords { table: R::TABLE, is_repair: false, keys, records: packer.finish() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Replicated tables of grow-only records. Replicas merge by union, so there is no leader.
 
 mod client;
+mod overflow;
 mod packed;
 mod ranges;
 mod replica;
@@ -33,6 +34,9 @@ pub trait Record: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Adds the contents of `newer`, and returns whether `self` changed.
     fn merge_from(&mut self, newer: &Self) -> bool;
 
+    /// Removes what a writer may not add to `stored`.
+    fn limit_growth(&mut self, _stored: &Self) {}
+
     /// The record itself, if it proves a determinism fault.
     fn find_conflict(&self) -> Option<&StepRecord> {
         None
@@ -55,6 +59,12 @@ impl Record for StepRecord {
 
     fn merge_from(&mut self, newer: &Self) -> bool {
         self.merge(newer)
+    }
+
+    fn limit_growth(&mut self, stored: &Self) {
+        if stored.has_full_parents() {
+            self.parents.clear();
+        }
     }
 
     fn find_conflict(&self) -> Option<&StepRecord> {

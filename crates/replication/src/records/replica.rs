@@ -73,7 +73,7 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
         if stored == Some(value) {
             return Some(Update::Keep);
         }
-        let received = R::decode(value)?;
+        let mut received = R::decode(value)?;
         let mut note_conflict = |record: &R| {
             conflicts.extend(record.find_conflict().map(|record| (keys[offset], record.clone())));
         };
@@ -82,6 +82,9 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
             return Some(Update::Put(value.to_vec()));
         };
         let mut merged = R::decode(stored)?;
+        if !request.is_repair {
+            received.limit_growth(&merged);
+        }
         let is_changed = merged.merge_from(&received);
         note_conflict(&merged);
         if !is_changed {

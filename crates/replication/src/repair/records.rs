@@ -181,7 +181,8 @@ async fn send_records(
     entries.iter().enumerate().for_each(|(offset, (_, value))| packer.push(offset, value));
     let (keys, records) = (entries.iter().map(|(key, _)| key).collect(), packer.finish());
     let size_bytes = records.size_bytes() + (entries.len() * size_of::<Hash>()) as u64;
-    state.call(node, WriteRecords { table, keys, records }, size_bytes).await?;
+    let request = WriteRecords { table, is_repair: true, keys, records };
+    state.call(node, request, size_bytes).await?;
     state.repair.copied_bytes.add_bytes(size_bytes as usize);
     Some(())
 }

@@ -194,3 +194,28 @@ async fn a_fast_read_retries_past_a_crashed_replica() {
         cluster.get_replication(0).read_step_records(&list_keys(&records), Effort::Fast).await;
     assert!(found.iter().all(Option::is_some));
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_parent_of_a_popular_key_is_kept_in_small_records() {
+    let cluster = TestCluster::start(5);
+    let key = create_key(0);
+    let mut expected: Vec<_> = (1..=10_000).map(create_key).collect();
+    for (index, parents) in (0..).zip(expected.chunks(2500)) {
+        let create_edge =
+            |parent| (key, StepRecord { parents: vec![parent], ..Default::default() });
+        let edges = parents.iter().copied().map(create_edge).collect();
+        cluster.get_replication(index).write_step_records(edges).await.unwrap();
+    }
+    let (mut keys, mut found) = (vec![key], Vec::new());
+    while let Some(key) = keys.pop() {
+        let mut records = cluster.get_replication(4).read_step_records(&[key], Effort::Fast).await;
+        let record = records.remove(0).unwrap_or_default();
+        assert!(record.parents.len() <= 64, "{} parents", record.parents.len());
+        keys.extend(StepRecord::list_overflow_keys(&key).filter(|_| record.has_full_parents()));
+        found.extend(record.parents);
+    }
+    expected.sort_unstable();
+    found.sort_unstable();
+    found.dedup();
+    assert!(found == expected, "found {} parents", found.len());
+}
