@@ -1,5 +1,6 @@
 //! A job's description: thunks in topological order, with shared operations and labels.
 
+use crate::graph_size::measure_tables;
 use crate::{Argument, EncodingError, Hash, Limits, Operation, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,11 @@ use std::{collections::BTreeSet, ops::Range};
 const FORMAT_VERSION: u8 = 1;
 /// Steps share operations, so a short description could otherwise demand hours of hashing.
 const MAX_EXPANDED_BYTES: u64 = 16 << 30;
+/// Decoded tables may take this many times the size of the encoding. Steps with many arguments of
+/// one character reach 12, and typical graphs stay below 5.
+const MAX_DECODING_FACTOR: u64 = 16;
+/// The bounds of that limit. Two million typical steps take under 1 GiB.
+const DECODING_LIMIT_BYTES: (u64, u64) = (4 << 20, 2 << 30);
 
 pub type StepIndex = u32;
 
@@ -66,6 +72,10 @@ pub enum GraphError {
     IndexOutOfRange,
     #[error("the steps' descriptions exceed {MAX_EXPANDED_BYTES} bytes in total")]
     TooLarge,
+    #[error(
+        "the graph's operations and literals would take {size} bytes of memory; the limit for its size is {limit}"
+    )]
+    TooLargeDecoded { size: u64, limit: u64 },
 }
 
 impl Graph {
@@ -200,6 +210,12 @@ impl Graph {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {
+        let (size, (min_limit, max_limit)) =
+            (measure_tables(FORMAT_VERSION, bytes)?, DECODING_LIMIT_BYTES);
+        let limit = (MAX_DECODING_FACTOR * bytes.len() as u64).clamp(min_limit, max_limit);
+        if size > limit {
+            return Err(GraphError::TooLargeDecoded { size, limit });
+        }
         let graph: Self = wire::decode_versioned(FORMAT_VERSION, bytes)?;
         graph.validate()?;
         Ok(graph)

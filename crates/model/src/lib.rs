@@ -8,6 +8,7 @@ mod coverage;
 mod execution;
 mod graph;
 mod graph_builder;
+mod graph_size;
 mod hash;
 mod identifiers;
 mod object;

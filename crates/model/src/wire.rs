@@ -70,8 +70,17 @@ pub fn decode_versioned<'a, T: Deserialize<'a>>(
     version: u8,
     bytes: &'a [u8],
 ) -> Result<T, DecodeError> {
+    decode(strip_version(version, bytes)?)
+}
+
+pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let result = postcard::take_from_bytes(bytes).map(|(value, _)| value);
+    result.map_err(|error| DecodeError(error.to_string()))
+}
+
+pub(crate) fn strip_version(version: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes.split_first() {
-        Some((found, body)) if *found == version => decode(body),
+        Some((found, body)) if *found == version => Ok(body),
         Some((found, _)) => {
             Err(DecodeError(format!("format version is {found}, expected {version}")))
         }
