@@ -54,7 +54,7 @@ fn bad_requests_get_a_json_error_that_names_the_cause() {
     let mut graph = GraphText { lines: vec![json!({"name": "toolbox", "hash": unknown})] };
     let with_unknown_hash = graph.add_step("step", "echo", &[]).format_text();
     let many_hashes = json!(vec![&unknown; 100_001]).to_string();
-    let cases: [(&str, &[u8], u16, &str); 14] = [
+    let cases: [(&str, &[u8], u16, &str); 16] = [
         ("POST /v1/jobs", b"\n{", 400, "line 2: malformed JSON"),
         ("POST /v1/jobs", b"", 400, "no \"procedure\""),
         ("POST /v1/jobs", with_file.as_bytes(), 400, "line 1: \"toolbox\": a \"file\" line"),
@@ -69,6 +69,8 @@ fn bad_requests_get_a_json_error_that_names_the_cause() {
         (&format!("GET /v1/objects/{unknown}"), b"", 404, "not found"),
         ("GET /v1/jobs/xyz", b"", 400, "32 hexadecimal digits"),
         ("GET /v2/jobs", b"", 404, "no route"),
+        ("DELETE /v1/lookups", b"", 405, "no method DELETE"),
+        ("POST /v1/health", b"", 405, "no method POST"),
     ];
     for (route, body, status, expected) in cases {
         let error =

@@ -26,6 +26,8 @@ pub enum ErrorCode {
     Overloaded,
     /// Retry on another node.
     Unavailable,
+    /// The route has only the methods in the `Allow` header.
+    MethodNotAllowed,
 }
 
 impl ErrorCode {
@@ -35,6 +37,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden | Self::QuotaExceeded => 403,
             Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
             Self::Conflict => 409,
             Self::TooLarge => 413,
             Self::HashMismatch | Self::UnknownObjects => 422,

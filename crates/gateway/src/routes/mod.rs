@@ -66,6 +66,10 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
             let message = format!("no route {method} {:.200}; see /v1/openapi.json", uri.path());
             ApiError::new(ErrorCode::NotFound, message)
         })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let message = format!("{:.200} has no method {:.20}", uri.path(), method.as_str());
+            ApiError::new(ErrorCode::MethodNotAllowed, message)
+        })
         .with_state(gateway)
 }
 
