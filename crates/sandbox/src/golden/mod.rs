@@ -12,7 +12,7 @@ mod wasmi_engine;
 use bytes::Bytes;
 use hashfold_model::{
     Abort, Application, Completion, Engine, Handle, Hash, Host, Limits, Map, Object, Outcome,
-    Request, ResultMode, Tree, TreeEntry, Usage, Value,
+    Request, ResultMode, Thunk, Tree, TreeEntry, Usage, Value, rules,
 };
 use std::sync::Arc;
 
@@ -78,7 +78,7 @@ impl Case {
             salt: String::new(),
             result: if is_directory { ResultMode::Directory } else { ResultMode::default() },
         };
-        let mut host = MemoryHost::default();
+        let mut host = MemoryHost { objects: Map::default(), engine };
         let arguments = [host.add_blob(wasm.to_vec()), host.add_input_tree()].map(Value::Object);
         let request = Request {
             application: &application,
@@ -99,12 +99,14 @@ impl Case {
     }
 }
 
-#[derive(Default)]
-struct MemoryHost(Map<Hash, Object>);
+struct MemoryHost<'a> {
+    objects: Map<Hash, Object>,
+    engine: &'a dyn Engine,
+}
 
-impl MemoryHost {
+impl MemoryHost<'_> {
     fn add_object(&mut self, object: Object) -> Handle {
-        self.0.entry(object.handle().hash).or_insert(object).handle()
+        self.objects.entry(object.handle().hash).or_insert(object).handle()
     }
 
     fn add_blob(&mut self, bytes: Vec<u8>) -> Handle {
@@ -120,11 +122,11 @@ impl MemoryHost {
     }
 
     fn get_bytes(&self, handle: &Handle) -> Result<&Bytes, Abort> {
-        self.0.get(&handle.hash).map(Object::bytes).ok_or(Abort::MissingObject(*handle))
+        self.objects.get(&handle.hash).map(Object::bytes).ok_or(Abort::MissingObject(*handle))
     }
 }
 
-impl Host for MemoryHost {
+impl Host for MemoryHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, _: u64) -> Result<Bytes, Abort> {
         Ok(self.get_bytes(blob)?.slice(offset as usize..))
     }
@@ -139,7 +141,24 @@ impl Host for MemoryHost {
         Ok(())
     }
 
-    fn await_thunks(&mut self, _: &[Hash], _: &[Handle]) -> Result<Vec<Outcome>, Abort> {
-        Err(Abort::Suspended)
+    /// The corpus awaits only selections from objects.
+    fn await_thunks(&mut self, thunks: &[Hash], _: &[Handle]) -> Result<Vec<Outcome>, Abort> {
+        let engine = self.engine;
+        let evaluate_selection = |hash: &Hash| {
+            let thunk = Thunk::decode(self.objects[hash].bytes()).expect("the engine encoded it");
+            let source = self.objects[&thunk.arguments[0].get_target()].handle();
+            let reduction = rules::Reduction {
+                operation: &thunk.operation,
+                values: &[Value::Reference(source)],
+                limits: Limits::default(),
+                cancellation_group: 0,
+                use_alternate_backend: false,
+            };
+            match rules::reduce(&reduction, engine, self).result? {
+                Completion::Outcome(outcome) => Ok(outcome),
+                Completion::TailCall { .. } => Err(Abort::Suspended),
+            }
+        };
+        thunks.iter().map(evaluate_selection).collect()
     }
 }
