@@ -344,6 +344,18 @@ impl Cluster {
         fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
     }
 
+    /// The total of the unlabelled metric `name` over the running nodes.
+    pub fn sum_metric(&self, name: &str) -> u64 {
+        let token = self.get_client_options().token;
+        let read_metric = |node: &NodeRecord| {
+            let response = send_request(&node.endpoint, Some(&token), "GET /metrics", b"");
+            let text = String::from_utf8(response.expect_status(200).body).unwrap();
+            let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+            value.unwrap_or_else(|| panic!("no metric {name}")).parse::<u64>().unwrap()
+        };
+        self.nodes.lock().iter().filter(|node| node.pid.is_some()).map(read_metric).sum()
+    }
+
     /// The highest resident memory of node `index` so far.
     pub fn read_peak_memory_bytes(&self, index: usize) -> u64 {
         let value = read_process_field(self.get_node(index).pid.expect("the node runs"), "VmHWM:");
