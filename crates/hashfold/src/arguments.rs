@@ -69,6 +69,9 @@ pub enum Command {
     Cluster(ClusterCommand),
     /// Run one node in the foreground
     Node(Box<NodeArguments>),
+    /// Compile one module for the node that started this process
+    #[command(hide = true)]
+    CompileModule,
     #[command(flatten)]
     Client(ClientCommand),
     /// Print every step's computation hash, without a cluster

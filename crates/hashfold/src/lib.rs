@@ -42,6 +42,10 @@ fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<E
         Command::Client(command) => client_commands::run_client_command(&global, command),
         Command::Cluster(command) => cluster_command::run_cluster_command(&global, command),
         Command::Node(arguments) => node_command::run_node(*arguments),
+        Command::CompileModule => {
+            hashfold_sandbox::serve_compilation()?;
+            Ok(ExitStatus::Success)
+        }
         Command::Hash { graph } => graph_source::print_hashes(&graph, global.json),
         Command::Replay(arguments) => replay_command::run_replay(arguments, global.json),
         Command::Completions { shell } => arguments::print_completions(shell),

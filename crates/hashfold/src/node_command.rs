@@ -18,14 +18,16 @@ use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
 use hashfold_model::Engine;
 use hashfold_node::{Node, NodeOptions, PlacementPolicy};
-use hashfold_sandbox::{Backend, NanCanonicalization, Sandbox, SandboxOptions};
+use hashfold_sandbox::{Backend, CompilerProcess, NanCanonicalization, Sandbox, SandboxOptions};
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::io::IsTerminal;
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::signal::unix::{SignalKind, signal};
@@ -116,6 +118,15 @@ fn disable_huge_pages() {
     }
 }
 
+fn create_compiler_command() -> std::io::Result<Command> {
+    // On Linux this stays the running build, even after an upgrade has replaced its file.
+    let is_linux = cfg!(target_os = "linux");
+    let program = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
+    command.arg0("hashfold").arg("compile-module");
+    Ok(command)
+}
+
 fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<Arc<dyn Engine>> {
     let (backend, nan_canonicalization) = match configuration.compiler {
         Compiler::Cranelift => (Backend::Cranelift, NanCanonicalization::Deferred),
@@ -133,7 +144,10 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
     })?;
     hashfold_sandbox::run_self_test(&sandbox)
         .context("this machine computes wrong results in the sandbox's self-test")?;
-    let engine: Arc<dyn Engine> = Arc::new(sandbox);
+    // SAFETY: the command is this program's, and calls `serve_compilation`.
+    let compiler =
+        unsafe { CompilerProcess::new(create_compiler_command, configuration.compilation_limits) };
+    let engine: Arc<dyn Engine> = Arc::new(sandbox.with_compiler_process(compiler));
     #[cfg(feature = "fault-injection")]
     let engine = fault_injection::wrap_engine(engine)?;
     Ok(engine)
@@ -162,6 +176,7 @@ fn create_node_options(
             .unwrap_or(defaults.prefetch_budget_bytes),
         max_step_bytes: (get_memory_bytes() / 2)
             .max(hashfold_model::Limits::default().output_bytes),
+        execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
         clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
         execution_stack_bytes: hashfold_sandbox::EXECUTION_STACK_BYTES,

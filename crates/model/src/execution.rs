@@ -42,6 +42,9 @@ pub enum Limit {
     ThunkCount(u64),
     /// The nesting of awaited thunks.
     AwaitDepth(u64),
+    /// The CPU time for compiling the module.
+    CompilationMilliseconds(u64),
+    CompilationBytes(u64),
 }
 
 impl fmt::Display for Limit {
@@ -53,6 +56,8 @@ impl fmt::Display for Limit {
             Self::StackBytes(value) => ("stack_bytes", value),
             Self::ThunkCount(value) => ("thunk_count", value),
             Self::AwaitDepth(value) => ("await_depth", value),
+            Self::CompilationMilliseconds(value) => ("compilation_cpu_ms", value),
+            Self::CompilationBytes(value) => ("compilation_memory_bytes", value),
         };
         write!(formatter, "exceeded the limit {name} = {value}")
     }

@@ -7,14 +7,37 @@ use crate::float_mode::reset_float_mode;
 use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
 use crate::runtime::{MAX_TABLE_COUNT, Runtime};
 use crate::{NanCanonicalization, SandboxOptions, handles, wasi};
+use bytes::Bytes;
 use hashfold_instrument::{Options, REWRITE_VERSION, instrument_module};
-use hashfold_model::{Hash, SEMANTICS_VERSION};
+use hashfold_model::{Hash, Limit, SEMANTICS_VERSION};
+use serde::{Deserialize, Serialize};
 use wasmparser::{ExternalKind, Parser, Payload, TypeRef};
 
 pub const ENTRY_POINT: &str = "_start";
 /// Part of the semantics version: a larger module is invalid.
 pub const MAX_MODULE_BYTES: u64 = 1 << 30;
 const COMPILER_STACK_BYTES: usize = 16 << 20;
+
+/// Why a module cannot run.
+#[derive(Serialize, Deserialize)]
+pub enum Rejection {
+    /// An outcome, which is memoized.
+    Invalid(String),
+    Exceeded(Limit),
+}
+
+/// The artifact or the rejection. The outer error is transient.
+pub type Compilation = Result<Result<Bytes, Rejection>, String>;
+
+pub fn compile_module(wasm: Bytes, runtime: &Runtime, options: &SandboxOptions) -> Compilation {
+    let instrumented = match instrument_command(&wasm, options) {
+        Ok(instrumented) => instrumented,
+        Err(reason) => return Ok(Err(Rejection::Invalid(reason))),
+    };
+    drop(wasm);
+    let artifact = compile_artifact(&instrumented, runtime, options);
+    artifact.map(|artifact| Ok(artifact.into())).map_err(|error| format!("{error:#}"))
+}
 
 /// Covers the cache's file format, the module's hash and everything that affects its code.
 pub fn compute_artifact_key(module: &Hash, runtime: &Runtime, options: &SandboxOptions) -> Hash {

@@ -9,6 +9,7 @@
 mod aliased_memory;
 mod artifact_cache;
 mod compiler;
+mod compiler_process;
 mod execution;
 mod file_system;
 mod float_mode;
@@ -25,6 +26,7 @@ mod sandbox;
 mod slots;
 mod wasi;
 
+pub use compiler_process::{CompilationLimits, CompilerProcess, serve_compilation};
 pub use golden::{SelfTestError, run_self_test};
 pub use options::{Backend, MemoryAllocator, NanCanonicalization, SandboxOptions};
 pub use sandbox::{Sandbox, SandboxError};

@@ -1,8 +1,9 @@
 //! The engine's configuration. No option changes an outcome or a usage figure.
 
+use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Backend {
     #[default]
     Cranelift,
@@ -13,7 +14,7 @@ pub enum Backend {
     Winch,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NanCanonicalization {
     /// The instrumentation pass canonicalizes a NaN only where its bits become observable.
     #[default]

@@ -3,6 +3,7 @@
 use crate::execution::State;
 use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
 use crate::{Backend, GUEST_STACK_BYTES, NanCanonicalization, SandboxOptions, handles, wasi};
+use serde::{Deserialize, Serialize};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use wasmtime::{
     Collector, Config, Enabled, Engine, Linker, PoolingAllocationConfig, Result, Strategy,
@@ -20,7 +21,7 @@ const WARM_SLOT_COUNT: u32 = 12;
 pub const RUNTIME_COUNT: usize = 4;
 
 /// The settings that differ between the runtimes of one sandbox.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RuntimeKind {
     pub uses_winch: bool,
     pub uses_pool: bool,

@@ -1,17 +1,15 @@
 //! The implementation of [`Engine`]: prepares modules through the caches, and runs them in slots.
 
 use crate::artifact_cache::ArtifactCache;
-use crate::compiler::{
-    MAX_MODULE_BYTES, compile_artifact, compute_artifact_key, instrument_command,
-};
+use crate::compiler::{MAX_MODULE_BYTES, Rejection, compile_module, compute_artifact_key};
 use crate::execution::{Command, report_termination};
 use crate::module_cache::ModuleCache;
 use crate::process::Termination;
 use crate::runtime::{RUNTIME_COUNT, Runtime, RuntimeKind};
 use crate::slots::Slots;
 use crate::{
-    Backend, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES, MemoryAllocator,
-    SandboxOptions,
+    Backend, CompilerProcess, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES,
+    MemoryAllocator, SandboxOptions,
 };
 use bytes::Bytes;
 use hashfold_model::{
@@ -38,8 +36,8 @@ pub enum SandboxError {
     Engine(String),
 }
 
-/// A command, or the reason why the module is invalid.
-type PreparedModule = Result<Command, String>;
+/// A rejection is cached too, or every step of the module would repeat its compilation.
+type PreparedModule = Result<Command, Rejection>;
 
 pub struct Sandbox {
     options: SandboxOptions,
@@ -47,6 +45,7 @@ pub struct Sandbox {
     runtimes: [OnceLock<Result<Runtime, String>>; RUNTIME_COUNT],
     modules: ModuleCache<PreparedModule>,
     artifacts: Option<ArtifactCache>,
+    compiler_process: Option<CompilerProcess>,
     slots: Slots,
 }
 
@@ -63,6 +62,7 @@ impl Sandbox {
             runtimes: Default::default(),
             modules: ModuleCache::new(options.module_cache_bytes),
             artifacts: artifacts.transpose()?,
+            compiler_process: None,
             slots: Slots::new(options.instance_count),
             options,
         };
@@ -70,6 +70,11 @@ impl Sandbox {
             .get_runtime(MAIN_RUNTIME)
             .map_err(|error| SandboxError::Engine(error.to_string()))?;
         Ok(sandbox)
+    }
+
+    /// Without one, modules are compiled in this process, with no limit of time or memory.
+    pub fn with_compiler_process(self, process: CompilerProcess) -> Self {
+        Self { compiler_process: Some(process), ..self }
     }
 
     fn get_runtime(&self, kind: RuntimeKind) -> Result<&Runtime, Abort> {
@@ -115,9 +120,9 @@ impl Sandbox {
         runtime_kind: RuntimeKind,
         host: &mut dyn Host,
     ) -> Result<(PreparedModule, u64), Abort> {
-        let reject_module = |reason: String| Ok((Err(reason), 0));
-        let convert_error = |error: wasmtime::Error| {
-            Abort::Transient(format!("cannot compile module {}: {error:#}", module.hash))
+        let reject_module = |reason: String| Ok((Err(Rejection::Invalid(reason)), 0));
+        let convert_error = |error: String| {
+            Abort::Transient(format!("cannot compile module {}: {error}", module.hash))
         };
         if module.kind != Kind::Blob {
             return reject_module("the procedure is a tree, expected a WebAssembly module".into());
@@ -131,16 +136,17 @@ impl Sandbox {
         let runtime = self.get_runtime(runtime_kind)?;
         let key = compute_artifact_key(&module.hash, runtime, &self.options);
         let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
-            Some(artifact) => artifact,
+            Some(artifact) => artifact.into(),
             None => {
                 let wasm = rules::read_range(module, 0, module.size, host)?;
-                let instrumented = match instrument_command(&wasm, &self.options) {
-                    Ok(instrumented) => instrumented,
-                    Err(reason) => return reject_module(reason),
+                let compilation = match &self.compiler_process {
+                    Some(process) => process.compile_module(wasm, runtime_kind, &self.options),
+                    None => compile_module(wasm, runtime, &self.options),
                 };
-                drop(wasm);
-                let artifact = compile_artifact(&instrumented, runtime, &self.options)
-                    .map_err(convert_error)?;
+                let artifact = match compilation.map_err(convert_error)? {
+                    Ok(artifact) => artifact,
+                    Err(rejection) => return Ok((Err(rejection), 0)),
+                };
                 if let Some(cache) = &self.artifacts {
                     cache.store_artifact(&key, &artifact);
                 }
@@ -149,10 +155,10 @@ impl Sandbox {
         };
         // SAFETY: the artifact is the output of an engine with this configuration: either just now,
         // or earlier and with a matching checksum.
-        let compiled =
-            unsafe { Module::deserialize(&runtime.engine, &artifact) }.map_err(convert_error)?;
+        let compiled = unsafe { Module::deserialize(&runtime.engine, &artifact) }
+            .map_err(|error| convert_error(format!("{error:#}")))?;
         let command = Command::new(compiled, runtime_kind, self.options.instance_count);
-        Ok((command, artifact.len() as u64))
+        Ok((command.map_err(Rejection::Invalid), artifact.len() as u64))
     }
 
     fn execute_in_slot(
@@ -170,7 +176,10 @@ impl Sandbox {
             Ok(command) => {
                 Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
-            Err(reason) => Err(Termination::Failure(Failure::InvalidModule, reason.clone())),
+            Err(Rejection::Invalid(reason)) => {
+                Err(Termination::Failure(Failure::InvalidModule, reason.clone()))
+            }
+            Err(Rejection::Exceeded(limit)) => Err(Abort::Limit(*limit).into()),
         }
     }
 }

@@ -4,10 +4,12 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use hashfold_model::NodeIndex;
+use hashfold_sandbox::CompilationLimits;
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_API_PORT: u16 = 7401;
@@ -85,6 +87,15 @@ pub struct NodeArguments {
     /// Limits the inputs fetched for steps that have not started [default: 256MiB]
     #[arg(long, env = "HASHFOLD_PREFETCH_BUDGET", value_name = "SIZE")]
     prefetch_budget: Option<ByteSize>,
+    /// When an execution is retried with four times as long; it never fails a step [default: 3600]
+    #[arg(long, env = "HASHFOLD_EXECUTION_TIMEOUT", value_name = "SECONDS")]
+    execution_timeout: Option<f64>,
+    /// The CPU time to compile a module, and as much again for each 4 MiB of it [default: 60]
+    #[arg(long, env = "HASHFOLD_COMPILATION_TIME", value_name = "SECONDS")]
+    compilation_time: Option<f64>,
+    /// The memory to compile a module, and as much again for each 32 MiB of it [default: 2GiB]
+    #[arg(long, env = "HASHFOLD_COMPILATION_MEMORY", value_name = "SIZE")]
+    compilation_memory: Option<ByteSize>,
     /// The share of executions repeated on another node, from 0 to 1 [default: 0.01]
     #[arg(long, env = "HASHFOLD_CHECK_RATE", value_name = "SHARE")]
     check_rate: Option<f64>,
@@ -118,7 +129,9 @@ pub struct Configuration {
     /// `None` keeps the default of `NodeOptions`, here and below.
     pub disk_cache_bytes: Option<u64>,
     pub prefetch_budget_bytes: Option<u64>,
+    pub execution_timeout: Option<Duration>,
     pub check_rate: Option<f64>,
+    pub compilation_limits: CompilationLimits,
     pub places_randomly: bool,
     pub pulls_from_holders: bool,
     pub compiler: Compiler,
@@ -185,6 +198,12 @@ fn select_listen_address(host: &str) -> IpAddr {
     }
 }
 
+fn parse_seconds(name: &str, seconds: Option<f64>) -> Result<Option<Duration>> {
+    let Some(seconds) = seconds else { return Ok(None) };
+    ensure!((0.001..=1e9).contains(&seconds), "{name} is {seconds}, expected 0.001 to 1e9 seconds");
+    Ok(Some(Duration::from_secs_f64(seconds)))
+}
+
 impl NodeArguments {
     fn read_file(&self) -> Result<Self> {
         let Some(path) = &self.config else { return Ok(Self::default()) };
@@ -204,6 +223,17 @@ impl NodeArguments {
         if let Some(rate) = check_rate {
             ensure!((0.0..=1.0).contains(&rate), "check_rate is {rate}, expected 0 to 1");
         }
+
+        let execution_timeout =
+            parse_seconds("execution_timeout", self.execution_timeout.or(file.execution_timeout))?;
+        let compilation_time =
+            parse_seconds("compilation_time", self.compilation_time.or(file.compilation_time))?;
+        let defaults = CompilationLimits::default();
+        let compilation_limits = CompilationLimits {
+            cpu_ms: compilation_time.map_or(defaults.cpu_ms, |time| time.as_millis() as u64),
+            memory_bytes: (self.compilation_memory.or(file.compilation_memory))
+                .map_or(defaults.memory_bytes, |size| size.0),
+        };
 
         let seeds = parse_seeds(&self.seeds.or(file.seeds).unwrap_or_default())?;
         let own_seed = seeds.iter().find(|seed| seed.index == index);
@@ -236,7 +266,9 @@ impl NodeArguments {
             memory_cache_bytes: memory_cache.map_or(get_memory_bytes() / 8, |size| size.0),
             disk_cache_bytes: self.disk_cache.or(file.disk_cache).map(|size| size.0),
             prefetch_budget_bytes: self.prefetch_budget.or(file.prefetch_budget).map(|size| size.0),
+            execution_timeout,
             check_rate,
+            compilation_limits,
             places_randomly: self.random_placement.or(file.random_placement).unwrap_or(false),
             pulls_from_holders: self.pull_from_holders.or(file.pull_from_holders).unwrap_or(false),
             compiler: self.compiler.or(file.compiler).unwrap_or_default(),
@@ -276,6 +308,7 @@ mod tests {
             ("index = 0\nseeds = ['a', '0=b']", "two seeds have index 0"),
             ("index = 0\nseeds = ['https://a:1']", "invalid seed \"https://a:1\""),
             ("index = 0\nseeds = ['a:7401']", "expected two different nonzero ports"),
+            ("index = 0\nexecution_timeout = 0", "execution_timeout is 0"),
             ("slot = 1", "unknown field `slot`"),
         ];
         for (text, expected) in cases {

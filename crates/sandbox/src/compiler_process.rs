@@ -1,0 +1,185 @@
+//! Compiles each module in a child process, under limits of CPU time and memory.
+//!
+//! A module of a few kilobytes can cost the compiler gigabytes, and a thread cannot be stopped.
+//! The child reads a request from standard input, watches its own usage, and writes the result to
+//! standard output. It counts CPU time, so a paused or busy machine does not exceed the limit.
+
+use crate::compiler::{Compilation, Rejection, compile_module};
+use crate::runtime::{Runtime, RuntimeKind};
+use crate::{Backend, NanCanonicalization, SandboxOptions};
+use bytes::Bytes;
+use hashfold_model::{Limit, wire};
+use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read, Write};
+use std::os::unix::process::parent_id;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+/// With the memory limit, this bounds the memory of all compilations of a node.
+const MAX_PROCESS_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Each limit grows by its base value for this many bytes of the module. CPython with NumPy then
+/// takes a seventh of the default time and a third of the default memory.
+const MODULE_BYTES_PER_TIME_LIMIT: f64 = (4 << 20) as f64;
+const MODULE_BYTES_PER_MEMORY_LIMIT: f64 = (32 << 20) as f64;
+
+/// The limits for a small module.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CompilationLimits {
+    pub cpu_ms: u64,
+    pub memory_bytes: u64,
+}
+
+impl Default for CompilationLimits {
+    fn default() -> Self {
+        Self { cpu_ms: 60_000, memory_bytes: 2 << 30 }
+    }
+}
+
+impl CompilationLimits {
+    fn scale_to_module(self, module_bytes: usize) -> Self {
+        let scale =
+            |base: u64, unit: f64| (base as f64 * (1.0 + module_bytes as f64 / unit)) as u64;
+        Self {
+            cpu_ms: scale(self.cpu_ms, MODULE_BYTES_PER_TIME_LIMIT),
+            memory_bytes: scale(self.memory_bytes, MODULE_BYTES_PER_MEMORY_LIMIT),
+        }
+    }
+
+    /// The limit that this process has exceeded, if any.
+    fn find_violation(self) -> Option<Limit> {
+        // SAFETY: all zeros are a valid `rusage`, and `getrusage` writes only to it.
+        let usage = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+            usage
+        };
+        let convert = |time: libc::timeval| time.tv_sec as u64 * 1000 + time.tv_usec as u64 / 1000;
+        if convert(usage.ru_utime) + convert(usage.ru_stime) > self.cpu_ms {
+            return Some(Limit::CompilationMilliseconds(self.cpu_ms));
+        }
+        // On Linux, `ru_maxrss` includes the parent's peak. On macOS it is in bytes.
+        let peak_bytes =
+            if cfg!(target_os = "linux") { read_peak_bytes()? } else { usage.ru_maxrss as u64 };
+        (peak_bytes > self.memory_bytes).then_some(Limit::CompilationBytes(self.memory_bytes))
+    }
+}
+
+fn read_peak_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(1024 * value.split_whitespace().next()?.parse::<u64>().ok()?)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    runtime_kind: RuntimeKind,
+    backend: Backend,
+    nan_canonicalization: NanCanonicalization,
+    thread_count: usize,
+    limits: CompilationLimits,
+    parent_id: u32,
+    wasm: Bytes,
+}
+
+pub struct CompilerProcess {
+    create_command: fn() -> io::Result<Command>,
+    limits: CompilationLimits,
+    process_count: Mutex<usize>,
+    process_exited: Condvar,
+}
+
+impl CompilerProcess {
+    /// # Safety
+    /// The command must call [`serve_compilation`] of this build. Its output runs as native code.
+    pub unsafe fn new(
+        create_command: fn() -> io::Result<Command>,
+        limits: CompilationLimits,
+    ) -> Self {
+        Self {
+            create_command,
+            limits,
+            process_count: Mutex::new(0),
+            process_exited: Condvar::new(),
+        }
+    }
+
+    pub(crate) fn compile_module(
+        &self,
+        wasm: Bytes,
+        runtime_kind: RuntimeKind,
+        options: &SandboxOptions,
+    ) -> Compilation {
+        let request = Request {
+            runtime_kind,
+            backend: options.backend,
+            nan_canonicalization: options.nan_canonicalization,
+            thread_count: options.compiler_thread_count,
+            limits: self.limits.scale_to_module(wasm.len()),
+            parent_id: std::process::id(),
+            wasm,
+        };
+        let mut count = self.process_count.lock();
+        self.process_exited.wait_while(&mut count, |count| *count >= MAX_PROCESS_COUNT);
+        *count += 1;
+        drop(count);
+        let result = self.run_process(request);
+        *self.process_count.lock() -= 1;
+        self.process_exited.notify_one();
+        result.map_err(|error| format!("the compiler process failed: {error}"))?
+    }
+
+    fn run_process(&self, request: Request) -> io::Result<Compilation> {
+        let mut child =
+            (self.create_command)()?.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        // The child writes nothing before the end of its input.
+        let written = child.stdin.take().expect("it is piped").write_all(&wire::encode(&request));
+        drop(request);
+        let output = child.wait_with_output()?;
+        if !output.status.success() {
+            return Err(io::Error::other(output.status.to_string()));
+        }
+        written?;
+        wire::decode(&output.stdout).map_err(io::Error::other)
+    }
+}
+
+/// The child's main function. The process must exit when it returns, which ends the compiler.
+pub fn serve_compilation() -> io::Result<()> {
+    // If the machine runs out of memory first, Linux should kill this process and not the node.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    let request: Request = {
+        let mut input = Vec::new();
+        io::stdin().read_to_end(&mut input)?;
+        wire::decode(&input).map_err(io::Error::other)?
+    };
+    let Request { runtime_kind, backend, nan_canonicalization, limits, wasm, .. } = request;
+    let options = SandboxOptions {
+        instance_count: 1,
+        compiler_thread_count: request.thread_count,
+        backend,
+        nan_canonicalization,
+        ..SandboxOptions::default()
+    };
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().stack_size(crate::EXECUTION_STACK_BYTES).spawn(move || {
+        let runtime = Runtime::new(runtime_kind, &options).map_err(|error| format!("{error:#}"));
+        sender.send(runtime.and_then(|runtime| compile_module(wasm, &runtime, &options)))
+    })?;
+    let compilation: Compilation = loop {
+        match (receiver.recv_timeout(POLL_INTERVAL), limits.find_violation()) {
+            // Validity is an outcome, so it does not depend on the limits once it is known.
+            (Ok(Ok(Err(rejection))), _) => break Ok(Err(rejection)),
+            (_, Some(limit)) => break Ok(Err(Rejection::Exceeded(limit))),
+            (Ok(compilation), _) => break compilation,
+            (Err(RecvTimeoutError::Disconnected), _) => break Err("the compiler panicked".into()),
+            _ if parent_id() != request.parent_id => return Ok(()),
+            _ => {}
+        }
+    };
+    let mut output = io::stdout().lock();
+    output.write_all(&wire::encode(&compilation))?;
+    output.flush()
+}
