@@ -31,7 +31,7 @@ pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
-pub use object::{Handle, Kind, Location, Object};
+pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};
 pub use outcome::{FUEL_PER_CREDIT, Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, Origin, StepRecord};
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};

@@ -4,6 +4,9 @@ use crate::{EncodingError, Hash, NodeList, Thunk, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// A blob larger than this has its own file, and is verified and transferred by chunk.
+pub const CHUNK_BYTES: u64 = 1 << 20;
+
 const TREE_DOMAIN: &[u8; 32] = b"hashfold/tree/1.................";
 const THUNK_DOMAIN: &[u8; 32] = b"hashfold/thunk/1................";
 

@@ -3,11 +3,11 @@
 //! Costs are in bytes of input that a slot could process in the same time. Load is balanced within
 //! each level of the graph, because steps of different levels may not be able to run together.
 
+use crate::inputs::{InputRead, STEP_OVERHEAD_COST, iterate_reads};
 use crate::{Topology, ValueId};
 use hashfold_model::{Graph, Location, Map, NodeIndex, NodeList, Operation, Selector, StepIndex};
 use smallvec::SmallVec;
 
-pub(crate) const STEP_OVERHEAD_COST: u64 = 256 << 10;
 /// Moving a byte between nodes costs this many times as much as processing it.
 const TRANSFER_COST_FACTOR: u64 = 8;
 /// The least weight of an input: the latency of a message.
@@ -16,6 +16,8 @@ const MINIMUM_WEIGHT: u64 = 16 << 10;
 const LEVEL_COUNT: usize = 32;
 /// A node keeps receiving consecutive steps until it leads by this fraction of its share.
 const STICKINESS_DIVISOR: u64 = 24;
+/// The consumers of a smaller input are not worth keeping on one node.
+const MIN_REREAD_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PlacementPolicy {
@@ -115,7 +117,7 @@ impl<S: PlanningState> Planner<'_, S> {
             level.previous = worker;
             let node = self.workers[worker].node;
             estimates[*step as usize].node = Some(node);
-
+            affinities.record_reader(worker);
             choices.push(Choice {
                 node,
                 anchor: anchor.map(|(value, _)| value),
@@ -139,23 +141,14 @@ impl<S: PlanningState> Planner<'_, S> {
         step: StepIndex,
         estimates: &'b [Estimate],
     ) -> impl Iterator<Item = (ValueId, u64)> + 'b {
-        let operation = self.graph.get_operation(step);
-        self.graph.get_edges(step).iter().filter_map(move |edge| {
-            let value = ValueId::from_edge(*edge)?;
-            let size = match (self.state.find_location(value), value) {
-                (Some(location), _) => location.handle.size,
-                (None, ValueId::Step(input)) => estimates[input as usize].output_bytes,
-                (None, ValueId::Object(_)) => 0,
-            };
-            let consumer_count = u64::from(self.topology.count_consumers(value));
-            let weight = match operation.get_selector() {
-                Some(Selector::Range { length, .. }) => size.min(length),
-                Some(Selector::Path(_)) => (size / consumer_count).max(STEP_OVERHEAD_COST),
-                _ if !edge.is_readable() => 0,
-                _ if self.topology.is_shared(value) => return Some((value, size / consumer_count)),
-                _ => size,
-            };
-            Some((value, weight.clamp(MINIMUM_WEIGHT, 1 << 40)))
+        let estimate_size = move |value| match (self.state.find_location(value), value) {
+            (Some(location), _) => location.handle.size,
+            (None, ValueId::Step(input)) => estimates[input as usize].output_bytes,
+            (None, ValueId::Object(_)) => 0,
+        };
+        iterate_reads(self.graph, self.topology, step, estimate_size).map(|read| {
+            let InputRead { value, moved_bytes, is_shared } = read;
+            (value, moved_bytes.clamp(if is_shared { 0 } else { MINIMUM_WEIGHT }, 1 << 40))
         })
     }
 
@@ -170,8 +163,10 @@ impl<S: PlanningState> Planner<'_, S> {
             }
         }
         let level = (level + 1).min(LEVEL_COUNT as u8);
-        let (output_bytes, cost) = match self.graph.get_operation(step) {
-            Operation::Apply(_) => (largest / 4 * 3, STEP_OVERHEAD_COST + total),
+        let operation = self.graph.get_operation(step);
+        let (output_bytes, cost) = match (operation, operation.get_selector()) {
+            (Operation::Apply(_), _) => (largest / 4 * 3, STEP_OVERHEAD_COST + total),
+            (_, Some(Selector::Range { length, .. })) => (largest.min(length), MINIMUM_WEIGHT),
             _ => (largest, MINIMUM_WEIGHT),
         };
         (Estimate { output_bytes, level, node: None }, cost)
@@ -184,6 +179,7 @@ impl<S: PlanningState> Planner<'_, S> {
         affinities: &mut Affinities,
     ) -> Option<(ValueId, u64)> {
         affinities.clear();
+        let is_application = matches!(self.graph.get_operation(step), Operation::Apply(_));
         let mut anchor: Option<(ValueId, u64)> = None;
         for (value, weight) in self.iterate_weights(step, estimates) {
             if weight < MINIMUM_WEIGHT {
@@ -202,6 +198,18 @@ impl<S: PlanningState> Planner<'_, S> {
             };
             for worker in holders.iter().filter_map(|node| self.find_worker(*node)) {
                 affinities.add_bytes(worker, weight);
+            }
+            if is_application
+                && weight >= MIN_REREAD_BYTES
+                && (self.topology.count_consumers(value) > 1 && !self.topology.is_shared(value))
+            {
+                // An earlier reader has the bytes in memory, and its result often meets this one's.
+                if let Some(reader) = affinities.readers.get(&value).copied() {
+                    let is_holder = holders.contains(&self.workers[reader].node);
+                    let divisor = if is_holder { TRANSFER_COST_FACTOR } else { 1 };
+                    affinities.add_bytes(reader, weight / divisor);
+                }
+                affinities.reread_values.push(value);
             }
             if anchor.is_none_or(|(_, heaviest)| weight > heaviest) {
                 anchor = Some((value, weight));
@@ -259,6 +267,10 @@ struct Affinities {
     entries: SmallVec<[(usize, u64); 16]>,
     /// Positions in `entries`, used only by steps whose inputs are on many workers.
     positions: Map<usize, usize>,
+    /// The step's large inputs that a few other steps read too.
+    reread_values: Vec<ValueId>,
+    /// The worker that reads each such input of the earlier steps. It outlives `clear`.
+    readers: Map<ValueId, usize>,
 }
 
 impl Affinities {
@@ -269,6 +281,10 @@ impl Affinities {
         if !self.positions.is_empty() {
             self.positions.clear();
         }
+    }
+
+    fn record_reader(&mut self, worker: usize) {
+        self.readers.extend(self.reread_values.drain(..).map(|value| (value, worker)));
     }
 
     fn find_position(&self, worker: usize) -> Option<usize> {

@@ -1,13 +1,15 @@
 //! Predicts how long a step takes on a node, from the steps of the run that have finished.
 
 use super::Progress;
-use crate::ValueId;
-use crate::planner::{PlanningState, STEP_OVERHEAD_COST};
+use crate::inputs::{STEP_OVERHEAD_COST, iterate_reads};
+use crate::planner::PlanningState;
 use crate::queue::identify_procedure;
-use hashfold_model::{Location, Map, NodeIndex, Selector, StepIndex};
+use hashfold_model::{Location, Map, NodeIndex, StepIndex};
 
 /// A node's speed counts as average until it has executed for about this long.
 const SPEED_PRIOR_US: f64 = 20_000.0;
+/// A cautious estimate of a link.
+pub(super) const LINK_BYTES_PER_US: f64 = 50.0;
 
 #[derive(Clone, Copy, Default)]
 struct Ratio {
@@ -53,15 +55,17 @@ impl Progress {
         &self,
         step: StepIndex,
     ) -> impl Iterator<Item = (&Location, u64)> {
-        let operation = self.graph.get_operation(step);
-        self.graph.get_edges(step).iter().filter_map(move |edge| {
-            let value = ValueId::from_edge(*edge)?;
-            match operation.get_selector() {
-                Some(Selector::Range { length, .. }) => Some((self.find_location(value)?, length)),
-                _ if !edge.is_readable() || self.topology.is_shared(value) => None,
-                _ => self.find_location(value).map(|location| (location, location.handle.size)),
-            }
-        })
+        let get_size = |value| self.find_location(value).map_or(0, |location| location.handle.size);
+        iterate_reads(&self.graph, &self.topology, step, get_size)
+            .filter(|read| !read.is_shared && read.moved_bytes > 0)
+            .filter_map(|read| Some((self.find_location(read.value)?, read.moved_bytes)))
+    }
+
+    /// The time to bring `node` those unshared inputs of `step` that it does not hold.
+    pub(super) fn predict_transfer_us(&self, step: StepIndex, node: NodeIndex) -> f64 {
+        let inputs = self.iterate_unshared_inputs(step);
+        let remote = inputs.filter(|(location, _)| !location.holders.contains(&node));
+        remote.map(|(_, bytes)| bytes as f64).sum::<f64>() / LINK_BYTES_PER_US
     }
 
     fn describe_work(&self, step: StepIndex) -> (u64, f64) {

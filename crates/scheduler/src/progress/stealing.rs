@@ -1,17 +1,15 @@
 //! Moves queued steps from busy workers to idle ones, and copies stragglers.
 
 use super::Progress;
+use super::costs::LINK_BYTES_PER_US;
 use crate::planner::PlanningState;
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{Location, NodeIndex, Selector, StepIndex};
+use hashfold_model::{Location, NodeIndex, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A move costs about two messages, so a smaller gain is left alone.
 const MINIMUM_GAIN_US: f64 = 4_000.0;
-/// A cautious estimate of a link. Sending also costs the holder CPU time, so a step that takes
-/// less than its transfer is not worth moving.
-const LINK_BYTES_PER_US: f64 = 50.0;
 const MINIMUM_STRAGGLER_US: f64 = 400_000.0;
 /// Busy workers of a larger cluster report less often.
 const REPORT_LAG_US_PER_NODE: f64 = 2_000.0;
@@ -111,10 +109,13 @@ impl Progress {
         }
 
         let first_step_us = backlog.steps.first().map_or(0.0, |(_, step_us)| *step_us);
+        // A worker that is still receiving the step's inputs is no slower than a thief would be.
+        let transfer_us =
+            backlog.steps.first().map_or(0.0, |(step, _)| self.predict_transfer_us(*step, node));
         backlog.is_straggler = self.context.depth == 0
             && status.suspended_count == 0
             && !self.costs.is_empty()
-            && stalled_us >= straggler_us.max(STRAGGLER_FACTOR * first_step_us);
+            && stalled_us >= straggler_us.max(STRAGGLER_FACTOR * (first_step_us + transfer_us));
         let total_us: f64 = backlog.steps.iter().map(|(_, step_us)| step_us).sum();
         let elapsed_us = stalled_us.min(first_step_us * backlog.slowdown);
         let parallelism = backlog.slot_count.min(backlog.steps.len().max(1) as f64);
@@ -213,16 +214,9 @@ impl Progress {
             if finish_us >= limit_us || self.is_excluded(step, node) {
                 return None;
             }
-            let remote =
-                self.iterate_unshared_inputs(step).filter(|(p, _)| !p.holders.contains(&node));
-            let transfer_us =
-                remote.map(|(_, bytes)| bytes as f64).sum::<f64>() / LINK_BYTES_PER_US;
-            // A holder sends the whole chunks around a range, which costs it more than selecting.
-            let selector = self.graph.get_operation(step).get_selector();
-            let max_transfer_us = match selector {
-                Some(Selector::Range { .. }) => 0.0,
-                _ => (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0),
-            };
+            // Sending costs the holder CPU time, so a step must take longer than its transfer.
+            let transfer_us = self.predict_transfer_us(step, node);
+            let max_transfer_us = (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0);
             let is_worthwhile = victim.is_straggler || transfer_us <= max_transfer_us;
             (is_worthwhile && finish_us + transfer_us < limit_us).then_some((node, transfer_us))
         };

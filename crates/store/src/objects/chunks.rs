@@ -11,8 +11,7 @@ use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind};
 use std::ops::Range;
 
-/// A blob larger than this has its own file, and is verified and transferred by chunk.
-pub const CHUNK_BYTES: u64 = 1 << 20;
+pub use hashfold_model::CHUNK_BYTES;
 
 pub(super) fn count_chunks(size: u64) -> u64 {
     size.div_ceil(CHUNK_BYTES).max(1)
