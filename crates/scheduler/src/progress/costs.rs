@@ -5,11 +5,15 @@ use crate::inputs::{STEP_OVERHEAD_COST, iterate_reads};
 use crate::planner::PlanningState;
 use crate::queue::identify_procedure;
 use hashfold_model::{Location, Map, NodeIndex, StepIndex};
+use std::{collections::BTreeMap, time::Duration};
 
 /// A node's speed counts as average until it has executed for about this long.
 const SPEED_PRIOR_US: f64 = 20_000.0;
 /// A cautious estimate of a link.
 pub(super) const LINK_BYTES_PER_US: f64 = 50.0;
+/// A step is slow if it takes this many times its prediction, and at least `MIN_SLOW_STEP_US`.
+const SLOW_STEP_FACTOR: f64 = 4.0;
+const MIN_SLOW_STEP_US: f64 = 100_000.0;
 
 #[derive(Clone, Copy, Default)]
 struct Ratio {
@@ -31,6 +35,8 @@ pub(super) struct CostModel {
     all_procedures: Ratio,
     /// Measured over predicted time, by node.
     slowdowns: Map<NodeIndex, Ratio>,
+    /// The nodes whose latest steps were slow, each with the count and total time of those steps.
+    pub slow_sequences: BTreeMap<NodeIndex, (u32, Duration)>,
 }
 
 impl CostModel {
@@ -90,5 +96,13 @@ impl Progress {
         costs.all_procedures.add_sample(duration_us, bytes);
         let predicted_us = costs.predict_us(procedure, bytes);
         costs.slowdowns.entry(node).or_default().add_sample(duration_us, predicted_us);
+        // A step that is short even when it is slow says nothing about its node.
+        let slow_us = SLOW_STEP_FACTOR * predicted_us;
+        if duration_us >= slow_us.max(MIN_SLOW_STEP_US) {
+            let (count, total) = costs.slow_sequences.entry(node).or_default();
+            (*count, *total) = (*count + 1, *total + Duration::from_micros(duration_us as u64));
+        } else if slow_us >= MIN_SLOW_STEP_US {
+            costs.slow_sequences.remove(&node);
+        }
     }
 }

@@ -21,6 +21,12 @@ const LARGE_SHARED_INPUT_BYTES: u64 = 16 << 20;
 pub(super) const MAX_MOVE_COUNT: u8 = 6;
 /// Rebalancing visits every assigned step, and may take about a tenth of the coordinator's time.
 const INTERVAL_PER_STEP: Duration = Duration::from_nanos(500);
+/// Fewer consecutive slow steps may just have had harder inputs.
+const DRAINING_STEP_COUNT: u32 = 3;
+/// A drained worker gets no steps for this many times the duration of its slow steps.
+const DRAINING_FACTOR: u32 = 16;
+/// At most one in this many workers is drained, in case the steps are slow and not the workers.
+const DRAINED_SHARE_DIVISOR: usize = 8;
 
 /// A worker's ready steps, and the time that they will take.
 struct Backlog {
@@ -45,6 +51,7 @@ impl Backlog {
 impl Progress {
     /// Corrects the plan with what the workers have measured.
     pub fn rebalance(&mut self) {
+        self.drain_slow_workers();
         let capacities = self.list_usable_workers();
         let count_ready = |node| self.workers.get(&node).map_or(0, |worker| worker.ready_count);
         // A worker with a few more steps than slots is about to be idle, since reports lag.
@@ -70,6 +77,27 @@ impl Progress {
         if !idle_nodes.is_empty() {
             for victim in &victims {
                 self.steal_steps(*victim, &mut backlogs, &mut idle_nodes);
+            }
+        }
+    }
+
+    /// Plans all steps of a slow worker again. Stealing would take each only once it is ready and
+    /// late, and meanwhile others would wait for the results and shared inputs that the worker holds.
+    fn drain_slow_workers(&mut self) {
+        let sequences = &mut self.costs.slow_sequences;
+        let slow: Vec<_> =
+            sequences.extract_if(.., |_, (count, _)| *count >= DRAINING_STEP_COUNT).collect();
+        for (node, (_, duration)) in slow {
+            let unusable_count = self.capacities.len() - self.list_usable_workers().len();
+            if unusable_count >= self.capacities.len() / DRAINED_SHARE_DIVISOR {
+                return;
+            }
+            self.quarantine.insert(node, self.now + duration * DRAINING_FACTOR);
+            for step in std::mem::take(&mut self.get_worker(node).steps) {
+                if self.steps[step as usize].worker == Some(node) {
+                    self.unassign_step(step, None);
+                    self.needs_replanning = true;
+                }
             }
         }
     }

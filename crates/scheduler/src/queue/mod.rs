@@ -136,8 +136,8 @@ struct ValueSlot {
     locality: Locality,
     is_shared: bool,
     is_module: bool,
-    /// Whether an assigned step reads the bytes.
-    is_read: bool,
+    /// The edges that read the bytes, of the assigned steps that were not revoked.
+    reader_count: u32,
     /// Bytes charged to the budget until a consumer starts.
     reserved_bytes: u64,
     /// The reservation was made before any consumer had all its arguments.

@@ -152,8 +152,12 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     }
 
     pub fn revoke_step(&mut self, step: StepIndex) {
-        if !self.has_started(step) {
-            self.remove_step(step);
+        if self.has_started(step) {
+            return;
+        }
+        let Some(queued) = self.remove_step(step) else { return };
+        for id in queued.iterate_readable_inputs() {
+            self.run.values.entry(id).and_modify(|slot| slot.reader_count -= 1);
         }
     }
 
@@ -163,7 +167,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             (started.consumers, started.pushes_bytes) = (queued.consumers, queued.pushes_bytes);
             return;
         }
-        self.remove_step(step);
+        self.revoke_step(step);
         // A value from an earlier assignment is lost or wrong, unless this one only checks it.
         if !matches!(queued.mode, crate::ExecutionMode::Check { .. })
             && let Some(slot) = self.run.values.get_mut(&ValueId::Step(step))
@@ -211,7 +215,7 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
             slot.locality = if is_ready { Locality::Local } else { Locality::Remote };
         }
         slot.location = Some(location);
-        if slot.is_read {
+        if slot.reader_count > 0 {
             self.prefetch_early(id);
         }
         self.wake_waiters(id);

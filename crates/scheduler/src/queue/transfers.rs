@@ -57,8 +57,8 @@ impl<R: Clone, C> RunEditor<'_, R, C> {
     pub fn register_reader(&mut self, id: ValueId, is_module: bool) {
         let slot = self.run.values.entry(id).or_default();
         let is_new_module = is_module && !slot.is_module;
-        let is_new = is_new_module || !slot.is_read;
-        slot.is_read = true;
+        let is_new = is_new_module || slot.reader_count == 0;
+        slot.reader_count += 1;
         slot.is_module |= is_module;
         let Some(location) = &slot.location else { return };
         if is_new_module && slot.locality != Locality::Fetching {
