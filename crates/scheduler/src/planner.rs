@@ -16,8 +16,12 @@ const MINIMUM_WEIGHT: u64 = 16 << 10;
 const LEVEL_COUNT: usize = 32;
 /// A node keeps receiving consecutive steps until it leads by this fraction of its share.
 const STICKINESS_DIVISOR: u64 = 24;
-/// The consumers of a smaller input are not worth keeping on one node.
-const MIN_REREAD_BYTES: u64 = 4 << 20;
+/// An upload keeps only a few inputs of this size on the same holders.
+const LARGE_INPUT_BYTES: u64 = 4 << 20;
+/// Neighbouring steps tend to share an input or a consumer, so they should use few nodes. A node
+/// that received one of this many large steps is preferred, up to a lead of a fraction of its share.
+const RECENT_STEP_COUNT: u32 = 12;
+const RECENCY_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PlacementPolicy {
@@ -56,6 +60,9 @@ struct Level {
     /// Indexed like `Planner::workers`.
     loads: Vec<u64>,
     previous: usize,
+    large_step_count: u32,
+    /// Each worker counts as recent while `large_step_count` is below its entry.
+    recency_limits: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +107,8 @@ impl<S: PlanningState> Planner<'_, S> {
                 cost_per_slot: cost / slot_count,
                 loads: vec![0; self.workers.len()],
                 previous: first,
+                large_step_count: 0,
+                recency_limits: vec![0; self.workers.len()],
             })
             .collect();
 
@@ -115,6 +124,10 @@ impl<S: PlanningState> Planner<'_, S> {
             let worker = self.choose_worker(*step, level, &affinities, &mut cursor);
             level.loads[worker] = level.loads[worker].saturating_add(cost);
             level.previous = worker;
+            if cost >= LARGE_INPUT_BYTES {
+                level.large_step_count += 1;
+                level.recency_limits[worker] = level.large_step_count + RECENT_STEP_COUNT;
+            }
             let node = self.workers[worker].node;
             estimates[*step as usize].node = Some(node);
             affinities.record_reader(worker);
@@ -200,7 +213,7 @@ impl<S: PlanningState> Planner<'_, S> {
                 affinities.add_bytes(worker, weight);
             }
             if is_application
-                && weight >= MIN_REREAD_BYTES
+                && weight >= LARGE_INPUT_BYTES
                 && (self.topology.count_consumers(value) > 1 && !self.topology.is_shared(value))
             {
                 // An earlier reader has the bytes in memory, and its result often meets this one's.
@@ -244,7 +257,9 @@ impl<S: PlanningState> Planner<'_, S> {
             let slot_count = u64::from(self.workers[worker].slot_count);
             let (load, share) = (level.loads[worker], level.cost_per_slot * slot_count);
             let excess = load.saturating_sub(share + share / 16);
-            let bonus = if worker == level.previous { share / STICKINESS_DIVISOR + 1 } else { 0 };
+            let is_recent = level.large_step_count < level.recency_limits[worker];
+            let bonus = u64::from(worker == level.previous) * (share / STICKINESS_DIVISOR + 1)
+                + u64::from(is_recent) * (share / RECENCY_DIVISOR);
             let transfer_cost = (most_local_bytes - local_bytes) * TRANSFER_COST_FACTOR;
             (transfer_cost + excess, (load / slot_count) as i64 - bonus.div_ceil(slot_count) as i64)
         };

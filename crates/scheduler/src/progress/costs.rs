@@ -11,6 +11,8 @@ use std::{collections::BTreeMap, time::Duration};
 const SPEED_PRIOR_US: f64 = 20_000.0;
 /// A cautious estimate of a link.
 pub(super) const LINK_BYTES_PER_US: f64 = 50.0;
+/// Equal machines differ in speed by up to this factor.
+pub(super) const NORMAL_SLOWDOWN: f64 = 2.0;
 /// A step is slow if it takes this many times its prediction, and at least `MIN_SLOW_STEP_US`.
 const SLOW_STEP_FACTOR: f64 = 4.0;
 const MIN_SLOW_STEP_US: f64 = 100_000.0;
@@ -35,7 +37,7 @@ pub(super) struct CostModel {
     all_procedures: Ratio,
     /// Measured over predicted time, by node.
     slowdowns: Map<NodeIndex, Ratio>,
-    /// The nodes whose latest steps were slow, each with the count and total time of those steps.
+    /// The count and total time of a node's slow steps since its last step of normal speed.
     pub slow_sequences: BTreeMap<NodeIndex, (u32, Duration)>,
 }
 
@@ -101,7 +103,7 @@ impl Progress {
         if duration_us >= slow_us.max(MIN_SLOW_STEP_US) {
             let (count, total) = costs.slow_sequences.entry(node).or_default();
             (*count, *total) = (*count + 1, *total + Duration::from_micros(duration_us as u64));
-        } else if slow_us >= MIN_SLOW_STEP_US {
+        } else if slow_us >= MIN_SLOW_STEP_US && duration_us < NORMAL_SLOWDOWN * predicted_us {
             costs.slow_sequences.remove(&node);
         }
     }

@@ -10,6 +10,8 @@ mod outcomes;
 mod replanning;
 mod shipping;
 mod stealing;
+#[cfg(test)]
+mod tests;
 
 use crate::WorkerStatus;
 use crate::planner::PlanningState;

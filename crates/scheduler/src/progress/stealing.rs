@@ -1,7 +1,7 @@
 //! Moves queued steps from busy workers to idle ones, and copies stragglers.
 
 use super::Progress;
-use super::costs::LINK_BYTES_PER_US;
+use super::costs::{LINK_BYTES_PER_US, NORMAL_SLOWDOWN};
 use crate::planner::PlanningState;
 use crate::{ValueId, WorkerCapacity};
 use hashfold_model::{Location, NodeIndex, StepIndex};
@@ -24,7 +24,7 @@ const INTERVAL_PER_STEP: Duration = Duration::from_nanos(500);
 /// Fewer consecutive slow steps may just have had harder inputs.
 const DRAINING_STEP_COUNT: u32 = 3;
 /// A drained worker gets no steps for this many times the duration of its slow steps.
-const DRAINING_FACTOR: u32 = 16;
+const DRAINING_FACTOR: u32 = 4;
 /// At most one in this many workers is drained, in case the steps are slow and not the workers.
 const DRAINED_SHARE_DIVISOR: usize = 8;
 
@@ -89,8 +89,13 @@ impl Progress {
             sequences.extract_if(.., |_, (count, _)| *count >= DRAINING_STEP_COUNT).collect();
         for (node, (_, duration)) in slow {
             let unusable_count = self.capacities.len() - self.list_usable_workers().len();
-            if unusable_count >= self.capacities.len() / DRAINED_SHARE_DIVISOR {
-                return;
+            // A copy of a suspended step would evaluate its awaited thunks a second time.
+            let status = self.get_worker(node).status.unwrap_or_default();
+            if unusable_count >= self.capacities.len() / DRAINED_SHARE_DIVISOR
+                || self.context.depth > 0
+                || status.suspended_count > 0
+            {
+                continue;
             }
             self.quarantine.insert(node, self.now + duration * DRAINING_FACTOR);
             for step in std::mem::take(&mut self.get_worker(node).steps) {
@@ -130,6 +135,8 @@ impl Progress {
             worker.steps.iter().filter(|s| self.steps[**s as usize].unknown_input_count == 0);
         backlog.steps = ready.map(predict).collect();
         backlog.steps.sort_by_key(|(step, _)| self.get_priority_rank(*step));
+        // A step that left and came back is listed twice.
+        backlog.steps.dedup_by_key(|(step, _)| *step);
         if status.suspended_count > 0 {
             let waiting_count = backlog.steps.len().saturating_sub(status.queued_count as usize);
             backlog.steps.drain(..waiting_count);
@@ -137,9 +144,10 @@ impl Progress {
         }
 
         let first_step_us = backlog.steps.first().map_or(0.0, |(_, step_us)| *step_us);
-        // A worker that is still receiving the step's inputs is no slower than a thief would be.
+        // A thief would take as long to receive the step's inputs, unless this worker is slow.
+        let receiving_step = backlog.steps.first().filter(|_| backlog.slowdown <= NORMAL_SLOWDOWN);
         let transfer_us =
-            backlog.steps.first().map_or(0.0, |(step, _)| self.predict_transfer_us(*step, node));
+            receiving_step.map_or(0.0, |(step, _)| self.predict_transfer_us(*step, node));
         backlog.is_straggler = self.context.depth == 0
             && status.suspended_count == 0
             && !self.costs.is_empty()
