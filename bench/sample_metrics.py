@@ -34,7 +34,9 @@ def read_sample(endpoint: str, context: ssl.SSLContext) -> Sample | None:
     headers = {"Authorization": f"Bearer {os.environ['HASHFOLD_TOKEN']}"}
     request = urllib.request.Request(f"{endpoint}/metrics", headers=headers)
     try:
-        with urllib.request.urlopen(request, None, REQUEST_TIMEOUT_SECONDS, context=context) as reply:
+        with urllib.request.urlopen(
+            request, None, REQUEST_TIMEOUT_SECONDS, context=context
+        ) as reply:
             lines = reply.read().decode().splitlines()
     except OSError:
         return None
@@ -81,7 +83,9 @@ def main() -> int:
         finally:
             is_finished.set()
         for endpoint, samples in zip(endpoints, series, strict=True):
-            print(json.dumps({"endpoint": endpoint, **(summarize_node(samples) if samples else {})}))
+            print(
+                json.dumps({"endpoint": endpoint, **(summarize_node(samples) if samples else {})})
+            )
     return status
 
 
