@@ -69,6 +69,7 @@ fn every_shape_matches_the_native_evaluation() {
         ("reduce --inputs 120 --input-size 200KiB", 1),
         ("broadcast --steps 20 --input-size 3MiB", 20),
         ("broadcast --steps 200 --input-size 20MiB", 200),
+        ("broadcast --steps 20 --input-size 3MiB --work 10", 20),
         ("all-to-all --splits 10 --merges 5", 15),
     ] {
         let records = cluster.run_bench(arguments);
@@ -89,11 +90,17 @@ fn the_audit_survives_a_restart_and_faults() {
 #[test]
 fn the_driver_runs_what_shards_uploaded() {
     let cluster = ExistingCluster::start();
-    let workload = format!("{SMALL_AUDIT} --manifests {}/manifests", cluster.0.path().display());
+    let workload = format!(
+        "{SMALL_AUDIT} --max-size-factor 2 --manifests {}/manifests",
+        cluster.0.path().display()
+    );
     for index in [2, 1, 0] {
         assert!(cluster.run_bench(&format!("{workload} --shard {index}/3")).is_empty());
     }
     let records = cluster.run_bench(&format!("{workload} --repeats 2"));
     assert_eq!(get_count(&records, "new salt", "execution_count"), 999);
     assert_eq!(get_count(&records, "next night", "checked_output_count"), 11);
+    cluster.run_bench(&format!("{workload} --salt other --cold-only"));
+    let records = cluster.run_bench(&format!("{workload} --salt other --next-night-only"));
+    assert_eq!(get_count(&records, "next night", "execution_count"), 31);
 }

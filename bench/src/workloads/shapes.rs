@@ -88,7 +88,7 @@ pub struct BroadcastParameters {
     #[arg(long, default_value = "256MiB")]
     input_size: ByteSize,
     /// Makes each step regrid 4 KiB with its own range of the input, in this many passes. A million
-    /// take about 100 ms. Without it, the input's holders finish before other nodes have a copy.
+    /// take about 0.4 s. Without it, the input's holders finish before other nodes have a copy.
     #[arg(long)]
     work: Option<u32>,
 }
