@@ -16,6 +16,7 @@ pub struct Topology {
     consumer_starts: Vec<u32>,
     consumers: Vec<StepIndex>,
     object_consumer_counts: Vec<u32>,
+    leads_to_shared_value: Vec<bool>,
 }
 
 impl Topology {
@@ -34,13 +35,27 @@ impl Topology {
             consumer_starts[index] += consumer_starts[index - 1];
         }
         let mut consumers = vec![0; consumer_starts[graph.step_count()] as usize];
+        let has_many_consumers = |step: usize| {
+            let start = step.checked_sub(1).map_or(0, |previous| consumer_starts[previous]);
+            consumer_starts[step] - start >= SHARED_CONSUMER_COUNT
+        };
+        let mut leads_to_shared_value: Vec<bool> =
+            (0..graph.step_count()).map(has_many_consumers).collect();
         for step in order.iter().rev() {
             for input in graph.iterate_demands(*step) {
+                leads_to_shared_value[input as usize] |= leads_to_shared_value[*step as usize];
                 consumer_starts[input as usize] -= 1;
                 consumers[consumer_starts[input as usize] as usize] = *step;
             }
         }
-        Self { order, ranks, consumer_starts, consumers, object_consumer_counts }
+        Self {
+            order,
+            ranks,
+            consumer_starts,
+            consumers,
+            object_consumer_counts,
+            leads_to_shared_value,
+        }
     }
 
     pub fn order(&self) -> &[StepIndex] {
@@ -61,6 +76,11 @@ impl Topology {
             ValueId::Object(index) => self.object_consumer_counts[index as usize],
             ValueId::Step(step) => self.get_consumers(step).len() as u32,
         }
+    }
+
+    /// Whether the value of `step`, or of a step that depends on it, is shared.
+    pub fn leads_to_shared_value(&self, step: StepIndex) -> bool {
+        self.leads_to_shared_value[step as usize]
     }
 
     pub fn is_shared(&self, value: ValueId) -> bool {

@@ -155,6 +155,8 @@ pub struct Progress {
     workers_to_contact: BTreeSet<NodeIndex>,
     needs_replanning: bool,
     plan_count: u32,
+    /// How many ranks early the steps that lead to a shared value start.
+    rank_lead: u32,
     costs: costs::CostModel,
     next_rebalancing: Duration,
 
@@ -213,6 +215,7 @@ impl Progress {
             workers_to_contact: BTreeSet::new(),
             needs_replanning: true,
             plan_count: 0,
+            rank_lead: 0,
             costs: costs::CostModel::default(),
             next_rebalancing: Duration::ZERO,
             output_cursor: 0,

@@ -11,6 +11,8 @@ use std::time::Duration;
 const QUARANTINE: Duration = Duration::from_secs(2);
 /// A nested run may blame an input for the loss of an awaited value, so the blame has a limit.
 const MAX_EXPLAINED_MISS_COUNT: u8 = 4;
+/// Bounds the intermediates that exist earlier than depth-first order needs them.
+const RANK_LEAD_PER_SLOT: u32 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Demand {
@@ -187,6 +189,10 @@ impl Progress {
         self.needs_replanning = workers.is_empty() && !unassigned.is_empty();
         if workers.is_empty() || unassigned.is_empty() {
             return;
+        }
+        if self.plan_count == 0 {
+            let slot_count: u32 = workers.iter().map(|worker| worker.slot_count).sum();
+            self.rank_lead = slot_count.saturating_mul(RANK_LEAD_PER_SLOT);
         }
         let planner = Planner {
             graph: &self.graph,

@@ -134,7 +134,7 @@ impl Progress {
         let ready =
             worker.steps.iter().filter(|s| self.steps[**s as usize].unknown_input_count == 0);
         backlog.steps = ready.map(predict).collect();
-        backlog.steps.sort_by_key(|(step, _)| self.get_priority_rank(*step));
+        backlog.steps.sort_by_key(|(step, _)| (self.get_priority_rank(*step), *step));
         // A step that left and came back is listed twice.
         backlog.steps.dedup_by_key(|(step, _)| *step);
         if status.suspended_count > 0 {

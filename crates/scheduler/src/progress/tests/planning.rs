@@ -59,3 +59,14 @@ fn a_series_runs_on_few_holders_and_the_load_stays_even() {
         assert!(loads.iter().all(|load| (26..=32).contains(load)), "seed {seed}: {loads:?}");
     }
 }
+
+#[test]
+fn steps_that_lead_to_a_shared_value_start_early_by_a_bounded_number_of_ranks() {
+    let (progress, series) = plan_series(0);
+    let get_decoding_rank =
+        |index: usize, time: usize| progress.get_priority_rank(series[index][time].readers[0]);
+    let last_index = SERIES_COUNT - 1;
+    // A series has 49 steps, and only its first 8 snapshots lead to its mean.
+    assert!(get_decoding_rank(last_index, 0) < get_decoding_rank(last_index - 20, 8));
+    assert!(get_decoding_rank(last_index, 0) > get_decoding_rank(last_index - 22, 8));
+}
