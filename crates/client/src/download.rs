@@ -153,7 +153,7 @@ impl Client {
     async fn download_targets(&self, mut targets: Vec<Target>, directory: &Path) -> Result<()> {
         let mut staging = StagingDirectory::create(directory)?;
         for target in &mut targets {
-            target.path = staging.add_target(std::mem::take(&mut target.path));
+            target.path = staging.add_target(std::mem::take(&mut target.path))?;
         }
         let mut entry_count = 0;
         while !targets.is_empty() {

@@ -41,13 +41,18 @@ impl StagingDirectory {
     }
 
     /// Returns the path at which to write the contents of `target`.
-    pub fn add_target(&mut self, target: PathBuf) -> PathBuf {
+    pub fn add_target(&mut self, target: PathBuf) -> Result<PathBuf> {
+        let path = self.get_staged_path(self.targets.len());
+        if self.targets.len().is_multiple_of(SUBDIRECTORY_LENGTH) {
+            let parent = path.parent().expect("it is in a subdirectory");
+            fs::create_dir(parent).map_err(|error| ClientError::from_path(parent, error))?;
+        }
         self.targets.push(target);
-        self.get_staged_path(self.targets.len() - 1)
+        Ok(path)
     }
 
     fn get_staged_path(&self, index: usize) -> PathBuf {
-        self.directory.path().join(index.to_string())
+        self.directory.path().join(format!("{}/{index}", index / SUBDIRECTORY_LENGTH))
     }
 
     /// Moves nothing if any target conflicts with what exists.
@@ -68,6 +73,8 @@ impl StagingDirectory {
     }
 }
 
+/// Creating a file locks its directory, so concurrent batches need different ones.
+const SUBDIRECTORY_LENGTH: usize = 1024;
 const STAGING_PREFIX: &str = ".hashfold-download-";
 
 /// Appends the renames that turn `target` into a copy of `source`.
