@@ -4,6 +4,8 @@ mod common;
 
 use common::graph::GraphText;
 use common::{Cluster, get_text, wait_until};
+use serde_json::json;
+use std::path::PathBuf;
 use std::time::Duration;
 
 fn write_step(cluster: &Cluster, command: &str) {
@@ -55,4 +57,44 @@ fn a_compilation_beyond_a_limit_fails_its_step_and_is_not_memoized() {
     cluster.kill_all_nodes();
     cluster.restart();
     cluster.expect_success(&["run", "graph.jsonl"]);
+}
+
+#[test]
+fn an_unusable_module_fails_its_step_with_the_cause() {
+    let cluster = Cluster::start(1);
+    let cases: [(&[u8], &str); 3] = [
+        (b"\0asm\x0d\0\x01\0", "is a WebAssembly component"),
+        (b"\0asm\x01\0\0\0", "exports no function \"_start\""),
+        // A type section, and an import of the function `env.f`.
+        (b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x02\x09\x01\x03env\x01f\0\0", "\"f\" from \"env\""),
+    ];
+    for (module, expected) in cases {
+        cluster.workspace.write_file("module.wasm", module);
+        let mut graph = GraphText::new();
+        graph.add_line(json!({"name": "module", "file": "module.wasm"}));
+        graph.add_line(json!({"name": "step", "procedure": "module"}));
+        graph.write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.run_command(&["run", "graph.jsonl"]).expect_status(1);
+        let record = output.find_record("step");
+        assert!(get_text(&record, "error").contains(expected), "{record}");
+    }
+}
+
+#[test]
+#[ignore = "needs HASHFOLD_PYTHON_DIRECTORY, the output of procedures/cpython/build.sh"]
+fn python_with_numpy_compiles_within_the_default_limits() {
+    let directory = PathBuf::from(std::env::var_os("HASHFOLD_PYTHON_DIRECTORY").unwrap());
+    let cluster = Cluster::start_with(1, &["--slots", "8"], &[]);
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "python", "file": directory.join("python.wasm")}));
+    graph.add_line(json!({"name": "library", "file": directory.join("python315.zip")}));
+    graph.add_line(
+        json!({"name": "script", "text": "import numpy; print(numpy.arange(10).mean())"}),
+    );
+    graph.add_line(json!({"name": "step", "procedure": "python", "args": ["/in/0"]}));
+    graph.set_key("inputs", json!(["script"]));
+    graph.set_key("mounts", json!({"/usr/local/lib/python315.zip": "library"}));
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl"]);
+    assert_eq!(cluster.get_result(&output.find_record("step")), b"4.5\n");
 }

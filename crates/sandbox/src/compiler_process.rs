@@ -21,7 +21,7 @@ use std::time::Duration;
 const MAX_PROCESS_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Each limit grows by its base value for this many bytes of the module. CPython with NumPy then
-/// takes a seventh of the default time and a third of the default memory.
+/// takes a fifth of the default time and a third of the default memory.
 const MODULE_BYTES_PER_TIME_LIMIT: f64 = (4 << 20) as f64;
 const MODULE_BYTES_PER_MEMORY_LIMIT: f64 = (32 << 20) as f64;
 

@@ -71,7 +71,10 @@ impl Cluster {
         Self::start_nodes(engines, |_| {}).await
     }
 
-    async fn start_nodes(engines: Vec<Arc<dyn Engine>>, configure: fn(&mut NodeOptions)) -> Self {
+    pub async fn start_nodes(
+        engines: Vec<Arc<dyn Engine>>,
+        configure: fn(&mut NodeOptions),
+    ) -> Self {
         let node_count = engines.len() as u32;
         let disks = (0..node_count).map(|node| SimulatedDisk::new(node.into())).collect();
         let network = SimulatedNetwork::new(1);

@@ -10,4 +10,5 @@ mod large_cluster;
 mod limits;
 mod recording_engine;
 mod relocation;
+mod sampled_checks;
 mod static_graphs;

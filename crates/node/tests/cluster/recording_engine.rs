@@ -2,7 +2,7 @@
 
 use hashfold_model::{Abort, CodeCache, Engine, Execution, Handle, Hash, Host, Request};
 use hashfold_sandbox::{NanCanonicalization, Sandbox, SandboxOptions};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use tempfile::TempDir;
 
@@ -10,6 +10,7 @@ use tempfile::TempDir;
 pub struct RecordingEngine {
     sandbox: Sandbox,
     pub has_compiled: AtomicBool,
+    pub alternate_backend_count: AtomicUsize,
     /// The `args` of every execution, joined by spaces.
     pub commands: Mutex<Vec<String>>,
     _directory: TempDir,
@@ -21,9 +22,15 @@ impl RecordingEngine {
         let cache_directory = Some(directory.path().into());
         let options =
             SandboxOptions { cache_directory, nan_canonicalization, ..Default::default() };
-        let (sandbox, (has_compiled, commands)) =
+        let (sandbox, (has_compiled, alternate_backend_count, commands)) =
             (Sandbox::new(options).unwrap(), Default::default());
-        Arc::new(Self { sandbox, has_compiled, commands, _directory: directory })
+        Arc::new(Self {
+            sandbox,
+            has_compiled,
+            alternate_backend_count,
+            commands,
+            _directory: directory,
+        })
     }
 }
 
@@ -41,6 +48,7 @@ impl Engine for RecordingEngine {
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
         assert!(self.is_prepared(&request.arguments[0].to_argument().get_target()));
         self.commands.lock().unwrap().push(request.application.args.join(" "));
+        self.alternate_backend_count.fetch_add(request.use_alternate_backend.into(), Relaxed);
         self.sandbox.execute(request, host)
     }
 

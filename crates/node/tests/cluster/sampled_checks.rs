@@ -1,0 +1,32 @@
+//! A share of a job's executions is repeated after it has finished.
+
+use crate::harness::{Cluster, create_step};
+use crate::recording_engine::RecordingEngine;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+#[tokio::test(start_paused = true)]
+async fn sample_is_repeated_on_another_node_and_partly_on_the_second_backend() {
+    let engines = [(); 3].map(|()| RecordingEngine::new(Default::default()));
+    let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
+    let mut cluster = Cluster::start_nodes(node_engines, |options| options.check_rate = 0.2).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend(
+        (0..1000).map(|i| create_step(&i.to_string(), "toolbox", &format!("sum {i}"), &[])),
+    );
+    assert_eq!(cluster.run_lines(&lines).await.status.totals.price, 1000);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+
+    let mut executors: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+    for (node, engine) in engines.iter().enumerate() {
+        for command in engine.commands.lock().unwrap().iter() {
+            executors.entry(command.clone()).or_default().push(node);
+        }
+    }
+    executors.retain(|_, nodes| nodes.len() > 1);
+    assert!((150..300).contains(&executors.len()), "{} repeated steps", executors.len());
+    assert!(executors.values().all(|nodes| nodes.first() != nodes.last()));
+    let counts = engines.iter().map(|engine| engine.alternate_backend_count.load(Relaxed));
+    assert!((25..100).contains(&counts.sum::<usize>()));
+}
