@@ -178,8 +178,9 @@ pub fn measure_resources(pids: &[Pid]) -> Option<ResourceUsage> {
     let mut usage = ResourceUsage::default();
     for pid in pids {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // Fields 14 and 15 are user and system time; field 2, the name, may contain spaces.
-        for field in stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2) {
+        // Fields 14 to 17 are user and system time, of the process and of its compiler processes.
+        // Field 2, the name, may contain spaces.
+        for field in stat.rsplit_once(") ")?.1.split(' ').skip(11).take(4) {
             usage.cpu_seconds += field.parse::<f64>().ok()? / ticks_per_second;
         }
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
