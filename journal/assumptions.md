@@ -47,9 +47,8 @@ and gateway for leaks between tenants and for unbounded memory. Every fix has a 
 
 ## Not fixed
 
-- A crafted binary graph decodes to an estimated 50 times its size (two bytes for an `Operation`), before
-  admission. It needs a submitter's token. The fix is a decoder with a memory budget.
-- Compilation has no limit of time or memory, and concurrent steps' memory is not added up.
+- Concurrent steps' memory is not added up. [guards.md](guards.md) closes the two other unbounded uses
+  that this reading found: decoding a binary graph, and compilation.
 - A started job counts toward `queued_step_count` by its labels, so unlabelled steps of a binary graph
   count only at submission.
 - `CLOCK_MONOTONIC` stops during a system suspend, so a lease can outlast it. `docs/guarantees.md` says so.

@@ -91,7 +91,7 @@ there is room. A chain of 500 tail calls took 4.6, 6.0, 9.8 and 28 ms in those r
 10,000 procedures that await one slow thunk did not finish in 100 s on a two-slot node: each started
 its own evaluation, missed the memo table, and executed the thunk. Awaits of the same thunks on one
 node now wait for the first evaluation. The same job then took 5.1 s and 499 MB at its peak, in a
-development build at a load average of 78. 4,000 nested awaits took 14 s there, which is slow and unexplained.
+development build at a load average of 78. 4,000 nested awaits took 14 s there; [continuations.md](continuations.md) explains why.
 
 A lookup in a B+-tree of 2.6 GB on five nodes moved 406 KiB, by tail calls and by awaits. That is one
 leaf's values, since a chunk is the unit of transfer.

@@ -66,5 +66,5 @@ worker coordinates them itself, with the same code. A tail call replaces the ste
 instead of nesting, so a loop has no depth. Charges travel up as lists of keys, not sums, because two
 parents may await one thunk and must pay for it once.
 
-Not built: moving a suspended step to the data that it awaited. It resumes elsewhere only after its
-node fails. A tail call does move.
+[continuations.md](continuations.md) describes how a step moves to the data that it awaited, and why
+long lists of charges go to the job's coordinator after all.

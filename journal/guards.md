@@ -1,0 +1,57 @@
+# Guards: timeouts, budgets, compilation and decoding
+
+Times are from a 32-vCPU virtual machine at a load average of about 100 from other work.
+
+## A timeout that cannot fail a job
+
+Any fixed timeout fails a long step on a slow node, and a step that fails after N timeouts does too.
+So a timeout only causes a retry, with four times as long. The coordinator keeps the count: on each
+node it would let a two-hour step time out on a thousand nodes in turn. An execution that defeats the
+fuel counter on every machine is therefore retried until its job is cancelled.
+
+Cancellation was by run, so each execution got its own group. That also closed a race: a cancellation
+that arrived just before the engine started was lost, and the periodic check now repeats it.
+
+## Aborted executions and the budget
+
+`spin forever` with `--budget 20` ran to its fuel limit, which is 2 million credits of work, and a
+chain of tail calls or awaits was invisible until its step ended.
+
+Charging for aborted executions was rejected: they have no record to claim, so two jobs could pay for
+one, and the fuel at a stack overflow depends on the compiler. They stay free and count toward the
+budget. The budget also caps an execution's fuel. A speculative tail call that reaches the cap is looked
+up first, so a memoized chain is still free. Awaited thunks that finished before an abort are now
+charged; they were memoized and nobody paid for them.
+
+The budget bounds each execution, not the sum of those in progress, so a stopped job may have used up
+to its budget in every slot.
+
+## Compilation in a child process
+
+A function of 347 KB with 20,000 locals that are live across 20,000 loops makes Cranelift allocate
+without useful bound.
+
+| option | verdict |
+| --- | --- |
+| Static limits on locals and blocks | Covers only the known patterns, and would become part of the semantics version. |
+| A thread with a deadline | It cannot be stopped, and its memory cannot be told from the node's. |
+| A child with `RLIMIT_AS` | The engine reserves tens of GiB of address space. |
+| A child that polls its own CPU time and peak memory | Chosen. |
+
+That module now fails after 14 s at 2.2 GB, while the node stays at 61 MB; a second step of it fails in
+14 ms. CPython with NumPy (85 MB) used 269 of its 1,281 CPU seconds. The first job on a new node took
+94 to 168 ms before and 116 to 235 ms after, in a development build. On Linux the child reads `VmHWM`,
+because `ru_maxrss` is inherited across `exec`.
+
+## Decoding a binary graph
+
+Serde's derived decoders cannot carry a budget. A first pass over mirror types that borrow instead of
+allocating measures the operations and literals. For 200,000 distinct operations (22.5 MB) it takes 13
+of the 250 ms of `Graph::decode`, and finds 2.8 times the encoded size. The limit is 16 times.
+
+## 101,000 files in an output directory
+
+The run took 16 s, of which the memoized job is 2 s. `cp -r` of the same files took 13 to 16 s, so the
+file system is the limit, but 42% of the client's samples were eight threads waiting for the lock of one
+staging directory. With a subdirectory for each 1,024 files, two runs took 6.7 and 5.5 s. Those were a
+release build and the 16 s a development build, whose user time was only 0.3 s more.
