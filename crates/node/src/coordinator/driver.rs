@@ -12,14 +12,14 @@ use tokio::{sync::mpsc, time::Instant};
 
 const MINIMUM_TICK: Duration = Duration::from_millis(3);
 const MAXIMUM_TICK: Duration = Duration::from_millis(100);
-/// The longest time between two ticks that their own duration causes.
+/// The longest time between two ticks, or two plans, that their own duration causes.
 const MAXIMUM_PAUSE: Duration = Duration::from_millis(500);
 /// A tick visits every worker.
 const TICK_PER_WORKER: Duration = Duration::from_micros(30);
 /// A job may have thousands of nested runs that each wait for a few steps.
 const SMALL_NESTED_RUN_TICK: Duration = Duration::from_millis(500);
 const SMALL_RUN_STEP_COUNT: usize = 4;
-/// Replanning visits every step, so it takes at most this share of the coordinator's time.
+/// Replanning visits every step.
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 /// With this many workers, the coordinator of a large run has no time to execute steps.
 const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 128;
@@ -223,19 +223,18 @@ impl RunDriver {
         let interval = ((now - self.last_report) / 4).clamp(MINIMUM_TICK, MAXIMUM_TICK);
         self.next_tick = match is_small {
             true => now + SMALL_NESTED_RUN_TICK,
-            false => {
-                now + extend_tick_interval(interval + TICK_PER_WORKER * node_count, now.elapsed())
-            }
+            false => now + extend_interval(interval + TICK_PER_WORKER * node_count, now.elapsed()),
         };
     }
 
     pub fn update_plan(&mut self) {
         if self.progress.needs_replanning() && Instant::now() >= self.next_replanning {
             let step_count = self.progress.graph().step_count();
+            let start_time = Instant::now();
             self.node.run_in_place(step_count, || self.progress.update_plan());
             // The minimum also paces steps that fail at once on every node.
             let interval = MINIMUM_TICK.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
-            self.next_replanning = Instant::now() + interval;
+            self.next_replanning = start_time + extend_interval(interval, start_time.elapsed());
         }
         if self.progress.needs_replanning() {
             self.next_tick = self.next_tick.min(self.next_replanning);
@@ -260,10 +259,10 @@ impl RunDriver {
     }
 }
 
-/// Lets ticks take at most a quarter of the time. The pause has a limit, because a tick that took
-/// seconds was descheduled, and a run's last steps may be waiting for the next one.
-fn extend_tick_interval(interval: Duration, tick_duration: Duration) -> Duration {
-    interval.max(tick_duration + MAXIMUM_PAUSE.min(3 * tick_duration))
+/// Lets periodic work take at most a quarter of the time. The pause has a limit: work that took
+/// seconds was descheduled, and a run's last steps may be waiting for its next turn.
+fn extend_interval(interval: Duration, duration: Duration) -> Duration {
+    interval.max(duration + MAXIMUM_PAUSE.min(3 * duration))
 }
 
 impl Drop for RunDriver {
@@ -284,7 +283,7 @@ mod tests {
     fn slow_tick_delays_the_next_one_by_a_bounded_time() {
         for (duration_ms, expected_ms) in [(1, 30), (100, 400), (2000, 2500)] {
             let [interval, duration] = [30, duration_ms].map(Duration::from_millis);
-            assert_eq!(extend_tick_interval(interval, duration).as_millis(), expected_ms);
+            assert_eq!(extend_interval(interval, duration).as_millis(), expected_ms);
         }
     }
 }

@@ -233,7 +233,7 @@ impl Progress {
         }
         self.set_outcome(step, outcome, holders);
         if matches!(outcome, Outcome::Value(_)) {
-            self.announce_value(step, node);
+            self.announce_value(step, is_assignee.then_some(node));
         }
         let state = &self.steps[step as usize];
         if state.is_settled {

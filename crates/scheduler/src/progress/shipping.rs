@@ -60,8 +60,10 @@ impl Progress {
         }
     }
 
-    /// Tells the step's consumers that `reporter` made its value available.
-    pub(super) fn announce_value(&mut self, step: StepIndex, reporter: NodeIndex) {
+    /// Tells the step's consumers that its value is available. `assignee` is the reporter, unless
+    /// the step had been taken from it. Then no consumer is sure to have the value: the reporter may
+    /// have dropped their list, and the new worker forgets a value that it is told to compute.
+    pub(super) fn announce_value(&mut self, step: StepIndex, assignee: Option<NodeIndex>) {
         let now = self.now;
         for consumer in self.topology.get_consumers(step) {
             let state = &mut self.steps[*consumer as usize];
@@ -73,8 +75,8 @@ impl Progress {
                     worker.add_ready_step(now);
                 }
             }
-            if state.needs_forwarding && node != reporter && worker.forwarded.last() != Some(&step)
-            {
+            let is_needed = assignee.is_none_or(|other| state.needs_forwarding && node != other);
+            if is_needed && worker.forwarded.last() != Some(&step) {
                 worker.forwarded.push(step);
                 self.workers_to_contact.insert(node);
             }
@@ -126,18 +128,25 @@ impl Progress {
     /// has missed a message, so it is sent those steps again with their values.
     pub fn probe_workers(&mut self) {
         // Large runs have many workers to ask, and a job may have thousands of nested runs.
-        let scale = 1 + self.workers.len() as u32 / 64 + 6 * u32::from(self.context.depth > 0);
+        let short_interval = PROBE_INTERVAL * (1 + 6 * u32::from(self.context.depth > 0));
+        let interval = short_interval + PROBE_INTERVAL * (self.workers.len() as u32 / 64);
         for (node, worker) in &mut self.workers {
-            let is_silent = self.now >= worker.last_contact + PROBE_INTERVAL * scale;
+            let is_idle = worker.status.is_some_and(|status| {
+                status.queued_count + status.active_count + status.suspended_count == 0
+            });
+            let is_starved = is_idle
+                && worker.ready_count > 0
+                && worker.unshipped.is_empty()
+                && self.now >= worker.last_progress + short_interval;
+            let is_silent = self.now
+                >= worker.last_contact + if is_starved { short_interval } else { interval };
             if worker.assigned_count == 0 || worker.is_call_in_flight || !is_silent {
                 continue;
             }
             self.workers_to_contact.insert(*node);
-            let is_idle = worker.status.is_some_and(|status| {
-                status.queued_count + status.active_count + status.suspended_count == 0
-            });
-            let is_stalled = self.now >= worker.last_progress + PROBE_INTERVAL * scale;
-            if is_idle && is_stalled && worker.ready_count > 0 && worker.unshipped.is_empty() {
+            // An older status does not show that the worker is still idle.
+            let is_confirmed = worker.last_contact >= worker.last_progress + short_interval;
+            if is_starved && (is_confirmed || self.now >= worker.last_progress + interval) {
                 worker.steps.retain(|step| self.steps[*step as usize].worker == Some(*node));
                 let steps = worker.steps.iter().copied();
                 let is_ready = |step: &u32| self.steps[*step as usize].unknown_input_count == 0;

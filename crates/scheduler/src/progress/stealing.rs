@@ -10,6 +10,12 @@ use std::time::Duration;
 
 /// A move costs about two messages, so a smaller gain is left alone.
 const MINIMUM_GAIN_US: f64 = 4_000.0;
+/// In a larger cluster, the values of moved steps wait longer for reports.
+const MINIMUM_GAIN_US_PER_NODE: f64 = 100.0;
+/// A busy worker may have finished this much work that it has not reported.
+const UNREPORTED_US_PER_NODE: f64 = 500.0;
+/// If more workers than this, and than an eighth of all, are stalled, they share the cause.
+const MIN_TOLERATED_STRAGGLER_COUNT: usize = 8;
 const MINIMUM_STRAGGLER_US: f64 = 400_000.0;
 /// Busy workers of a larger cluster report less often.
 const REPORT_LAG_US_PER_NODE: f64 = 2_000.0;
@@ -63,10 +69,12 @@ impl Progress {
         let assigned_count: u32 = self.workers.values().map(|worker| worker.assigned_count).sum();
         self.next_rebalancing = self.now + INTERVAL_PER_STEP * assigned_count;
 
-        let mut backlogs: BTreeMap<NodeIndex, Backlog> =
-            capacities.iter().map(|worker| (worker.node, self.measure_backlog(*worker))).collect();
+        let allows_stragglers = !self.is_stall_widespread();
+        let mut backlogs: BTreeMap<NodeIndex, Backlog> = (capacities.iter())
+            .map(|worker| (worker.node, self.measure_backlog(*worker, allows_stragglers)))
+            .collect();
         let mut victims: Vec<NodeIndex> = backlogs.keys().copied().collect();
-        victims.retain(|node| backlogs[node].remaining_us > MINIMUM_GAIN_US);
+        victims.retain(|node| backlogs[node].remaining_us > self.get_minimum_gain_us());
         victims.sort_by(|a, b| backlogs[b].remaining_us.total_cmp(&backlogs[a].remaining_us));
         let mut idle_nodes: Vec<NodeIndex> = backlogs.keys().copied().collect();
         idle_nodes.retain(|node| backlogs[node].is_idle);
@@ -107,7 +115,24 @@ impl Progress {
         }
     }
 
-    fn measure_backlog(&mut self, WorkerCapacity { node, slot_count }: WorkerCapacity) -> Backlog {
+    fn get_minimum_gain_us(&self) -> f64 {
+        MINIMUM_GAIN_US.max(MINIMUM_GAIN_US_PER_NODE * self.capacities.len() as f64)
+    }
+
+    fn get_straggler_us(&self) -> f64 {
+        MINIMUM_STRAGGLER_US + REPORT_LAG_US_PER_NODE * self.capacities.len() as f64
+    }
+
+    fn is_stall_widespread(&self) -> bool {
+        let timeout = Duration::from_micros(self.get_straggler_us() as u64);
+        let workers = self.workers.values();
+        let stalled =
+            workers.filter(|w| w.ready_count > 0 && self.now >= w.last_progress + timeout);
+        stalled.count() > MIN_TOLERATED_STRAGGLER_COUNT.max(self.capacities.len() / 8)
+    }
+
+    fn measure_backlog(&mut self, capacity: WorkerCapacity, allows_stragglers: bool) -> Backlog {
+        let WorkerCapacity { node, slot_count } = capacity;
         let mut backlog = Backlog {
             steps: Vec::new(),
             slot_count: f64::from(slot_count),
@@ -124,8 +149,7 @@ impl Progress {
         let worker = &self.workers[&node];
         let status = worker.status.unwrap_or_default();
         let stalled_us = self.now.saturating_sub(worker.last_progress).as_micros() as f64;
-        let straggler_us =
-            MINIMUM_STRAGGLER_US + REPORT_LAG_US_PER_NODE * self.capacities.len() as f64;
+        let straggler_us = self.get_straggler_us();
         // Until a step has finished, a short stall is the start-up cost that every worker pays.
         let is_unmeasured = self.costs.is_empty() && stalled_us >= straggler_us;
         let predict = |step: &StepIndex| {
@@ -148,14 +172,17 @@ impl Progress {
         let receiving_step = backlog.steps.first().filter(|_| backlog.slowdown <= NORMAL_SLOWDOWN);
         let transfer_us =
             receiving_step.map_or(0.0, |(step, _)| self.predict_transfer_us(*step, node));
-        backlog.is_straggler = self.context.depth == 0
+        backlog.is_straggler = allows_stragglers
+            && self.context.depth == 0
             && status.suspended_count == 0
             && !self.costs.is_empty()
             && stalled_us >= straggler_us.max(STRAGGLER_FACTOR * (first_step_us + transfer_us));
         let total_us: f64 = backlog.steps.iter().map(|(_, step_us)| step_us).sum();
-        let elapsed_us = stalled_us.min(first_step_us * backlog.slowdown);
         let parallelism = backlog.slot_count.min(backlog.steps.len().max(1) as f64);
         backlog.remaining_us = total_us * backlog.slowdown / parallelism;
+        let unreported_us =
+            backlog.remaining_us.min(UNREPORTED_US_PER_NODE * self.capacities.len() as f64);
+        let elapsed_us = stalled_us.min(unreported_us.max(first_step_us * backlog.slowdown));
         // The holders of a broadcast input may finish a short job before it arrives elsewhere.
         let awaits_broadcast = !self.costs.is_empty()
             && stalled_us >= MINIMUM_GAIN_US.max(STRAGGLER_FACTOR * first_step_us)
@@ -169,7 +196,8 @@ impl Progress {
         backlog.remaining_us += if is_stalled { stalled_us } else { -elapsed_us };
         backlog.is_idle = !backlog.is_straggler
             && (backlog.steps.len() < slot_count as usize
-                || backlog.remaining_us < MINIMUM_GAIN_US);
+                || backlog.remaining_us < MINIMUM_GAIN_US
+                    && (allows_stragglers || stalled_us < straggler_us));
         backlog
     }
 
@@ -211,7 +239,7 @@ impl Progress {
             } else {
                 state.move_count < MAX_MOVE_COUNT
             };
-            if victim.remaining_us <= MINIMUM_GAIN_US {
+            if victim.remaining_us <= self.get_minimum_gain_us() {
                 break;
             } else if !is_movable || state.worker != Some(node) {
                 continue;
@@ -244,7 +272,7 @@ impl Progress {
             let thief = backlogs.get(&node).filter(|thief| !thief.is_straggler)?;
             // A busy node takes steps only from a much busier one, or they would bounce.
             let margin_us = if thief.is_idle { 0.0 } else { victim.remaining_us / 4.0 };
-            let limit_us = victim.remaining_us - margin_us - MINIMUM_GAIN_US / 2.0;
+            let limit_us = victim.remaining_us - margin_us - self.get_minimum_gain_us() / 2.0;
             let broadcast_us = self.count_broadcast_bytes(step, node) as f64 / LINK_BYTES_PER_US;
             let finish_us = thief.predict_finish_us(step_us) + broadcast_us;
             if finish_us >= limit_us || self.is_excluded(step, node) {

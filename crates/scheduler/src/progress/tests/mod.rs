@@ -1,5 +1,6 @@
 //! Drives a [`Progress`] with scripted reports and a virtual clock.
 
+mod large_cluster;
 mod planning;
 mod stealing;
 
