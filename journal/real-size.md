@@ -63,6 +63,12 @@ instead of 5.3 with 40% more steals, and was dropped.
 left a worker and came back was in its list twice, so the worker looked busier and lost it again. The
 machines' logs showed one step moving 24, 9, 24, 9 within 105 ms.
 
+**Starting climatologies early.** In depth-first order the last series' climatology is computed at the
+end, and most slots wait while it spreads. In the same model, a lead of 8, 32 and 200 steps for each
+slot gained 2.4%, 3.8% and 4.5% of the makespan, and moved 5.2, 4.7 and 4.5 GB. A lead keeps more
+intermediates live, so 32 was chosen. For the 200,000 small steps on one loaded machine it took 3.8, 3.9
+and 3.5 s against 3.4, 3.4 and 2.7 s, so it applies only to steps that read 4 MiB or more.
+
 **Not tried.** Uploading a series to the same holders would remove most transfers, at the price of
 uneven disks: 41 series do not divide over 32 nodes. Stealing also treats a shared intermediate as
 free, though the thief may have to fetch it.

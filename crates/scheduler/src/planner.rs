@@ -53,6 +53,8 @@ pub(crate) struct Choice {
     pub anchor: Option<ValueId>,
     /// The step costs far more than most, so it should not be left until the end.
     pub is_large: bool,
+    /// The step has large inputs and leads to a shared value, whose consumers wait while it spreads.
+    pub starts_early: bool,
 }
 
 struct Level {
@@ -135,6 +137,8 @@ impl<S: PlanningState> Planner<'_, S> {
                 node,
                 anchor: anchor.map(|(value, _)| value),
                 is_large: cost > large_cost,
+                starts_early: cost >= LARGE_INPUT_BYTES
+                    && self.topology.leads_to_shared_value(*step),
             });
         }
         choices

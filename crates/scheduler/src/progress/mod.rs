@@ -74,6 +74,7 @@ struct StepState {
     move_count: u8,
     timeout_count: u8,
     is_large: bool,
+    starts_early: bool,
     /// The step was given to a second worker after it had started.
     is_copied: bool,
     is_output: bool,
@@ -155,7 +156,7 @@ pub struct Progress {
     workers_to_contact: BTreeSet<NodeIndex>,
     needs_replanning: bool,
     plan_count: u32,
-    /// How many ranks early the steps that lead to a shared value start.
+    /// The number of ranks by which a step with `starts_early` precedes its turn.
     rank_lead: u32,
     costs: costs::CostModel,
     next_rebalancing: Duration,

@@ -207,6 +207,7 @@ impl Progress {
         for (step, choice) in unassigned.into_iter().zip(choices) {
             let state = &mut self.steps[step as usize];
             (state.anchor, state.is_large) = (choice.anchor, choice.is_large);
+            state.starts_early = choice.starts_early;
             let preferred = self.preferred_worker.take_if(|(preferred, _)| *preferred == step);
             let node = (preferred.map(|(_, node)| node))
                 .filter(|node| workers.iter().any(|worker| worker.node == *node));

@@ -205,10 +205,9 @@ impl Progress {
         builder.assignment
     }
 
-    /// Large steps come first, and otherwise the order is depth first. The steps that lead to a
-    /// shared value start early, since its many consumers cannot run before it has spread.
+    /// Large steps come first, and otherwise the order is depth first, except for a bounded lead.
     pub(super) fn get_priority_rank(&self, step: StepIndex) -> u32 {
-        let delay = if self.topology.leads_to_shared_value(step) { 0 } else { self.rank_lead };
+        let delay = if self.steps[step as usize].starts_early { 0 } else { self.rank_lead };
         let rank = self.topology.get_rank(step).saturating_add(delay).min(u32::MAX >> 1);
         rank | u32::from(!self.steps[step as usize].is_large) << 31
     }
