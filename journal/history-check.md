@@ -95,3 +95,33 @@ have put an erasure-coded write on the path of every job.
 Removing the simulation's exemption failed 16 of 6,000 seeds, with three causes. A tenant that had deleted
 anything was authorized without restoring from packs. A rebuilt report showed another job's publication
 as if this job had executed it twice. A recomputation that exposed a fault was not reported.
+
+
+A second review found the count sound, and the changed unit test as strict as before: every hash still
+has one expected answer, and another test requires `not_found` with two silent nodes. The count's
+premise can fail beyond two failures, which [guarantees.md](../docs/guarantees.md#limits) states.
+
+## Second round
+
+Both false absences needed a placement that the random load reaches about once in a run, or never. So
+six new scenarios aim at such placements: they upload 200 or 300 blobs through chosen nodes, and read
+each through the others. The audit became stricter: every submitted job counts as packed, `get`
+precedes `eval`, and the loss of a minority no longer excuses `not_found`.
+
+| defect | scenario | violations |
+| --- | --- | --- |
+| `proves_absence` ignores the count of nodes in doubt | minority uploads, 3 of 7 | 798 |
+| the same | minority uploads, 5 of 13 | 665 |
+| the same | lost disks | 21 |
+| the code before the recovery of finished jobs | loss after the finish | 114 |
+
+A file size limit fails writes with `EFBIG`, so it never ran the code for `ENOSPC`. A tmpfs in a user
+namespace does, and outlives a killed node because another process owns the namespace.
+
+| | seen | cause | fix |
+| --- | --- | --- | --- |
+| 5 | After the loss of 3 of 7, `wait` for a finished job never returned, in 3 of 5 runs of that code. | The new recovery recomputed a lost output of a job without packs, and waited for an input that was lost too. | No recomputation without live packs, and a poll waits at most 10 s for it. |
+| 6 | On 16 loaded local nodes, 26 objects were unreadable after a replaced disk, a restart of all nodes 10 s later, and then the loss of two. | Repair had not reached the new disk, so three failures overlapped, which is beyond P1. In a traced repetition, its repair waited 3 s behind a routine comparison. A restart forgets that a repair is urgent. | The procedure now waits for repair before the restart, as the runbook asks. |
+
+After that fix, all 14 scenarios passed in 12 runs with different seeds. They take 86 s together on 32
+cores at a load average above 100, and 13 minutes of CPU time.
