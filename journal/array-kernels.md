@@ -46,6 +46,14 @@ Evaluating `float32` expressions in `float32` lanes is the largest gain not yet 
 After an append, the time went to opening files: 16 ms each in h5netcdf and xarray, against 1.3 ms
 to build and plan. Caching each file's dataset by path and version cut opening to 1.2 ms.
 
+At 10 GB in 581 files, on an idle machine, opening was 13.8 s of a cold run's 23.9 s. Up to 16 new
+interpreters now fill the cache first, and the run takes 14.0 to 16.1 s.
+
+The next guess was that hashing every local file again dominates an appended run. It does not while the
+files are in the page cache: 10 GB take 0.33 s, and caching the hashes left the run at 2.1 to 2.2 s. The
+cache was kept for datasets beyond the page cache, which would be read from disk every night. That gain
+was not measured.
+
 ## What failed
 
 - A property test found that a Python `float` as `scale_factor`, which Zarr's JSON yields, is rounded

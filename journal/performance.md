@@ -57,6 +57,75 @@ backlog was 2 ms of predicted execution.
 input is charged its transfer. Holders then take steps only if they would finish them sooner.
 The job takes 0.14 s, and ends when 50 MB of the 1.3 GB have moved.
 
+## A one-step job waited for four rounds of syncs
+
+**Problem.** It took 6.0 to 6.7 ms against Ray's 3.2 ms. The phase log gave: lookups 0.3 ms, `Start` 1.6,
+execution with the result's copies and then their record 2.1, `Publish` 1.7, and the reply with the
+download 0.7. A commit crosses about 12 thread wake-ups of 0.08 ms each, which is more than its sync.
+
+| change | phase before | after |
+| --- | --- | --- |
+| A job of up to 64 steps executes and copies its outputs while `Start` commits. | 2.04 to 2.20 ms | 1.15 to 1.26 ms |
+| The report includes small results, which the coordinator fetches during `Publish`. | 0.68 to 0.77 ms | 0.36 to 0.38 ms |
+
+Together: 6.72, 6.66, 6.02 ms became 4.74, 5.30, 5.48 ms, in alternating runs.
+
+**Rejected, without being built.**
+
+- Recording before `Start`, or one entry for `Start` and `Publish`. A tenant's first origin is final,
+  so one that names a job that never started would break `eval` for good. A grant could also outlive a
+  deletion that rejected the job. The phases add up to 3.8 ms even then.
+- Writing a result's record together with its copies. An upload that finds the record sends no bytes,
+  so it could be acknowledged with one copy.
+- Applying entries on the consensus thread, for two wake-ups a commit. Applying can read the disk, and
+  a slow disk would then look like a dead node.
+
+## The wide reduce used one connection
+
+**Problem.** Consecutive inputs have the same three holders, and a reader ranks holders the same way for
+every object. So all 16 batches in flight shared one TLS connection: in the profile, one sender did most
+of the sending. A fifth of the receiver's I/O time was the copy out of each reply.
+
+**Change.** Each batch picks one of the live holders, and a reply that is one blob keeps its buffer.
+Measured together, 2,000 x 1 MiB went from 1.33, 1.12, 1.20 s to 0.81, 0.88, 0.81 s.
+
+## The time before the first execution
+
+A cold job of 200,000 steps spent about 100 ms in the client and 150 ms in the coordinator: decoding 20,
+hashing 15, the run's state 25, lookups 25, planning 55. Each row has three or two runs.
+
+| change | `statistics`, 1 KiB | next night of `audit`, 1 GB |
+| --- | --- | --- |
+| none | 0.98, 0.98, 0.92 s | 0.61, 0.70, 0.63 s |
+| lookups in parts, beside the state's creation; no hash table for most steps in the parser | 0.98, 0.94, 0.94 s | 0.51, 0.61, 0.45 s |
+| that, with four I/O threads for two slots | 0.88, 0.85 s | 0.42, 0.38 s |
+| that with two threads, and freed memory kept for 10 s instead of 1 s | 0.89 s | 0.47 s |
+
+The second row also has the reduce's changes, and gains nothing on the cold graph: the parts competed
+for two threads. With four, the lookups take 4 ms beyond the state's creation instead of 27 to 36 ms.
+All were adopted. The last gains 5 to 10% on cold graphs, in one run here and three below.
+
+Skipping the lookups below published outputs would save an estimated 35 ms more. It was rejected,
+because a fault during the job is matched against resolved keys, which need those records.
+
+## Two million steps
+
+A profile of 1.4 million steps shows what 200,000 do not pay. The object index and the record tables
+outgrow their memory tables, so each lookup reads a 4 KiB block (8% of the CPU time), and runs are
+flushed and merged (5%). A job of more than 3 s is also accepted, which checks every input's pack (3%).
+Larger memory tables would only move the limit, and lengthen recovery and every scan.
+
+## A paused coordinator
+
+**Problem.** The successor executed three quarters of the job again: 506 ms, of 690 ms for the whole. The
+workers had continued, but the paused node held 3/8 of the records, and writes waited 0.9 s for it.
+
+**Change.** A write also goes to a substitute once the node has missed a ping, after 0.4 s. A node that
+is only slow still answers pings, and nothing is marked down earlier. The successor's run took 202 to
+292 ms in five of six runs and 461 ms in one, and the job 1.7 to 2.0 s in five of them and 2.3 s in one,
+instead of 2.1 s. What remains is the leader's timeout of 0.8 s, which was left alone: a false verdict
+restarts a job.
+
 ## Tried and not adopted
 
 Three alternating runs each, on the idle machine, in the order of the rows.
@@ -70,7 +139,8 @@ Three alternating runs each, on the idle machine, in the order of the rows.
 Every system got faster from run to run, by more than the variants differ. Thin LTO saved 10 to 13% of
 the CPU time at the median, and a clean build took 146 s instead of 137 s, but its median makespans are
 inside the default's range. The purge delay may gain a tenth on `statistics`, and makes an idle node
-keep freed memory ten times as long. Both deserve more runs.
+keep freed memory ten times as long; it was adopted later, except for small nodes. Three more runs of
+thin LTO gave 0.86, 0.95, 0.93 s against 1.12, 0.97, 0.89 s, again inside the range.
 
 Page zeroing looked like the largest cost: 16% of the samples in the second `audit` job of a cluster.
 In the third, page faults were 1%, and execution threads in user mode 53%. It is the cost of a growing
