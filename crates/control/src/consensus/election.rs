@@ -100,8 +100,11 @@ impl Consensus {
                 && self.state.membership.is_disk_up(**disk)
                 && !self.disconnected_peers.contains(&disk.0)
         });
-        let rank = rank.count();
-        let jitter = if rank == 0 { 0.0 } else { self.random.random_range(0.0..0.5) };
+        // Nobody yields to a node that is marked down, so it must not be first itself.
+        let rank = rank.count() + usize::from(!self.state.membership.is_disk_up(self.disk));
+        // Nodes whose views differ can have equal ranks, and would split every vote without jitter.
+        let is_first = rank == 0 && self.election.attempt_count == 0;
+        let jitter = if is_first { 0.0 } else { self.random.random_range(0.0..0.5) };
         let spacing = self.timeouts.campaign_spacing.mul_f64(((rank + 1) as f64).log2() + jitter);
         self.election.phase = Phase::Leaderless;
         self.election.deadline = self.now + delay + spacing;

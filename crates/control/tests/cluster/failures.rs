@@ -196,3 +196,21 @@ async fn retry_of_a_slow_proposal_adds_no_entry() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster.get_control(follower).get_status().applied_index, initial_index + 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn majority_elects_a_leader_although_all_but_one_of_it_are_marked_down() {
+    for delay_ms in (0..100).step_by(10) {
+        let mut cluster = Cluster::start(5).await;
+        let leader = cluster.find_leader().unwrap();
+        let [second, third, last] = [1, 2, 4].map(|offset| (leader + offset) % 5);
+        [second, third].into_iter().for_each(|node| cluster.crash_node(node));
+        let is_down = |node| !cluster.get_view(leader).is_up(node);
+        wait_until("two nodes are down", || is_down(second) && is_down(third)).await;
+        for node in [second, third] {
+            cluster.start_node(node).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        [leader, last].into_iter().for_each(|node| cluster.crash_node(node));
+        wait_until("a leader is elected", || cluster.find_leader().is_some()).await;
+    }
+}
