@@ -185,6 +185,8 @@ pub struct Inventory {
     pub blob_bytes: u64,
     /// Every tree that the receiver's records grant to the tenant.
     pub trees: Vec<Hash>,
+    /// As in [`FoundRecords`].
+    pub is_incomplete: bool,
 }
 
 /// Makes the receiver remove its copies, after it has checked that no grant remains.

@@ -92,6 +92,11 @@ pub fn is_voting(member: &Member) -> bool {
     member.role != MemberRole::Learner
 }
 
+/// A node that is joining for the first time has acknowledged nothing.
+pub fn has_voted(member: &Member) -> bool {
+    is_voting(member) || member.incarnation > 0
+}
+
 impl Router {
     pub fn view(&self) -> &Arc<ClusterView> {
         &self.view

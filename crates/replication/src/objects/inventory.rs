@@ -5,7 +5,7 @@
 
 use super::ObjectRecord;
 use crate::messages::{Inventory, ReadInventory};
-use crate::placement::SegmentCache;
+use crate::placement::{SegmentCache, has_voted, is_voting};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
 use crate::{QuotaExceeded, Unavailable};
@@ -37,7 +37,8 @@ impl State {
         lists_trees: bool,
     ) -> Result<Inventory, Unavailable> {
         let router = self.create_router();
-        let holders = router.view().members().iter().filter(|member| member.can_hold_replicas());
+        let members = router.view().members();
+        let holders = members.iter().filter(|member| member.is_up && is_voting(member));
         let (mut nodes, mut excluded_nodes): (Vec<NodeIndex>, Vec<_>) =
             holders.map(|member| member.index).partition(|node| router.is_live(*node));
         for _ in 0..REPLICA_COUNT {
@@ -48,6 +49,16 @@ impl State {
                 join_all(nodes.iter().map(|node| self.call(*node, request.clone(), size_bytes)))
                     .await;
             if replies.iter().all(Option::is_some) && !replies.is_empty() {
+                let absent_count = members.iter().filter(|m| has_voted(m)).count() - nodes.len();
+                let incomplete_count = replies.iter().flatten().filter(|r| r.is_incomplete).count();
+                // A deletion would remove the entries of a tree whose replicas are all silent.
+                let replica_count = router.get_required_count(1);
+                if lists_trees
+                    && absent_count > 0
+                    && absent_count + incomplete_count >= replica_count
+                {
+                    return Err(Unavailable);
+                }
                 let mut total = Inventory::default();
                 for reply in replies.into_iter().flatten() {
                     total.blob_bytes += reply.blob_bytes;
@@ -99,7 +110,8 @@ impl State {
             let mut holders = view.select_holders(position).into_iter();
             holders.find(|node| !request.excluded_nodes.contains(node)) == Some(self.local_index)
         });
-        let mut inventory = Inventory::default();
+        let is_incomplete = self.is_incomplete(&self.object_table);
+        let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
         let mut next_key = Some(Hash::default());
         while let Some(start) = next_key {
             let page = log_storage_error(self.object_table.table.scan(start, PAGE_RECORD_COUNT))?;
@@ -131,6 +143,9 @@ pub async fn handle_read_inventory(
     _sender: NodeIndex,
     request: ReadInventory,
 ) -> Option<Inventory> {
+    if !state.is_voter() {
+        return None;
+    }
     let mut last_reply = state.inventory.last_reply.lock().await;
     if let Some((last_request, inventory, expiry)) = &*last_reply
         && *last_request == request

@@ -80,6 +80,11 @@ impl State {
         }
     }
 
+    /// Whether `replica` may lack records that this node has acknowledged.
+    pub fn is_incomplete(&self, replica: &RecordTable) -> bool {
+        *replica.table.subscribe_data_loss().borrow() || self.repair.has_recent_data_loss()
+    }
+
     /// Reports without delaying the caller, which is not the writer and acknowledges nothing.
     fn report_in_background(self: &Arc<Self>, key: Hash, conflict: &StepRecord) {
         let mut reported_keys = self.reported_keys.lock();

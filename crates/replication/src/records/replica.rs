@@ -137,8 +137,7 @@ async fn handle_read(
                 reply.push(offset, value);
             }
         }))?;
-        let is_incomplete =
-            *table.subscribe_data_loss().borrow() || state.repair.has_recent_data_loss();
+        let is_incomplete = state.is_incomplete(state.get_table(request.table));
         Some(FoundRecords { entries: reply.finish(), is_incomplete })
     };
     state.run_work(size_bytes, read_records).await

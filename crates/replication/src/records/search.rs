@@ -3,8 +3,8 @@
 //! An acknowledged record is on three of the `candidates`. It can be overlooked only if each of
 //! the three is silent or has lost data, and it can return only from a silent one.
 
-use crate::placement::{Router, SEARCH_WIDTH, is_voting};
-use hashfold_model::{Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use crate::placement::{Router, SEARCH_WIDTH, has_voted, is_voting};
+use hashfold_model::{NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use smallvec::SmallVec;
 use std::cell::RefCell;
 
@@ -48,8 +48,6 @@ impl Search {
         let mut candidates = visited_nodes.into_inner();
         candidates.sort_unstable();
         candidates.dedup();
-        // A node that is joining for the first time has acknowledged nothing.
-        let has_voted = |member: &Member| is_voting(member) || member.incarnation > 0;
         candidates.retain(|node| view.find_member(*node).is_some_and(has_voted));
 
         let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {

@@ -193,3 +193,20 @@ async fn a_grant_without_bytes_counts_as_missing() {
     replication.store_objects(OTHER_TENANT, 0, vec![blob.clone()]).await.unwrap();
     assert_eq!(replication.find_stored_objects(OTHER_TENANT, &hashes, false).await.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_entry_is_deleted_while_every_replica_of_its_tree_is_silent() {
+    let cluster = TestCluster::start(7);
+    let blobs: Vec<Object> = (0..20).map(|seed| create_blob(seed, 100)).collect();
+    let tree = create_tree(&Vec::from_iter(&blobs));
+    let holders = cluster.list_expected_holders(get_hash(&tree).get_prefix());
+    let node = (0..7).find(|node| !holders.contains(node)).unwrap();
+    let replication = cluster.get_replication(node);
+    replication.store_objects(TENANT, 0, [blobs.clone(), vec![tree]].concat()).await.unwrap();
+    holders.into_iter().for_each(|holder| cluster.crash_node(holder));
+    for blob in &blobs {
+        let (hashes, used_hashes) = ([get_hash(blob)], Set::default());
+        let plan = replication.plan_deletion(TENANT, &hashes, false, &used_hashes).await;
+        assert_eq!(plan.map(|plan| plan.revocations.len()), Err(Unavailable));
+    }
+}
