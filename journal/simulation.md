@@ -75,3 +75,9 @@ Seed 300178 found a node with a full disk whose log still had preallocated space
 down. It lost an awaiting step's thunks on every attempt. A node now refuses steps while its cache cannot
 write. Seed 310152 was an error of the simulated network: a connection attempt to a machine without power
 never timed out.
+
+Seed 322452 lost data. A deletion listed the tenant's trees while four of five nodes were down, took the
+one reply for the whole, and deleted entries of a tree that an accepted job used. The listing now needs
+all but two nodes. Seed 332719 never elected a leader: two of the three survivors were marked down, so all
+three ranked themselves first, and the first rank had no jitter. Seed 331743 was an error of the checker,
+which assumed that a loss is detected in 2 s; it now waits for the detection.

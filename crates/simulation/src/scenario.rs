@@ -12,13 +12,15 @@ use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
 use hashfold_transport::Tasks;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 
 const CLIENT_COUNT: usize = 3;
 const OPERATIONS_PER_CLIENT: usize = 16;
 const MAX_FAULT_COUNT: usize = 16;
 /// How long a client retries one operation while faults are injected.
 const CLIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     let mut auditor = Client::new(cluster.clone(), random.draw_seed(), RECOVERY_TIMEOUT);
@@ -108,6 +110,17 @@ impl Audit {
         self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
     }
 
+    /// Recovery starts once the control log has marked three nodes down, which may take an election.
+    async fn wait_for_detection(&self) {
+        let has_detected = |node: &Node| {
+            let view = node.control().subscribe_view().borrow().clone();
+            let down_count = view.members().iter().filter(|member| !member.is_up).count();
+            !node.control().is_ready() || down_count >= REPLICA_COUNT
+        };
+        let is_detected = || self.cluster.list_running_nodes().iter().all(has_detected);
+        wait_until(DETECTION_TIMEOUT, is_detected).await;
+    }
+
     async fn check_survivors(&self, client: &mut Client, new_workload: Workload) -> AuditResult {
         let checker = &self.cluster.checker;
         // Before the jobs finish, since they could publish a lost result again.
@@ -160,7 +173,7 @@ impl Audit {
         let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
         if is_intact || is_covered && self.injector.has_original_disks() {
             if !is_intact {
-                sleep_until(self.loss.detected_at).await;
+                self.wait_for_detection().await;
             }
             for answer in client.wait_for_report(job).await.map_err(create_violation)?.outputs {
                 if let AnswerStatus::Ok(handle) = answer.status {
