@@ -51,7 +51,7 @@ of the 250 ms of `Graph::decode`, and finds 2.8 times the encoded size. The limi
 
 ## 101,000 files in an output directory
 
-The run took 16 s, of which the memoized job is 2 s. `cp -r` of the same files took 13 to 16 s, so the
-file system is the limit, but 42% of the client's samples were eight threads waiting for the lock of one
-staging directory. With a subdirectory for each 1,024 files, two runs took 6.7 and 5.5 s. Those were a
-release build and the 16 s a development build, whose user time was only 0.3 s more.
+The memoized job takes 1.3 s, and the rest is the file system: `cp -r` of the same files took 8.8 to
+16 s. But 42% of the client's samples were eight threads waiting for the lock of one staging directory.
+With a subdirectory for each 1,024 files, alternating runs took 7.2, 7.7 and 6.7 s instead of 10.7,
+16.7 and 12.5 s.
