@@ -199,7 +199,7 @@ async fn retry_of_a_slow_proposal_adds_no_entry() {
 
 #[tokio::test(start_paused = true)]
 async fn majority_elects_a_leader_although_all_but_one_of_it_are_marked_down() {
-    for delay_ms in (0..100).step_by(10) {
+    for delay_ms in (0..200).step_by(10) {
         let mut cluster = Cluster::start(5).await;
         let leader = cluster.find_leader().unwrap();
         let [second, third, last] = [1, 2, 4].map(|offset| (leader + offset) % 5);
@@ -210,7 +210,8 @@ async fn majority_elects_a_leader_although_all_but_one_of_it_are_marked_down() {
             cluster.start_node(node).await;
         }
         sleep(Duration::from_millis(delay_ms)).await;
-        [leader, last].into_iter().for_each(|node| cluster.crash_node(node));
-        wait_until("a leader is elected", || cluster.find_leader().is_some()).await;
+        [leader, last].into_iter().for_each(|node| cluster.network.isolate_node(node));
+        sleep(Duration::from_secs(5)).await;
+        cluster.publish_range(second, 0..1).await;
     }
 }
