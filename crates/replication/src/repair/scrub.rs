@@ -48,6 +48,9 @@ async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     let Ok(view) = state.view.clone().wait_for(is_holder).await.map(|view| view.clone()) else {
         return;
     };
+    // A restart forgets whether a replacement disk had been filled.
+    let is_replacement = view.find_member(local_index).is_some_and(|m| m.incarnation > 0);
+    let has_lost_data = has_lost_data || is_replacement;
     let mut nodes = state.tasks.run_blocking(move || list_neighbours(&view, local_index)).await;
     loop {
         let send_request = |node: NodeIndex| async move {
