@@ -1,8 +1,8 @@
 //! Read barriers: evidence, newer than a request, that the local log holds every committed entry.
 //!
 //! A committed entry is in the log of a member of any majority. So once the local log is as up to
-//! date as the logs of a majority, it holds that entry. This needs no leader, and a small cluster
-//! always does it. A large cluster asks the leader while there is one.
+//! date as the logs of a majority, it holds that entry. This needs no leader, and up to 8 voters
+//! always do it. More ask the leader first, and a large cluster asks it while there is one.
 //!
 //! Callers take increasing tickets, and one query serves every ticket taken before it started.
 
@@ -19,6 +19,9 @@ use tokio::time::Instant;
 
 /// A query first goes to the peers that completed the previous one, and after this time to all.
 const HEDGE_DELAY: Duration = Duration::from_millis(1);
+/// Polling a majority costs each node messages in proportion to the voters. With more than these, a
+/// query goes to the leader first.
+const MAX_POLLING_VOTER_COUNT: usize = 8;
 /// With more unapplied entries than this, readers wait for them instead of searching them.
 const MAX_TAIL_LENGTH: usize = 64;
 
@@ -154,7 +157,10 @@ impl Consensus {
             return;
         }
         let (query_id, preferred_peers) = (query.id, &self.barrier.preferred_peers);
-        if let Some(leader) = self.find_live_leader().filter(|_| !self.is_small_cluster()) {
+        let asks_leader = !self.is_small_cluster()
+            || query.attempt_count == 0
+                && self.configuration.voters.len() > MAX_POLLING_VOTER_COUNT;
+        if let Some(leader) = self.find_live_leader().filter(|_| asks_leader) {
             query.retry_at = now + self.timeouts.heartbeat_interval;
             self.send_message(leader, Body::ReadIndex { query_id });
         } else {
