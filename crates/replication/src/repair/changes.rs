@@ -82,6 +82,13 @@ impl Changes {
         due_changes
     }
 
+    /// The due changes of nodes that lost data, if there are any.
+    pub fn find_due_losses(&self, now: Instant) -> Option<Self> {
+        let mut losses = self.select_due(now);
+        losses.nodes.retain(|_, change| change.cause == Cause::DataLoss);
+        (!losses.nodes.is_empty()).then_some(losses)
+    }
+
     pub fn remove_unchanged(&mut self, repaired: &Self) {
         self.nodes.retain(|node, change| repaired.nodes.get(node) != Some(change));
     }

@@ -275,9 +275,25 @@ async fn run_handoffs<F: Future<Output = bool>>(
     }
 }
 
+/// Returns whether all `changes` are repaired.
+async fn repair_changes(state: &Arc<State>, changes: &Changes) -> bool {
+    let Some(router) = state.create_repair_router() else { return false };
+    // Records first: they are small, and objects are found through them.
+    let has_all_records = records::repair_records(state, &router, changes).await;
+    objects::repair_objects(state, &router, changes).await && has_all_records
+}
+
+async fn wait_for_due_loss(state: &State) {
+    while state.repair.changes.lock().find_due_losses(Instant::now()).is_none() {
+        sleep(MIN_RETRY_DELAY).await;
+    }
+}
+
+/// A comparison after a restart takes minutes with a long history, and usually finds nothing. So a
+/// loss of data interrupts it and gets its own pass, unless such a pass has just failed.
 async fn run_repairs(state: Arc<State>) {
     let request = &state.repair.repair_request;
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let (mut retry_delay, mut has_loss_pass_failed) = (MIN_RETRY_DELAY, false);
     loop {
         let due_time = state.repair.changes.lock().find_next_due_time();
         let Some(due_time) = due_time else {
@@ -287,13 +303,18 @@ async fn run_repairs(state: Arc<State>) {
         if due_time > Instant::now() && timeout_at(due_time, request.notified()).await.is_ok() {
             continue;
         }
-        let due_changes = state.repair.changes.lock().select_due(Instant::now());
-        let mut is_complete = false;
-        if let Some(router) = state.create_repair_router() {
-            // Records first: they are small, and objects are found through them.
-            is_complete = records::repair_records(&state, &router, &due_changes).await;
-            is_complete &= objects::repair_objects(&state, &router, &due_changes).await;
+        let mut due_changes = state.repair.changes.lock().select_due(Instant::now());
+        let losses = due_changes.find_due_losses(Instant::now());
+        let has_losses = losses.is_some();
+        if let Some(losses) = losses.filter(|_| !has_loss_pass_failed) {
+            due_changes = losses;
         }
+        let is_complete = tokio::select! {
+            biased;
+            is_complete = repair_changes(&state, &due_changes) => is_complete,
+            () = wait_for_due_loss(&state), if !has_losses => continue,
+        };
+        has_loss_pass_failed = has_losses && !is_complete;
         if is_complete {
             state.repair.changes.lock().remove_unchanged(&due_changes);
             retry_delay = MIN_RETRY_DELAY;
