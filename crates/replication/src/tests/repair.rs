@@ -142,28 +142,18 @@ async fn a_wiped_node_regains_its_data_without_a_grace_period() {
 async fn a_wiped_node_does_not_wait_for_routine_comparisons() {
     let options =
         ReplicationOptions { repair_bytes_per_second: 1 << 20, ..ReplicationOptions::new(1) };
-    let mut durations = Vec::new();
-    for restarts_all in [false, true] {
-        let mut cluster = TestCluster::start_with_options(5, options.clone());
-        let records = create_step_records(0..80_000);
-        let keys: Vec<Hash> = list_keys(&records).into_iter().step_by(100).collect();
-        cluster.get_replication(0).write_step_records(records).await.unwrap();
-        sleep(2 * GRACE_PERIOD).await;
-        if restarts_all {
-            (0..5).for_each(|index| cluster.restart_node(index));
-            sleep(GRACE_PERIOD + Duration::from_secs(1)).await;
-        }
-        cluster.crash_node(1);
-        sleep(Duration::from_secs(4)).await;
-        let started_at = Instant::now();
-        cluster.wipe_node(1);
-        while !keys.iter().all(|key| cluster.is_record_placed(TableId::Steps, key)) {
-            assert!(started_at.elapsed() < 20 * GRACE_PERIOD, "the records are not repaired");
-            sleep(Duration::from_secs(1)).await;
-        }
-        durations.push(started_at.elapsed());
-    }
-    assert!(durations[1] < durations[0] + Duration::from_secs(3), "virtual times: {durations:?}");
+    let mut cluster = TestCluster::start_with_options(5, options);
+    let records = create_step_records(0..80_000);
+    let keys: Vec<Hash> = list_keys(&records).into_iter().step_by(100).collect();
+    cluster.get_replication(0).write_step_records(records).await.unwrap();
+    (0..5).for_each(|index| cluster.restart_node(index));
+    sleep(GRACE_PERIOD + Duration::from_secs(1)).await;
+    cluster.crash_node(1);
+    sleep(Duration::from_secs(4)).await;
+    cluster.wipe_node(1);
+    // At this rate one pass takes 17 virtual seconds, and the routine pass has 10 s left.
+    sleep(Duration::from_secs(20)).await;
+    assert!(keys.iter().all(|key| cluster.is_record_placed(TableId::Steps, key)));
 }
 
 #[tokio::test(start_paused = true)]
