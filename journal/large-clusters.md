@@ -38,8 +38,7 @@ for each grid row, letting workers write the computation records, and fewer prob
 Each 32 MiB pack sends 73 KiB to every node, all at once, over direct connections. With 999 uploaders,
 nodes held about 3,500 sockets and wrote about 6 MB/s each. The leader stepped down, and uploads failed
 with status 4 until they were retried. All 300 GB were stored and packed after about 9 minutes; 99 nodes
-needed under 2 minutes for the same 300 MB each. Not tried: sending fragments over the grid, which
-doubles their bytes but needs 63 connections a node, and bounding the sends in flight.
+needed under 2 minutes for the same 300 MB each. [packs.md](packs.md#packing-on-1000-nodes) has the redesign.
 
 ## 22 nodes ran out of memory during that upload
 

@@ -43,3 +43,26 @@ The 4.8 ms did not hold for 10 minutes: that run, at a load average near 85, had
 A single lookup costs about 50 µs of node CPU on this machine, half of it in the kernel, and the rest
 spread over the HTTP stack with no item above 4%. The table read is a small part. Going further needs
 several requests for each system call, by HTTP/2 or pipelining; batches already give that.
+
+## On separate machines
+
+With 10% misses, a one-core node answered 104,000 keys a second in a cluster of 4, 71,000 in one of 8 and
+46,000 in one of 16, at equal load. Without misses it answered about 185,000 at every size. Every node
+polled a majority for each barrier, and the 1 ms hedge is shorter than these machines' round trip.
+
+Above 8 voters a barrier now asks the leader first. At 16 machines and twice that load, throughput rose from
+1.07 and 1.07 to 1.30 and 1.28 million keys a second, on two different sets of machines. Smaller clusters
+keep polling, because a paused leader must not delay their misses. Not tried: a hedge delay that follows
+the measured round trip.
+
+## A long history of step records
+
+- **A replaced node answered with misses.** It votes after 0.4 s, but gets its records a minute later. With
+  10 million executions on 8 nodes, 2.9% of 100 s of lookups missed stored records. Readers now prefer
+  holders whose disk is the same as in their earlier views. In the simulated test that leaves no miss. A reader
+  that started after the replacement has no earlier view, and missed 2.2% on 32 machines.
+- **Its repair waited for routine comparisons.** After restarts, nodes with 19 million records each had
+  comparisons pending for minutes. A loss of data now interrupts them: 17 instead of 27 virtual seconds in the test.
+- **A saturating load misplaced records.** Nodes later copied 0.8 to 1.3 GB each, in most of those sampled, beside
+  a share of 2.7 GB. The likely cause is that writers hedge after a second and then avoid the slow holder.
+  Directly after the load, 2.7% of uniformly random lookups missed. This is not fixed.

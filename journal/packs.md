@@ -47,3 +47,66 @@ The cost of a byte hardly depends on the cluster's size, so no second level of c
 An upload of 1.2 GB to 8 local nodes ran at 277 MB/s, which is 1.4 GB/s of replicas and fragments,
 against 2.4 GB/s for four `dd` processes with `fdatasync`. In its profile, the kernel's zeroing of
 new pages took 27% of the CPU time and copies 8%; Reed-Solomon was not among the top 30 symbols.
+
+## Packing on 1,000 nodes
+
+[On 999 machines](large-clusters.md) packing took 3,500 sockets a node and 9 minutes. Reading the code
+showed three causes, of which only the first had been suspected.
+
+1. Every pack went to every node at once, on direct connections.
+2. Each uploader asked about 50 packers for one object each, and each request made its own pack. A pack
+   costs 1,000 messages whatever its size, so there were up to five times as many as planned.
+3. The limit on re-encoding covered only retries. The first attempt listed the available nodes again
+   after the batch had been sized, so a burst of unreachable peers could still turn 32 MiB into 500
+   copies. That is a second possible cause of the 22 nodes that ran out of memory; neither is confirmed.
+
+| option | arithmetic at 1,000 nodes | choice |
+| --- | --- | --- |
+| Direct, a few sends at a time | Bounds memory, but keeps 999 peers, whose idle links take seconds to wake. | no |
+| A code across columns, and another inside each | An adversary picks the columns, so the rate falls from 0.45 to about 0.11. | no |
+| The transport's relays | One packet for each fragment on both hops, and a slow call is repeated directly. | no |
+| One message for each column, to a relay that calls its column | 62 peers; fragment bytes cross two links. | yes |
+
+A relay that waits for every target lets one hung disk delay every pack. It therefore gives up on the
+last eighth after a second, or after as long again as the others took. If that leaves too few holders,
+the same fragments are sent again, which is much cheaper than the new encoding that it replaces.
+
+100 local processes uploaded 12 MB each, one run of each version on a loaded machine. Relaying, combining
+and striped coding were measured together, so their separate gains are unknown.
+
+| | before | after |
+| --- | --- | --- |
+| Time | 8.8 s | 6.6 s |
+| CPU time of all nodes | 146 s | 95 s |
+| Sockets a node, median | 386 | 146 |
+| Peak memory of a node, median and maximum | 121, 159 MB | 150, 226 MB |
+
+Memory rose because packs are now full and relays hold batches.
+
+The simulation at 1,000 nodes first seemed to hang: 99% of its samples were in the system allocator,
+with a million calls in flight. With mimalloc it takes 148 s.
+
+Not tried: decoding only the byte range of a lost object, which needs an interleaved layout. With half the
+nodes lost and five objects a pack, it would read 23% of the inputs instead of 73%.
+
+## The cost of a long upload
+
+Two uploads of 0.8 GB to 8 local nodes, at a load average of 50 to 115. In the second upload's profile,
+page faults took 14% of the nodes' time, `memmove` 13%, file writes and syncs 23%, BLAKE3 8%, AES 5% and
+Reed-Solomon under 1%.
+
+| change | CPU time of the nodes | kept |
+| --- | --- | --- |
+| Presizing bulk messages, decoding requests without copies, and striped coding | 57, 49 s to 34, 45 s | yes |
+| `MIMALLOC_PURGE_DELAY=-1` | 60 to 49 s, one run | no: an idle node would never return memory |
+
+On an idle 8-core machine the time of 1.6 GB went from 9.6, 8.6, 8.2 s to 8.2, 7.6, 8.1 s. Two earlier
+pairs there showed the opposite, 7.0 and 6.8 s against 10.2 and 10.6 s. One was the machine's first run,
+and in the other a leftover cluster was filling the disk. The gain in time is therefore not established.
+
+## A large `get`
+
+One thread hashed and wrote, and one connection carried the blob. With separate threads and 4 MiB ranges
+from all holders, 1 GiB from one-core machines took 6.1 and 7.0 s instead of 18.9 and 18.1 s. On the loaded
+local machine the median of six runs went from 2.4 to 2.0 s for 2 GiB. A node that is not a holder still
+gets one request, because its read-ahead past each range would be wasted.
