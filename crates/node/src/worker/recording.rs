@@ -14,7 +14,7 @@ use hashfold_scheduler::{
 };
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 /// Each batch contacts up to every node, so busy workers of a larger cluster send fewer.
 const BATCHING_DELAY_PER_NODE: Duration = Duration::from_micros(400);
@@ -161,6 +161,17 @@ impl State {
         self.queue.finish_step(completed.ticket, key_prefix, value.map(|value| (value, is_local)));
         self.completed.push(completed);
     }
+
+    /// The part of `delay` for which every completed step may wait. The last steps of a run must
+    /// not, and a worker that only waits for arguments should soon be given other steps.
+    fn limit_batching_delay(&self, delay: Duration) -> Duration {
+        let limit = |step: &CompletedStep| match self.queue.count_remaining_steps(step.ticket.run) {
+            None | Some((0, _)) => Duration::ZERO,
+            Some((_, 0)) if self.busy_slot_count == 0 => delay / 4,
+            Some(_) => delay,
+        };
+        self.completed.iter().map(limit).min().unwrap_or_default()
+    }
 }
 
 impl Node {
@@ -170,7 +181,11 @@ impl Node {
             self.worker.completed_available.notified().await;
             let node_count = self.view.borrow().members().len() as u32;
             let delay = MINIMUM_BATCHING_DELAY.max(BATCHING_DELAY_PER_NODE * node_count);
+            let start_time = Instant::now();
             self.wait_while_saturated(delay).await;
+            if self.transport.get_grid_width().is_some() {
+                self.wait_while_runs_continue(start_time, delay).await;
+            }
             let permit = batches.clone().acquire_owned().await;
             let mut completed = std::mem::take(&mut self.worker.state.lock().completed);
             self.start_provisional_batches(&mut completed);
@@ -198,6 +213,19 @@ impl Node {
             self.tasks.spawn(async move {
                 node.start_reports(node.record_batch(steps, Some(&run)).await);
             });
+        }
+    }
+
+    /// A slot is often idle for a moment, during a lookup or a fetch. In a large cluster, a report
+    /// each time would saturate the coordinator.
+    async fn wait_while_runs_continue(&self, start_time: Instant, delay: Duration) {
+        loop {
+            let became_idle = self.worker.slot_became_idle.notified();
+            let deadline = start_time + self.worker.state.lock().limit_batching_delay(delay);
+            if Instant::now() >= deadline {
+                return;
+            }
+            tokio::time::timeout_at(deadline, became_idle).await.ok();
         }
     }
 

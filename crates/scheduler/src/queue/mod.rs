@@ -323,6 +323,13 @@ impl<R: Clone, C> Queue<R, C> {
         self.shared.runnable.len()
     }
 
+    /// The steps of a job's own run that are still here, and those of them that are queued.
+    pub fn count_remaining_steps(&self, id: RunId) -> Option<(usize, u32)> {
+        let run = self.runs.get(&id)?;
+        let (context, _) = run.header.as_ref()?;
+        (context.depth == 0).then_some((run.steps.len(), run.status.queued_count))
+    }
+
     pub fn has_effects(&self) -> bool {
         let Effects { lookups, fetches, deliveries, reports } = &self.shared.effects;
         !(lookups.is_empty() && fetches.is_empty() && deliveries.is_empty() && reports.is_empty())
