@@ -27,6 +27,10 @@ const LARGE_SHARED_INPUT_BYTES: u64 = 16 << 20;
 pub(super) const MAX_MOVE_COUNT: u8 = 6;
 /// Rebalancing visits every assigned step, and may take about a tenth of the coordinator's time.
 const INTERVAL_PER_STEP: Duration = Duration::from_nanos(500);
+/// Rebalancing much more often than workers report only moves steps back and forth.
+const INTERVAL_PER_NODE: Duration = Duration::from_micros(200);
+/// With more workers, the messages for steps that move back and forth saturate the coordinator.
+const MAX_SMALL_WORKER_COUNT: usize = 64;
 /// Fewer consecutive slow steps may just have had harder inputs.
 const DRAINING_STEP_COUNT: u32 = 3;
 /// A drained worker gets no steps for this many times the duration of its slow steps.
@@ -39,6 +43,8 @@ struct Backlog {
     /// In the order in which they will run, each with its time on a node of average speed.
     steps: Vec<(StepIndex, f64)>,
     slot_count: f64,
+    /// Ready or not, as of the start of this pass.
+    assigned_per_slot: f64,
     slowdown: f64,
     remaining_us: f64,
     /// This many of `steps` have probably started.
@@ -67,7 +73,8 @@ impl Progress {
             return;
         }
         let assigned_count: u32 = self.workers.values().map(|worker| worker.assigned_count).sum();
-        self.next_rebalancing = self.now + INTERVAL_PER_STEP * assigned_count;
+        self.next_rebalancing = self.now
+            + (INTERVAL_PER_STEP * assigned_count).max(INTERVAL_PER_NODE * capacities.len() as u32);
 
         let allows_stragglers = !self.is_stall_widespread();
         let mut backlogs: BTreeMap<NodeIndex, Backlog> = (capacities.iter())
@@ -133,9 +140,11 @@ impl Progress {
 
     fn measure_backlog(&mut self, capacity: WorkerCapacity, allows_stragglers: bool) -> Backlog {
         let WorkerCapacity { node, slot_count } = capacity;
+        let assigned_count = self.workers.get(&node).map_or(0, |worker| worker.assigned_count);
         let mut backlog = Backlog {
             steps: Vec::new(),
             slot_count: f64::from(slot_count),
+            assigned_per_slot: f64::from(assigned_count) / f64::from(slot_count),
             slowdown: self.costs.get_slowdown(node),
             remaining_us: 0.0,
             started_count: slot_count as usize,
@@ -270,6 +279,13 @@ impl Progress {
     ) -> Option<(NodeIndex, f64)> {
         let evaluate = |node: NodeIndex| {
             let thief = backlogs.get(&node).filter(|thief| !thief.is_straggler)?;
+            // A backlog omits the steps that are not ready yet, which may be most of the work.
+            let has_more_steps = !thief.is_idle
+                && !victim.is_straggler
+                && thief.assigned_per_slot >= victim.assigned_per_slot;
+            if has_more_steps && self.capacities.len() > MAX_SMALL_WORKER_COUNT {
+                return None;
+            }
             // A busy node takes steps only from a much busier one, or they would bounce.
             let margin_us = if thief.is_idle { 0.0 } else { victim.remaining_us / 4.0 };
             let limit_us = victim.remaining_us - margin_us - self.get_minimum_gain_us() / 2.0;
