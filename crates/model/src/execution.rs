@@ -76,6 +76,9 @@ pub enum Abort {
     Suspended,
     #[error("the execution was cancelled")]
     Cancelled,
+    /// The compiler rejected a valid module, or crashed. Other nodes may succeed.
+    #[error("the compiler failed on the step's module: {0}")]
+    CompilerFailure(String),
     /// A failure of the machine, such as exhausted memory. The execution is retried.
     #[error("{0}")]
     Transient(String),

@@ -24,6 +24,8 @@ pub enum Rejection {
     /// An outcome, which is memoized.
     Invalid(String),
     Exceeded(Limit),
+    /// The compiler returned an error, or crashed.
+    CompilerFailure(String),
 }
 
 /// The artifact or the rejection. The outer error is transient.
@@ -35,8 +37,11 @@ pub fn compile_module(wasm: Bytes, runtime: &Runtime, options: &SandboxOptions) 
         Err(reason) => return Ok(Err(Rejection::Invalid(reason))),
     };
     drop(wasm);
-    let artifact = compile_artifact(&instrumented, runtime, options);
-    artifact.map(|artifact| Ok(artifact.into())).map_err(|error| format!("{error:#}"))
+    match compile_artifact(&instrumented, runtime, options) {
+        Ok(artifact) => Ok(Ok(artifact.into())),
+        Err(error) if error.is::<rayon::ThreadPoolBuildError>() => Err(format!("{error:#}")),
+        Err(error) => Ok(Err(Rejection::CompilerFailure(format!("{error:#}")))),
+    }
 }
 
 /// Covers the cache's file format, the module's hash and everything that affects its code.

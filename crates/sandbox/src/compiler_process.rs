@@ -12,7 +12,7 @@ use hashfold_model::{Limit, wire};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
-use std::os::unix::process::parent_id;
+use std::os::unix::process::{ExitStatusExt, parent_id};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -20,6 +20,9 @@ use std::time::Duration;
 /// With the memory limit, this bounds the memory of all compilations of a node.
 const MAX_PROCESS_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A process causes these itself. Any other signal comes from outside, as when memory runs out.
+const CRASH_SIGNALS: [i32; 5] =
+    [libc::SIGABRT, libc::SIGSEGV, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
 /// Each limit grows by its base value for this many bytes of the module. CPython with NumPy then
 /// takes a fifth of the default time and a third of the default memory.
 const MODULE_BYTES_PER_TIME_LIMIT: f64 = (4 << 20) as f64;
@@ -138,7 +141,9 @@ impl CompilerProcess {
         let written = child.stdin.take().expect("it is piped").write_all(&wire::encode(&request));
         drop(request);
         let output = child.wait_with_output()?;
-        if !output.status.success() {
+        if output.status.signal().is_some_and(|signal| CRASH_SIGNALS.contains(&signal)) {
+            return Ok(Ok(Err(Rejection::CompilerFailure(output.status.to_string()))));
+        } else if !output.status.success() {
             return Err(io::Error::other(output.status.to_string()));
         }
         written?;
@@ -174,7 +179,9 @@ pub fn serve_compilation() -> io::Result<()> {
             (Ok(Ok(Err(rejection))), _) => break Ok(Err(rejection)),
             (_, Some(limit)) => break Ok(Err(Rejection::Exceeded(limit))),
             (Ok(compilation), _) => break compilation,
-            (Err(RecvTimeoutError::Disconnected), _) => break Err("the compiler panicked".into()),
+            (Err(RecvTimeoutError::Disconnected), _) => {
+                break Ok(Err(Rejection::CompilerFailure("it panicked".into())));
+            }
             _ if parent_id() != request.parent_id => return Ok(()),
             _ => {}
         }

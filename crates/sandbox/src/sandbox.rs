@@ -104,7 +104,9 @@ impl Sandbox {
     ) -> Result<Arc<PreparedModule>, Abort> {
         self.modules.get_or_load((module.hash, uses_winch), || {
             match self.load_module(module, self.select_runtime(module, uses_winch), host) {
-                Err(Abort::Transient(error)) if uses_winch => {
+                Err(Abort::Transient(error)) | Ok((Err(Rejection::CompilerFailure(error)), _))
+                    if uses_winch =>
+                {
                     tracing::debug!(error, "using Cranelift instead of Winch");
                     Ok((self.prepare_module(module, false, host)?, module.size))
                 }
@@ -180,6 +182,9 @@ impl Sandbox {
                 Err(Termination::Failure(Failure::InvalidModule, reason.clone()))
             }
             Err(Rejection::Exceeded(limit)) => Err(Abort::Limit(*limit).into()),
+            Err(Rejection::CompilerFailure(message)) => {
+                Err(Abort::CompilerFailure(message.clone()).into())
+            }
         }
     }
 }

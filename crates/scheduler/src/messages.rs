@@ -174,6 +174,8 @@ pub enum StepResult {
     Missing(MissingInput),
     /// The machine failed to execute the step. Another one should.
     Unable,
+    /// Like `Unable`, but the step is aborted once several nodes have reported it.
+    CompilerFailure(String),
     /// The execution outlasted the node's wall-time timeout, and should be retried with a longer one.
     TimedOut,
     /// The worker received this value from the step's producer, and then another one.

@@ -66,6 +66,7 @@ pub(crate) enum Stop {
     Faulted,
     Missing(Hash),
     Unable,
+    CompilerFailure(String),
     TimedOut,
 }
 
@@ -167,6 +168,7 @@ impl State {
             }
             Stop::Faulted => StepResult::Faulted,
             Stop::Unable => StepResult::Unable,
+            Stop::CompilerFailure(message) => StepResult::CompilerFailure(message),
         };
         self.queue.fail_step(ticket, result);
     }
@@ -262,6 +264,10 @@ impl Node {
             }
             (Err(Abort::MissingObject(handle)), None) => {
                 Ending::Suspended(Suspension::Fetch(handle))
+            }
+            (Err(abort @ Abort::CompilerFailure(_)), None) => {
+                tracing::warn!(%abort, module = ?continuation.find_procedure(), "cannot execute a step");
+                Ending::Stopped(Stop::CompilerFailure(abort.to_string()))
             }
             (Err(abort), None) => {
                 if abort != Abort::Cancelled {

@@ -20,13 +20,13 @@ pub const TENANT: TenantId = TenantId(0);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Shared, so that each module is compiled once for all tests.
-static ENGINE: LazyLock<Arc<SharedEngine>> = LazyLock::new(|| {
+pub static ENGINE: LazyLock<Arc<SharedEngine>> = LazyLock::new(|| {
     let options = SandboxOptions { instance_count: 256, ..Default::default() };
     Arc::new(SharedEngine(Sandbox::new(options).unwrap()))
 });
 
 /// Ignores cancellation, whose groups are numbered by each node and would hit other tests.
-struct SharedEngine(Sandbox);
+pub struct SharedEngine(Sandbox);
 
 impl Engine for SharedEngine {
     fn is_prepared(&self, module: &Hash) -> bool {

@@ -1,6 +1,7 @@
 //! Whole nodes with the real sandbox, on the simulated network and disk.
 
 mod compilation;
+mod compiler_failures;
 mod deletion;
 mod dynamic_graphs;
 mod failures;

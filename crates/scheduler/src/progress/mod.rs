@@ -145,6 +145,8 @@ pub struct Progress {
     /// The usage of charged steps that are not settled, for their computation records.
     usages: Map<StepIndex, Usage>,
     exclusions: Map<StepIndex, NodeList>,
+    /// The nodes that could not compile a module of the step.
+    compiler_failures: Map<StepIndex, BTreeSet<NodeIndex>>,
     /// A step, and the node for its first assignment.
     preferred_worker: Option<(StepIndex, NodeIndex)>,
     check_outcomes: BTreeMap<StepIndex, (NodeIndex, Outcome)>,
@@ -208,6 +210,7 @@ impl Progress {
             diagnostics: Map::default(),
             usages: Map::default(),
             exclusions: Map::default(),
+            compiler_failures: Map::default(),
             preferred_worker: None,
             check_outcomes: BTreeMap::new(),
             capacities: Vec::new(),

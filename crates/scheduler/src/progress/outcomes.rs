@@ -8,6 +8,9 @@ use hashfold_model::{
 };
 use smallvec::{SmallVec, smallvec};
 
+/// If the compiler fails on this many nodes, the cause is the module and not a machine.
+const MAX_COMPILER_FAILURE_COUNT: usize = 3;
+
 impl Progress {
     /// Uses the record under the step's computation hash. Call it in ascending step order.
     ///
@@ -157,12 +160,26 @@ impl Progress {
                 self.needs_replanning = true;
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
-            StepResult::Unable => {
-                self.exclusions.entry(step).or_default().push(node);
-                self.unassign_step(step, Some(node));
-                self.needs_replanning = true;
+            StepResult::Unable => self.retry_on_other_node(step, node),
+            StepResult::CompilerFailure(message) => {
+                let nodes = self.compiler_failures.entry(step).or_default();
+                nodes.insert(node);
+                if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.capacities.len()) {
+                    self.fail_step(step, StepError::Aborted(message));
+                } else {
+                    self.retry_on_other_node(step, node);
+                }
             }
         }
+    }
+
+    fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
+        let exclusions = self.exclusions.entry(step).or_default();
+        if !exclusions.contains(&failed_node) {
+            exclusions.push(failed_node);
+        }
+        self.unassign_step(step, Some(failed_node));
+        self.needs_replanning = true;
     }
 
     /// Accounts for executions on behalf of `step` that no report of its outcome will list.
