@@ -3,10 +3,11 @@
 use hashfold_model::{Hash, wire};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
-/// Four bytes identify an object well enough: a collision only decodes one pack in vain.
-pub type ShortHash = [u8; 4];
+/// A match grants the restored object to the job's tenant, and a pack holds other tenants' objects
+/// too. So it must be infeasible to create an object with the short hash of a given one.
+pub type ShortHash = [u8; 12];
 
 pub fn shorten_hash(hash: &Hash) -> ShortHash {
     *hash.0.first_chunk().expect("a hash has 32 bytes")

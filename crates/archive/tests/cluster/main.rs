@@ -6,7 +6,7 @@ mod large;
 use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};
 use hashfold_archive::ArchiveError;
 use hashfold_control::Command;
-use hashfold_model::{Coverage, Hash, Location, Object};
+use hashfold_model::{Coverage, Hash, Location, Map, Object, TenantId};
 use hashfold_store::{Disk, remove_files};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -111,6 +111,36 @@ async fn uploads_are_packed_once_in_the_background_unless_paused() {
     let result =
         cluster.get_client().archive.restore_objects(&coverage, TENANT, &[unknown_hash]).await;
     assert_eq!(result, Err(ArchiveError::Missing(unknown_hash)));
+}
+
+/// Pairs of blobs whose hashes have the same first four bytes.
+fn find_similar_blobs(pair_count: usize) -> (Vec<Object>, Vec<Object>) {
+    let mut blobs = Map::default();
+    let insert_blob = |number: u32| {
+        let blob = Object::from_blob(number.to_string());
+        let prefix = *blob.handle().hash.0.first_chunk::<4>()?;
+        Some((blobs.insert(prefix, blob.clone())?, blob))
+    };
+    (0..).filter_map(insert_blob).take(pair_count).unzip()
+}
+
+/// Packs mix tenants, and a tenant chooses the hashes that it asks to restore.
+#[tokio::test(start_paused = true)]
+async fn coverage_restores_no_other_object_of_a_shared_pack() {
+    let cluster = Cluster::start(7, 0).await;
+    // A third of the pairs have the same packer, and so share a pack.
+    let (client, (covered, foreign)) = (cluster.get_client(), find_similar_blobs(12));
+    for (tenant, objects) in [(TENANT, &covered), (TenantId(1), &foreign)] {
+        let placed = objects.iter().map(|object| (object.clone(), 0)).collect();
+        client.replication.store_placed_objects(tenant, placed).await.unwrap();
+    }
+    wait_until("the uploads are packed", || cluster.get_fragment_bytes() > 0).await;
+    for (covered, foreign) in covered.into_iter().zip(foreign) {
+        let (coverage, hash) = (cluster.protect_tree(&[covered]).await, foreign.handle().hash);
+        let result = client.archive.restore_objects(&coverage, TENANT, &[hash]).await;
+        assert_eq!(cluster.list_lost_hashes(&[foreign]).await, [hash]);
+        assert_eq!(result, Err(ArchiveError::Missing(hash)));
+    }
 }
 
 /// Waits until the job's coverage blocks a membership change, and then replaces the coverage.
