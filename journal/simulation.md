@@ -81,3 +81,6 @@ one reply for the whole, and deleted entries of a tree that an accepted job used
 all but two nodes. Seed 332719 never elected a leader: two of the three survivors were marked down, so all
 three ranked themselves first, and the first rank had no jitter. Seed 331743 was an error of the checker,
 which assumed that a loss is detected in 2 s; it now waits for the detection.
+
+Seed 411862 exceeded the limit of real time: on a full disk, every cached object caused another attempt to
+write the whole queue, 30,000 in all. Only the background task retries now.

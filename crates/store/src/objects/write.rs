@@ -51,7 +51,11 @@ impl ObjectStore {
         if was_empty {
             self.shared.write_behind_trigger.notify_one();
         }
-        if is_full && let Err(error) = self.shared.write_queued_objects() {
+        if is_full && self.is_cache_failing() {
+            // Each attempt writes the whole queue, so only the background task retries.
+            let _write_behind = self.shared.write_behind_lock.lock();
+            self.shared.dequeue_objects(self.shared.list_queued_objects(), false);
+        } else if is_full && let Err(error) = self.shared.write_queued_objects() {
             tracing::debug!(%error, "cached objects were not written to disk");
         }
     }
@@ -176,11 +180,26 @@ impl Shared {
     /// Writes the write-behind queue to the disk, and moves it to the memory cache.
     pub(super) fn write_queued_objects(&self) -> Result<()> {
         let _write_behind = self.write_behind_lock.lock();
-        let mut objects: Vec<_> =
-            self.write_behind_queue.read().objects.values().cloned().collect();
+        let objects = self.list_queued_objects();
         let result = self.write_cached_objects(&objects);
         if result.is_err() {
             *self.write_behind_failed_at.lock() = Some(Instant::now());
+        }
+        self.dequeue_objects(objects, result.is_ok());
+        if result.is_ok() && !self.write_behind_queue.read().objects.is_empty() {
+            self.write_behind_trigger.notify_one();
+        }
+        self.request_maintenance();
+        result.and_then(|()| self.evict_to(self.options.disk_cache_bytes))
+    }
+
+    fn list_queued_objects(&self) -> Vec<Object> {
+        self.write_behind_queue.read().objects.values().cloned().collect()
+    }
+
+    /// Moves `objects` to the memory cache. A pinned one stays queued unless it `is_written`.
+    fn dequeue_objects(&self, mut objects: Vec<Object>, is_written: bool) {
+        if !is_written {
             let pin_counts = self.pin_counts.lock();
             objects.retain(|object| !pin_counts.contains_key(&object.handle().hash));
         }
@@ -194,11 +213,6 @@ impl Shared {
             let mut queue = self.write_behind_queue.write();
             group.iter().for_each(|object| queue.remove_object(&object.handle().hash));
         }
-        if result.is_ok() && !self.write_behind_queue.read().objects.is_empty() {
-            self.write_behind_trigger.notify_one();
-        }
-        self.request_maintenance();
-        result.and_then(|()| self.evict_to(self.options.disk_cache_bytes))
     }
 
     fn write_cached_objects(&self, objects: &[Object]) -> Result<()> {
