@@ -16,6 +16,7 @@ from layout import GATEWAY_INDEXES, wait_until
 
 EVENT_PATTERN = re.compile("elected leader|stepped down|changing the liveness|panicked|ERROR")
 MAX_EVENT_LENGTH = 240
+UPLOAD_ATTEMPT_COUNT = 4
 
 
 class Server:
@@ -85,6 +86,11 @@ class Server:
         shard = f"{self.layout.hosts.index(self.context.host)}/{len(self.layout.hosts)}"
         arguments = ["--shard", shard, "--collector", self.context.get_collector_address()]
         arguments += ["--batch-size", "256MiB", *self.context.list_workload_arguments(weight)]
+        # A saturated node may miss its client's probes. A repetition sends only what is missing.
+        for _ in range(UPLOAD_ATTEMPT_COUNT - 1):
+            with suppress(SystemExit):
+                self.context.run_benchmark(arguments, self.indexes[:1])
+                return
         self.context.run_benchmark(arguments, self.indexes[:1])
 
     def kill_coordinator_and_leader(self, delay_seconds: float) -> None:

@@ -37,6 +37,8 @@ const DRAINING_STEP_COUNT: u32 = 3;
 const DRAINING_FACTOR: u32 = 4;
 /// At most one in this many workers is drained, in case the steps are slow and not the workers.
 const DRAINED_SHARE_DIVISOR: usize = 8;
+/// A step with this many inputs has been receiving them since the run began.
+const WIDE_STEP_EDGE_COUNT: usize = 256;
 
 /// A worker's ready steps, and the time that they will take.
 struct Backlog {
@@ -114,12 +116,19 @@ impl Progress {
             }
             self.quarantine.insert(node, self.now + duration * DRAINING_FACTOR);
             for step in std::mem::take(&mut self.get_worker(node).steps) {
-                if self.steps[step as usize].worker == Some(node) {
+                if self.is_wide(step) {
+                    self.get_worker(node).steps.push(step);
+                } else if self.steps[step as usize].worker == Some(node) {
                     self.unassign_step(step, None);
                     self.needs_replanning = true;
                 }
             }
         }
+    }
+
+    /// Such a step moves only by itself, when that is worth receiving its inputs again.
+    fn is_wide(&self, step: StepIndex) -> bool {
+        self.graph.get_edges(step).len() >= WIDE_STEP_EDGE_COUNT
     }
 
     fn get_minimum_gain_us(&self) -> f64 {
@@ -335,8 +344,9 @@ impl Progress {
             self.unassign_step(step, None);
             self.assign_step(step, to, true);
             self.steps[step as usize].move_count += u8::from(step == first);
-            let is_anchored =
-                |c: &&u32| self.steps[**c as usize].anchor == Some(ValueId::Step(step));
+            let is_anchored = |c: &&u32| {
+                self.steps[**c as usize].anchor == Some(ValueId::Step(step)) && !self.is_wide(**c)
+            };
             stack.extend(topology.get_consumers(step).iter().filter(is_anchored));
         }
     }

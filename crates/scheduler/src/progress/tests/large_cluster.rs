@@ -1,6 +1,6 @@
 //! A coordinator of many workers, whose reports lag.
 
-use super::Progress;
+use super::{MEGABYTE, Progress, Scenario};
 use crate::{
     Assignment, FinishedStep, PlacementPolicy, Report, RunContext, StepReport, StepResult, ValueId,
     WorkerCapacity, WorkerStatus,
@@ -116,4 +116,39 @@ fn steps_are_stolen_from_a_few_stalled_workers_but_not_from_all() {
 #[test]
 fn backlog_that_is_probably_finished_but_unreported_is_not_stolen() {
     assert_eq!(count_stolen_steps(0, Duration::from_millis(300)), 0);
+}
+
+/// A reduce of 300 inputs on node 0, which also has the producer that it is anchored to.
+fn start_wide_reduce() -> (Progress, Vec<StepIndex>, StepIndex) {
+    let mut scenario = Scenario::default();
+    let add_producer = |index: u32| {
+        let input = scenario.add_input(MEGABYTE, &[index % 8]);
+        scenario.add_step("map", &[input])
+    };
+    let producers: Vec<StepIndex> = (0..300).map(add_producer).collect();
+    let edges: Vec<Edge> = producers.iter().copied().map(Edge::Strict).collect();
+    let reduce = scenario.add_step("reduce", &edges);
+    let mut progress = scenario.start_run(8);
+    progress.reassign_step(reduce, 0);
+    (progress, producers, reduce)
+}
+
+#[test]
+fn wide_step_stays_when_its_anchor_is_stolen() {
+    let (mut progress, producers, reduce) = start_wide_reduce();
+    let anchor = *producers.last().unwrap();
+    progress.steps[reduce as usize].anchor = Some(ValueId::Step(anchor));
+    producers.iter().for_each(|step| progress.reassign_step(*step, 0));
+    progress.report_execution(producers[0], 1000);
+    progress.rebalance_after(1);
+    assert_ne!(progress.get_assignee(anchor), 0);
+    assert_eq!(progress.get_assignee(reduce), 0);
+}
+
+#[test]
+fn wide_step_stays_when_its_worker_is_drained() {
+    let (mut progress, _, reduce) = start_wide_reduce();
+    progress.costs.slow_sequences.insert(0, (3, Duration::from_secs(1)));
+    progress.rebalance_after(1);
+    assert_eq!(progress.list_assigned_steps(0), [reduce]);
 }
