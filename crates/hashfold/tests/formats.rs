@@ -61,10 +61,10 @@ fn earlier_data_directory_serves_verifies_and_exports_an_inner_step() {
         let [job, inner, total] = ["job", "inner", "total"].map(|key| get_text(&expected, key));
         let record = cluster.expect_success(&["lookup", total]).get_last_record();
         assert_eq!(cluster.get_result(&record), TOTAL_RESULT.as_bytes());
-        assert_eq!(
-            cluster.expect_success(&["wait", job]).find_record("total")["computation"],
-            total
-        );
+        let report = cluster.expect_success(&["wait", job]);
+        assert_eq!(report.find_record("total")["computation"], total);
+        // It is stored with the job's options, which read as the defaults if they do not decode.
+        assert_ne!(report.get_last_record()["finished_step_count"].as_u64().unwrap(), 0);
         assert_eq!(
             cluster.expect_success(&["lookup", inner]).get_last_record()["status"],
             "not_found"

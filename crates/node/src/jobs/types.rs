@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(super) const REPORT_FORMAT_VERSION: u8 = 1;
-const SETTINGS_FORMAT_VERSION: u8 = 1;
+const SETTINGS_FORMAT_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum JobError {
@@ -67,9 +67,17 @@ impl JobSettings {
         wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
     }
 
-    /// Nodes refuse peers and data directories of other versions, so the bytes are this version's.
+    /// Nodes refuse peers and data directories of later versions, so the bytes have a known format.
     pub fn from_entry(entry: &JobEntry) -> Self {
-        wire::decode_versioned(SETTINGS_FORMAT_VERSION, &entry.spec.options).unwrap_or_default()
+        let bytes = &entry.spec.options;
+        let settings = wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes).ok();
+        settings.or_else(|| Self::decode_version_1(bytes)).unwrap_or_default()
+    }
+
+    fn decode_version_1(bytes: &[u8]) -> Option<Self> {
+        let (execute_twice, budget, is_free, step_count) = wire::decode_versioned(1, bytes).ok()?;
+        let options = JobOptions { execute_twice, budget, is_free, requires_acceptance: false };
+        Some(Self { options, step_count })
     }
 }
 
