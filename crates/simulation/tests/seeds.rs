@@ -36,7 +36,7 @@ fn promises_hold_under_random_faults() {
 fn seeds_that_once_failed_pass() {
     let seeds = [
         355, 2063, 100_061, 101_431, 103_418, 103_583, 103_985, 108_260, 115_471, 118_837, 126_425,
-        132_496, 213_496,
+        132_496, 213_496, 300_178, 310_152, 322_452, 331_743, 332_719,
     ];
     assert_no_violation(&seeds.map(|seed| run_seed(seed, &Options::default())));
 }
