@@ -113,7 +113,9 @@ because a fault during the job is matched against resolved keys, which need thos
 A profile of 1.4 million steps shows what 200,000 do not pay. The object index and the record tables
 outgrow their memory tables, so each lookup reads a 4 KiB block (8% of the CPU time), and runs are
 flushed and merged (5%). A job of more than 3 s is also accepted, which checks every input's pack (3%).
-Larger memory tables would only move the limit, and lengthen recovery and every scan.
+Larger memory tables would only move the limit, and lengthen recovery and every scan. Nothing was
+changed for this alone. One run took 11.6 s before the four I/O threads, and one took 9.1 s after them
+and the same day's changes to the coordinator and the planner.
 
 ## A paused coordinator
 
