@@ -1,6 +1,8 @@
 """Every supported layout and codec decodes exactly. Anything else, or corruption, is an error."""
 
+import mmap
 import os
+import time
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -13,6 +15,8 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from fsspec.implementations.local import LocalFileSystem
+from hashfold.arrays.remote import describe_file, is_version_final
 from support import create_dataset
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
 
@@ -312,6 +316,29 @@ def test_hash_is_cached_only_for_an_old_unchanged_file(
     create_dataset(5).to_netcdf(tmp_path / "data.nc")
     with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
         dataset.compute()
+
+
+def test_write_through_an_earlier_mapping_changes_a_final_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("hashfold.arrays.remote.MIN_FILE_AGE_SECONDS", 0.05)
+    path = tmp_path / "data"
+    path.write_bytes(b"0")
+    with path.open("r+b") as stream, mmap.mmap(stream.fileno(), 0) as mapping:
+
+        def is_second_write_noticed(syncs: bool) -> bool:
+            mapping[0] = 1
+            file = describe_file(LocalFileSystem(), str(path))
+            while not is_version_final(file):
+                time.sleep(0.01)
+            if syncs:
+                mapping.flush()
+            mapping[0] = 2
+            return describe_file(LocalFileSystem(), str(path)) != file
+
+        if not is_second_write_noticed(syncs=True):
+            pytest.skip("the file system does not track writes through mappings")
+        assert is_second_write_noticed(syncs=False)
 
 
 def test_many_files_are_indexed_by_other_processes(

@@ -20,6 +20,8 @@ BATCH_BYTES = 1 << 30
 BATCH_LENGTH = 1024
 # A file can change again without a new version while its timestamp is current. FAT's unit is 2 s.
 MIN_FILE_AGE_SECONDS = 3.0
+# A write to a mapped page that is still dirty changes no timestamp. Linux cleans one within 35 s.
+MAX_DIRTY_AGE_SECONDS = 60.0
 
 
 def get_remote_version(details: dict[str, Any]) -> str:
@@ -107,9 +109,13 @@ def save_hashes(hashes: Mapping[StoredFile, str]) -> None:
 
 
 def is_version_final(file: StoredFile) -> bool:
-    """Whether any later change to the local `file` will give it another version."""
+    """Whether any later change to the local `file` will give it another version. It may sync it."""
     try:
-        return time.time() - os.stat(file.path).st_ctime >= MIN_FILE_AGE_SECONDS
+        age_seconds = time.time() - os.stat(file.path).st_ctime
+        if MIN_FILE_AGE_SECONDS <= age_seconds < MAX_DIRTY_AGE_SECONDS:
+            with open(file.path, "rb") as stream:
+                os.fsync(stream.fileno())
+        return age_seconds >= MIN_FILE_AGE_SECONDS
     except OSError:
         return False
 
