@@ -43,6 +43,11 @@ That module now fails after 14 s at 2.2 GB, while the node stays at 61 MB; a sec
 94 to 168 ms before and 116 to 235 ms after, in a development build. On Linux the child reads `VmHWM`,
 because `ru_maxrss` is inherited across `exec`.
 
+A compiler error or crash on a valid module was at first retried forever. Memoizing it would violate I2,
+since another engine version may succeed, and failing at once would let one faulty machine fail a job.
+The step is now aborted after three distinct nodes, and each node remembers the failure so that a large
+job compiles only once a node. A child that is killed from outside, or cannot start, is still retried.
+
 ## Decoding a binary graph
 
 Serde's derived decoders cannot carry a budget. A first pass over mirror types that borrow instead of

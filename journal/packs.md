@@ -110,3 +110,9 @@ One thread hashed and wrote, and one connection carried the blob. With separate 
 from all holders, 1 GiB from one-core machines took 6.1 and 7.0 s instead of 18.9 and 18.1 s. On the loaded
 local machine the median of six runs went from 2.4 to 2.0 s for 2 GiB. A node that is not a holder still
 gets one request, because its read-ahead past each range would be wasted.
+
+## Short hashes in the manifest
+
+A manifest named each object by 4 bytes, on the assumption that a collision only decodes a pack in vain.
+That was wrong: packs mix tenants, and a restoration grants every match. A test with colliding blobs
+gave one tenant another's object. The names now have 12 bytes, so such a blob takes 2^96 attempts.
