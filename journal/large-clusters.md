@@ -1,4 +1,4 @@
-# 999 machines
+# Large clusters
 
 One cluster of 999 one-core machines, after rehearsals on 16 and 99. Neither rehearsal, nor the
 simulation at 1,000 nodes, showed any of the faults below: the simulation gives computation no time.
@@ -23,15 +23,15 @@ These changes were made together, so their separate gains are unknown. The job t
 - Ticks take at most a quarter of the coordinator's time, and with 128 workers it executes no steps.
 - The runtime has two threads even on one core.
 
-## What still limits it
+## What limited it then
 
 Of 20.2 s on the coordinator, planning took 1.3 s, 99.8% of the steps were done at 11.0 s, the rest at
 15.5 s, and the last 4.6 s went to records and replicas. In the second run planning took 6.8 s.
 
 With heavy steps the coordinator stopped answering its API in two of three runs, and was replaced in
 one. Its core was full, with 27% stolen by the host; eight stack samples had no common hot spot. It
-exchanges records, probes, and the acceptance requests with every node. Not tried: sub-coordinators
-for each grid row, letting workers write the computation records, and fewer probes.
+exchanges records, probes, and the acceptance requests with every node. The second round, below,
+addresses this.
 
 ## Packing floods the network
 
@@ -47,3 +47,54 @@ cause, from reading the code: a pack that barely a majority acknowledged was enc
 nodes with almost no data shards, so 32 MiB became up to 500 copies. That retry is now refused above
 256 MiB. The upload has not been repeated with the fix. After a restart the nodes rejoined, and no
 answer was wrong.
+
+## Second round: the coordinator of 1,000 nodes
+
+Counters for each method, for connections and for writes came first. The simulation gives computation no
+time, so the measurements used real processes: 300 on one machine, 1,000 on 15 machines with tiny inputs,
+and 270 and then 1,000 on 270 one-core machines. In the last three the coordinator had a core alone.
+
+The guess was that some function was hot. None was: with 300 local nodes and 200,000 steps the
+coordinator used 1.8 to 2.3 s of CPU, and its largest symbol had 7%. The time went to messages and to
+timeouts that grow with the cluster.
+
+| change | evidence before | after |
+| --- | --- | --- |
+| Grid neighbors write the computation records | 59 MB in 2,800 calls (300 nodes) | 18 MB in 77 calls |
+| A slow relayed call is repeated through the other relay before it goes directly; acceptance and packing left the coordinator | 616 new connections in the first job (300 nodes) | 3; also 3 to 5 at 1,000 nodes. The two changes were not measured separately. |
+| A tick's pause is at most 0.5 s | A tick that was descheduled for 2 s put off the next for 8 s, with 322 steps left | That wait is gone |
+| A step that its old worker reports has its value forwarded; an idle worker with ready steps is probed after 150 ms | Every run at 1,000 nodes ended with one or two plateaus of 2.4 s | None in three runs |
+| Stealing allows for unreported work, and ignores a stall that most workers share | 247,000 to 366,000 executions for 200,000 steps (15 machines) | 208,000 to 209,000 (270 machines, larger inputs) |
+| Reports are batched through idle moments | 42 to 55 reports a worker in 4 to 8 s (270 nodes) | 22 in 14 s (1,000 nodes, so not comparable); 7% fewer with 81 local nodes |
+| Relays combine reports; the grid stays connected; small first assignments; an indexed ring | From the floors of these machines, and 10% of the profile for the ring | Not measured separately |
+| A wide step stays where its inputs arrive | The reduce moved, and fetched 128 MB for the last 2.3 s of two runs in three | Only unit tests |
+| A busy worker steals only from one with more steps; stealing is paced | 39,000 assignments for 54,000 heavy steps (270 nodes), 85,000 for 200,000 (1,000) | 1% to 12% fewer with 81 local nodes, within the noise of the makespan |
+
+The plateaus were the surprise. The victim of a steal had often finished the step and sent its value to the
+thief, which forgot the value when it was told to compute it. The victim's report then revoked the step.
+Only the probe repaired that: after 150 ms at 8 nodes, where nobody noticed, and 2.4 s at 1,000.
+
+A delegate answers false if a record has two outcomes, and the coordinator then writes the batch itself.
+So it has applied the fault before it publishes, as before (I4). Batches are formed as before too (I7).
+In the simulation, nodes with even indexes delegate at every cluster size.
+
+Rejected: workers that write the computation records themselves need a round trip for each level (I7).
+Sub-coordinators would divide the remaining 4.1 s, and were not tried. They are the next step toward 3
+rooflines, since planning alone takes 1 s before any worker starts.
+
+### What failed, and what is open
+
+- Timing 300 processes on one shared machine. The coordinator got a three-hundredth of it, and one
+  function took 2 s of wall time. That accident exposed the tick's pause, though.
+- A baseline at 1,000 nodes on 15 machines: the earlier version's upload of 1 GB did not finish in 150 s.
+  The new one took 53 s, and marked some nodes down, with 83 on each machine. There the heavy run took
+  28.4 s, and 33.8 s with its coordinator and the leader killed at 5 s.
+- A backlog counts only ready steps. In `audit` those are mostly the cheap ones, so it swings whenever a
+  heavy step becomes ready, and steps move back and forth. Counting the steps anchored to each would be
+  the real fix.
+- With exactly 501 of 1,000 nodes left, the election took 34 s and was won by node 394. The cause was not
+  investigated; a winner needs every survivor's vote. The job had a new coordinator 3 s later, and had
+  not finished after another 70 s, when the machines' budget ended. With 40 of 81 local nodes lost, it finished.
+- Five uploads of 270 ended with "the node does not answer" despite `HASHFOLD_RETRY_TIMEOUT=240`. Each
+  client had one endpoint, on a core shared by four nodes. The script now repeats an upload.
+- The curve below 270 machines was not repeated.
