@@ -14,7 +14,7 @@ const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// When a timeline reaches this length, every other sample is dropped.
 const MAX_SAMPLE_COUNT: usize = 128;
 /// Thousands of outputs may depend on one failed step, and each repeats this much of its error.
-const DEPENDENT_ERROR_CHARACTER_COUNT: usize = 500;
+const DEPENDENT_ERROR_BYTES: usize = 600;
 /// A diagnostic has up to 8 KiB, so only this many answers of a report or a lookup include theirs.
 pub(super) const MAX_DIAGNOSTIC_COUNT: usize = 1000;
 
@@ -174,6 +174,18 @@ fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
     procedures.into_iter().map(create_usage).collect()
 }
 
+/// Keeps the start of a long `message`, which names the step, and its end, where a traceback names
+/// the exception.
+fn abbreviate_error(message: &str) -> String {
+    if message.len() <= DEPENDENT_ERROR_BYTES {
+        return message.into();
+    }
+    let head_end = message.floor_char_boundary(DEPENDENT_ERROR_BYTES / 2);
+    let tail_start = message.ceil_char_boundary(message.len() - DEPENDENT_ERROR_BYTES / 2);
+    let (head, tail) = (&message[..head_end], &message[tail_start..]);
+    format!("{head} [{} bytes omitted] {tail}", tail_start - head_end)
+}
+
 /// One answer for each output label, in the order of `Progress::outputs`.
 fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     let labels = progress.graph().labels();
@@ -189,9 +201,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
             let mut message =
                 format!("{} failed: {}", name_step(cause), describe_step_error(error));
             if cause != step {
-                let summary: String =
-                    message.chars().take(DEPENDENT_ERROR_CHARACTER_COUNT).collect();
-                message = format!("an input is missing because {summary}");
+                message = format!("an input is missing because {}", abbreviate_error(&message));
             }
             match error {
                 StepError::DeterminismFault => AnswerStatus::DeterminismFault(message),
