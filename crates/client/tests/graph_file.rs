@@ -134,6 +134,7 @@ fn errors_name_the_line_and_the_cause() {
         (r#"{"name": "x","#, "must end on the line where it starts"),
         (r#"{"name": "x", "text": ""} {}"#, "trailing characters"),
         (r#"["x", "file"]"#, "expected one JSON object"),
+        ("[", "`jq -c '.[]'` converts an array"),
         (r#"{"name": "x", "procedure": "p", "input": []}"#, "unknown key `input`"),
         (r#"{"name": "x", "text": "1", "text": "2"}"#, "duplicate key `text`"),
         (r#"{"text": "1"}"#, "missing key `name`"),

@@ -1,7 +1,7 @@
 //! Reads the graph file that a command names, and attributes errors to its lines.
 
 use crate::{ExitStatus, output::Output};
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use hashfold_client::api::ErrorCode;
 use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file};
 use hashfold_client::{ClientError, hash_paths, resolve_files};
@@ -32,13 +32,20 @@ impl GraphSource {
         GraphFile::parse(&self.bytes).map_err(|error| self.explain_error(error.into()))
     }
 
+    /// Parses a file that must have a step, which a truncated or empty export lacks.
+    pub fn parse_with_steps(&self) -> anyhow::Result<GraphFile<'_>> {
+        let (file, path) = (self.parse()?, self.path.display());
+        ensure!(file.step_count() > 0, r#"{path}: the graph has no "procedure" or "select" line"#);
+        Ok(file)
+    }
+
     pub fn convert_file(&self, file: GraphFile<'_>, retention: Retention) -> anyhow::Result<Graph> {
         file.into_graph(retention).map_err(|error| self.explain_error(error.into()))
     }
 
     /// Builds the graph with the hashes of its files, which are not uploaded.
     pub fn build_offline(&self, retention: Retention) -> anyhow::Result<Graph> {
-        let mut file = self.parse()?;
+        let mut file = self.parse_with_steps()?;
         let files = file.list_files();
         let paths: Vec<_> = files.iter().map(|file| self.directory.join(file.path)).collect();
         resolve_files(&mut file, hash_paths(&paths, &|_| {}))

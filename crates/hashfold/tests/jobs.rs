@@ -4,7 +4,9 @@ mod common;
 
 use common::graph::GraphText;
 use common::oracle::check_outputs;
-use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, run_command, wait_until};
+use common::{
+    Cluster, Workspace, generate_bytes, get_count, get_text, hash_blob, run_command, wait_until,
+};
 use hashfold_client::graph_file::Retention;
 use serde_json::json;
 
@@ -160,6 +162,31 @@ fn failed_steps_report_their_cause_and_other_outputs_finish() {
         .add_step("memory", "allocate 200000000", &[])
         .write_file(&cluster.workspace, "graph.jsonl");
     cluster.expect_success(&["run", "graph.jsonl"]);
+}
+
+#[test]
+fn a_dependent_output_shows_both_ends_of_a_long_log() {
+    let cluster = Cluster::start(1);
+    let command = format!("exit 1 Traceback {} ValueError", "é".repeat(2000));
+    GraphText::new()
+        .add_step("script", &command, &[])
+        .add_step("total", "sum", &["script"])
+        .write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.run_command(&["run", "graph.jsonl", "--json"]).expect_status(1);
+    let record = output.find_record("total");
+    let error = get_text(&record, "error");
+    for fragment in [r#"step "script" failed"#, "Traceback", "bytes omitted]", "ValueError"] {
+        assert!(error.contains(fragment), "{error:?} lacks {fragment:?}");
+    }
+    assert!(error.len() < 1000, "the error has {} bytes", error.len());
+}
+
+#[test]
+fn hash_refuses_a_graph_without_steps() {
+    let workspace = Workspace::create();
+    workspace.write_file("empty.jsonl", "");
+    let output = workspace.run_command(&["hash", "empty.jsonl"]);
+    output.expect_invalid_input(&["empty.jsonl", r#"no "procedure" or "select" line"#]);
 }
 
 #[test]

@@ -122,7 +122,8 @@ impl<'a> Fields<'a> {
             str::from_utf8(line).map_err(|error| format!("the text is not UTF-8: {error}"))?;
         if !text.starts_with('{') {
             let start: String = text.chars().take(40).collect();
-            return Err(format!("expected one JSON object on each line, found {start:?}"));
+            let hint = if text.starts_with('[') { "; `jq -c '.[]'` converts an array" } else { "" };
+            return Err(format!("expected one JSON object on each line, found {start:?}{hint}"));
         }
         serde_json::from_str(text).map_err(|error| describe_error(text, &error))
     }
@@ -175,7 +176,8 @@ fn describe_error(text: &str, error: &serde_json::Error) -> String {
     let message: String = message.chars().take(MAX_MESSAGE_CHARS).collect();
     if error.is_eof() {
         return format!(
-            "malformed JSON: {message}; an object must end on the line where it starts"
+            "malformed JSON: {message}; an object must end on the line where it starts, \
+             and `jq -c .` joins an indented one"
         );
     }
     if message == "trailing characters" {

@@ -2,7 +2,6 @@
 
 use super::Context;
 use crate::{ExitStatus, graph_source::GraphSource};
-use anyhow::ensure;
 use clap::{Args, ValueEnum};
 use hashfold_client::api::{JobOptions, JobReport, JobState};
 use hashfold_client::graph_file::Retention;
@@ -61,9 +60,7 @@ impl Context {
         arguments: &GraphArguments,
     ) -> anyhow::Result<(GraphSource, Graph)> {
         let source = GraphSource::read(&arguments.graph)?;
-        let mut file = source.parse()?;
-        let path = arguments.graph.display();
-        ensure!(file.step_count() > 0, r#"{path}: the graph has no "procedure" or "select" line"#);
+        let mut file = source.parse_with_steps()?;
         let upload = self.client.upload_files(&mut file, &source.directory).await;
         upload.map_err(|error| source.explain_error(error))?;
         let graph = source.convert_file(file, arguments.get_retention())?;
