@@ -7,6 +7,10 @@
 set -euo pipefail
 
 output_directory=${1:?usage: build.sh OUTPUT_DIRECTORY}
+if ! command -v wasm-merge >/dev/null; then
+    echo "wasm-merge is not on PATH: install Binaryen 121 or later" >&2
+    exit 1
+fi
 wheel_sha256=3bfb0dcc48ce1ce9f4741e142a3a73e865b2028b7468179588d52f418dabfafc
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
