@@ -159,9 +159,10 @@ impl Router {
         targets
     }
 
-    /// Adds a previous holder where no target was one, so that a write meets the earlier record.
-    pub fn add_previous_holders(&self, position: Position, targets: &mut NodeList) {
-        for view in &self.previous_views {
+    /// Adds a holder of each recent view of which no target is one, even a slow one, so that two
+    /// writes of a record meet. Otherwise two jobs could each be its sole claimant, and pay.
+    pub fn add_recent_holders(&self, position: Position, targets: &mut NodeList) {
+        for view in self.iterate_views().skip(usize::from(self.avoided_nodes.is_empty())) {
             let holders = view.select_holders(position);
             if !holders.iter().any(|holder| targets.contains(holder)) {
                 targets.extend(holders.into_iter().find(|holder| self.is_live(*holder)));

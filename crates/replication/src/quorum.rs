@@ -58,7 +58,7 @@ impl QuorumWrite {
     pub fn new(
         router: Router,
         items: impl Iterator<Item = (Position, u64)>,
-        reaches_previous_holders: bool,
+        reaches_recent_holders: bool,
     ) -> Self {
         let view = router.view().clone();
         let mut targets = SegmentCache::new(&view, |position| {
@@ -68,8 +68,8 @@ impl QuorumWrite {
             {
                 targets.push(node);
             }
-            if reaches_previous_holders {
-                router.add_previous_holders(position, &mut targets);
+            if reaches_recent_holders {
+                router.add_recent_holders(position, &mut targets);
             }
             targets
         });

@@ -219,3 +219,17 @@ async fn every_parent_of_a_popular_key_is_kept_in_small_records() {
     found.dedup();
     assert!(found == expected, "found {} parents", found.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_avoids_every_holder_still_meets_a_later_one() {
+    let cluster = TestCluster::start(8);
+    let key = create_key(0);
+    let holders = cluster.list_expected_holders(key.get_prefix());
+    let writer = cluster.get_replication((0..8).find(|node| !holders.contains(node)).unwrap());
+    holders.iter().for_each(|node| writer.state.avoid_node(*node));
+    let claim = |job| StepRecord { claims: [JobId([job; 16])].into(), ..create_step_record(1) };
+    writer.write_step_records(vec![(key, claim(1))]).await.unwrap();
+    let merged =
+        cluster.get_replication(holders[0]).write_step_records(vec![(key, claim(2))]).await;
+    assert_eq!(merged.unwrap()[0].claims.len(), 2);
+}
