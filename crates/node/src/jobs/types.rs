@@ -67,17 +67,9 @@ impl JobSettings {
         wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
     }
 
-    /// Nodes refuse peers and data directories of later versions, so the bytes have a known format.
+    /// Nodes refuse peers and data directories of other versions, so the bytes are this version's.
     pub fn from_entry(entry: &JobEntry) -> Self {
-        let bytes = &entry.spec.options;
-        let settings = wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes).ok();
-        settings.or_else(|| Self::decode_version_1(bytes)).unwrap_or_default()
-    }
-
-    fn decode_version_1(bytes: &[u8]) -> Option<Self> {
-        let (execute_twice, budget, is_free, step_count) = wire::decode_versioned(1, bytes).ok()?;
-        let options = JobOptions { execute_twice, budget, is_free, requires_acceptance: false };
-        Some(Self { options, step_count })
+        wire::decode_versioned(SETTINGS_FORMAT_VERSION, &entry.spec.options).unwrap_or_default()
     }
 }
 
