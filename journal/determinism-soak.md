@@ -26,3 +26,17 @@ is now not charged (`simulation.md`).
 
 With the default memory cache (an eighth of the machine), a node had grown to 1.1 GB after 2.6
 million steps. With a 128 MiB cache, in the second run, nodes stayed between 530 and 670 MB.
+
+## After compilation moved to a child process
+
+The machine had a load average of 35 to 85 from other work. No run had a disagreement.
+
+| build | seed | steps, each executed twice | time | pauses | corrupted executions |
+| --- | --- | --- | --- | --- | --- |
+| between 64bce11 and a433f29 (the checkout moved during the build) | 1 | 4,000,000 | 177 s | 61 | 257, all reported |
+| the same | 2 | 3,000,000 | 165 s | 56 | not run |
+| df05c5e | 3 | 3,000,000 | 111 s | 39 | 280, all reported |
+
+The golden corpus, now with awaits, passed its six tests on aarch64 under `qemu-aarch64` at 64bce11
+and df05c5e. The documented 30 GB did not recur: with three test threads and `RAYON_NUM_THREADS=2`,
+the peak resident size was 2.2 GB at 64bce11. The cause of the difference was not investigated.

@@ -95,3 +95,20 @@ development build at a load average of 78. 4,000 nested awaits took 14 s there; 
 
 A lookup in a B+-tree of 2.6 GB on five nodes moved 406 KiB, by tail calls and by awaits. That is one
 leaf's values, since a chunk is the unit of transfer.
+
+## The same checks after compilation moved to a child process
+
+At 64bce11 and at df05c5e, with a load average of 35 to 85:
+
+| check | result |
+| --- | --- |
+| WASI test suite, five nodes | 72 of 72 at both commits |
+| the documented NumPy example, on a new cluster | 58 s and 46 s with compilation; the same result hash and 857 credits |
+| 500 tail calls, df05c5e | 4.3 to 7.4 ms of execution in ten runs |
+| 500 tail calls, 64bce11 | 4.0 to 7.5 ms in five runs with data in `/dev/shm`; 11.7, 5.2, 13.3, 10.1 and 4.5 ms on disk at a load average of 84 |
+| 10,000 suspended procedures | 1.7 to 4.5 s, 765 to 790 MB |
+| 4,000 nested awaits | 4.3 s twice in `/dev/shm`; 6.4 to 17.8 s on disk |
+
+The nested awaits looked like a regression from 2.2 s. Alternately on the same disk, a build from
+before the changes took 11.1 and 9.1 s, and df05c5e 7.0 and 6.4 s. The probable cause is the two record
+writes at each level, on a disk that other work shared. The older build peaked at 600 to 640 MB.
