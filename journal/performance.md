@@ -105,6 +105,10 @@ The second row also has the reduce's changes, and gains nothing on the cold grap
 for two threads. With four, the lookups take 4 ms beyond the state's creation instead of 27 to 36 ms.
 All were adopted. The last gains 5 to 10% on cold graphs, in one run here and three below.
 
+With 5 GB, in four alternating runs, the next night went from 1.27, 0.48, 0.62, 0.72 s to 0.47, 0.51, 0.42,
+0.51 s. That includes the same day's other changes. An earlier run had executed 73 steps too many, and
+none of these eight did.
+
 Skipping the lookups below published outputs would save an estimated 35 ms more. It was rejected,
 because a fault during the job is matched against resolved keys, which need those records.
 
