@@ -98,3 +98,7 @@ rooflines, since planning alone takes 1 s before any worker starts.
 - Five uploads of 270 ended with "the node does not answer" despite `HASHFOLD_RETRY_TIMEOUT=240`. Each
   client had one endpoint, on a core shared by four nodes. The script now repeats an upload.
 - The curve below 270 machines was not repeated.
+- The simulation at 3,000 nodes (`--nodes 3000 --seed 1`) was stopped after 68 CPU minutes and 24 GB. The
+  cluster formed, lost 1,499 nodes, and then reported a new job of 1,556 steps after 134 virtual seconds.
+  The job's state was `Failed`, and the checkers accepted its answers; generated graphs include failing
+  steps. The final downloads had not ended.
