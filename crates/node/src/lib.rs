@@ -30,6 +30,7 @@ use std::{ops::Deref, sync::Arc, time::Duration};
 use tokio::{runtime, time::Instant};
 
 const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -130,6 +131,7 @@ impl Node {
         node.start_coordinator();
         node.start_job_supervisor();
         node.tasks.spawn(node.clone().announce_drains());
+        node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.clone().commit_conflicts(conflicts));
         Ok(node)
     }
@@ -140,6 +142,19 @@ impl Node {
             self.replication.wait_until_drained().await;
             self.control.propose(Command::MarkDrained { node: self.index }).await.ok();
             tokio::time::sleep(DRAIN_ANNOUNCEMENT_INTERVAL).await;
+        }
+    }
+
+    /// A hung disk is noticed only when its node fails to sync an entry. Until then it holds up
+    /// uploads and its own jobs, so the leader of an idle log commits an empty entry.
+    async fn probe_disks(self) {
+        loop {
+            let applied_index = self.control.get_status().applied_index;
+            tokio::time::sleep(DISK_PROBE_INTERVAL).await;
+            let status = self.control.get_status();
+            if status.leader == Some(self.index) && status.applied_index == applied_index {
+                self.control.propose(Command::Batch(Vec::new())).await.ok();
+            }
         }
     }
 

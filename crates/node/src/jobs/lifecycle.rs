@@ -14,7 +14,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// Sampled checks that find no idle slot within this time are dropped.
 const SAMPLED_CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -67,17 +66,7 @@ impl Node {
         tokio::select! {
             biased;
             () = running => {}
-            () = self.probe_disk_periodically() => {}
             () = self.maintain_acceptance(entry, &graph, live) => {}
-        }
-    }
-
-    /// The leader notices a hung disk only when the node fails to sync an entry. In an otherwise
-    /// idle cluster, a coordinator whose disk hangs would keep its jobs forever. It never returns.
-    async fn probe_disk_periodically(&self) {
-        loop {
-            tokio::time::sleep(DISK_PROBE_INTERVAL).await;
-            self.control.propose(Command::Batch(Vec::new())).await.ok();
         }
     }
 
