@@ -36,6 +36,8 @@ pub struct RunContext {
     pub payer: Option<Ticket>,
     /// If the run's step was moved to its data, the bytes that it found there.
     pub relocated_bytes: u64,
+    /// The timeouts of the enclosing steps. Each level would otherwise repeat them for every retry.
+    pub timeout_count: u8,
 }
 
 impl RunContext {
@@ -52,6 +54,7 @@ impl RunContext {
             budget: None,
             payer: None,
             relocated_bytes: 0,
+            timeout_count: 0,
         }
     }
 }

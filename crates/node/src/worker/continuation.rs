@@ -4,6 +4,7 @@ use super::Task;
 use super::execution::{Continuation, Stop};
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
+use super::timeouts::count_timeouts;
 use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -84,6 +85,7 @@ impl Node {
                 distrusts_records,
                 payer: run.context.payer.or(Some(task.ticket)),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
+                timeout_count: count_timeouts(task),
                 ..run.context
             },
             parent_key: continuation.key,

@@ -61,12 +61,17 @@ impl RunningExecutions {
     }
 }
 
+/// The timeouts of `task` and of the steps that await it.
+pub(super) fn count_timeouts(task: &Task) -> u8 {
+    task.timeout_count.saturating_add(task.run.context.timeout_count)
+}
+
 impl Node {
     pub(super) fn compute_timeout(&self, task: &Task) -> Duration {
         let fuel_factor = task.limits.fuel.div_ceil(Limits::default().fuel).max(1);
         (self.options.execution_timeout)
             .saturating_mul(fuel_factor.try_into().unwrap_or(u32::MAX))
-            .saturating_mul(GROWTH_FACTOR.saturating_pow(task.timeout_count.into()))
+            .saturating_mul(GROWTH_FACTOR.saturating_pow(count_timeouts(task).into()))
     }
 
     pub(super) fn cancel_due_executions(&self) {
