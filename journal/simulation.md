@@ -84,3 +84,12 @@ which assumed that a loss is detected in 2 s; it now waits for the detection.
 
 Seed 411862 exceeded the limit of real time: on a full disk, every cached object caused another attempt to
 write the whole queue, 30,000 in all. Only the background task retries now.
+
+The first attempt at 100,000 seeds failed three times in its first 20,000:
+
+- 1008516: the leader's disk hung in an idle cluster. Substitutes kept their copies marked while they tried
+  to hand them to it, and so refused every retried upload. The empty entry now comes from the leader of any
+  idle log, not from a running job.
+- 1002205: with an execution timeout shorter than its steps, each level of awaits repeated its timeouts for
+  every retry of the level above. Nested runs now inherit the count.
+- 1012055: the checker took three other nodes that were down for the detection of the loss.

@@ -93,6 +93,7 @@ enum Disability {
 pub struct Loss {
     /// The nodes whose data is lost and not yet replaced.
     pub failure_count: usize,
+    pub lost_nodes: Vec<NodeIndex>,
     /// By when the control log marks them down. A hung disk takes longer than silence.
     pub detected_at: Instant,
 }
@@ -448,7 +449,11 @@ impl FaultInjector {
             lost.iter().for_each(|index| self.disable_node(*index));
         }
         let detection_time = Duration::from_secs(if is_destroyed { 2 } else { 12 });
-        Loss { failure_count: failed.len(), detected_at: lost_at + detection_time }
+        Loss {
+            failure_count: failed.len(),
+            lost_nodes: lost,
+            detected_at: lost_at + detection_time,
+        }
     }
 }
 

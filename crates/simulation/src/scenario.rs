@@ -110,12 +110,11 @@ impl Audit {
         self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
     }
 
-    /// Recovery starts once the control log has marked three nodes down, which may take an election.
+    /// Recovery starts once the control log has marked the lost nodes down, which may take an election.
     async fn wait_for_detection(&self) {
         let has_detected = |node: &Node| {
             let view = node.control().subscribe_view().borrow().clone();
-            let down_count = view.members().iter().filter(|member| !member.is_up).count();
-            !node.control().is_ready() || down_count >= REPLICA_COUNT
+            !node.control().is_ready() || !self.loss.lost_nodes.iter().any(|lost| view.is_up(*lost))
         };
         let is_detected = || self.cluster.list_running_nodes().iter().all(has_detected);
         wait_until(DETECTION_TIMEOUT, is_detected).await;
