@@ -45,9 +45,10 @@ Its climatology, of 4 or 8 MB, then goes to every node that runs one of its anom
 | Before | 11.0, 10.2, 10.0 | 23.3, 17.0, 17.1 |
 | Both readers of a snapshot on one node; time for receiving, below | 9.0, 8.9, 9.2, 8.9 | 20.3, 17.7, 18.2, 16.8 |
 | Neighbouring steps prefer recent nodes; no double counting, below | 8.3, 8.1, 7.9, 7.5 | 21.2, 16.3, 16.2, 14.9 |
+| Climatologies start early, below; other machines, and other changes to the coordinator | 6.0, 6.5, 6.1, 5.9, 5.7, 6.0 | 16.9, 14.5, 13.1, 13.5, 13.5, 13.9 |
 
 The first run of each row followed heavy use of memory: an upload, random placement, a compilation.
-The gain in time is about a second, and no larger than the noise. Each placement rule alone, in the planner's unit test of 960 snapshots:
+Over the first three rows, the gain in time is about a second, and no larger than the noise. Each placement rule alone, in the planner's unit test of 960 snapshots:
 
 | rule | snapshots whose readers are split | nodes for a series | snapshots on a node |
 | --- | --- | --- | --- |
@@ -87,6 +88,7 @@ With the transfer in the prediction it takes 22.0 s and moves 4.8 GB.
 | With time for receiving | 23.6, 24.9, 22.0 | 17.7, 18.2, 16.8 |
 | Draining after three consecutive slow steps | 18.2, 16.8, 17.3 | 16.4 |
 | The same, with the placement above | 22.3, 16.3, 16.8 | 16.3, 16.2, 14.9 |
+| With the two changes below, and early climatologies | 14.8, 14.5, 17.6 | 13.1 to 14.5 |
 
 The fix for the tree reduce made this case worse. The job ended with 4 to 6 s in which a few steps
 waited for data and nothing finished. Stealing sees only ready steps, so the slow node kept every
@@ -96,6 +98,8 @@ for steps that had been stolen, and so was a forwarder for others.
 Draining plans all its steps again, and a worker no longer prefetches for revoked steps. In the 22.3 s
 run the node was drained late or never, and the tail came back. Two changes followed: only a step of
 normal speed resets the count, and a node that has been slow gets no time for receiving.
+One run in three still misses the target. Three steps take the slow node 4 to 9 s, so the next thing
+to try is to count a step as slow while it still runs.
 
 A healthy node is sometimes drained too, which idles 3% of this cluster for a few seconds.
 
@@ -105,7 +109,7 @@ core between process groups. Stopping the process for 90 ms of every 100 does.
 ## Prefetching gains little here
 
 Fetching on demand took 19.4 s against 17.0 before these changes, and 16.5 and 16.1 s against 16.8 to 18.2 after the
-first of them. A step that waits for data lends its slot, and every node has other steps with local
+first of them. In the end it took 14.7 to 15.2 s against 13.1 to 14.5. A step that waits for data lends its slot, and every node has other steps with local
 inputs. On one core, a transfer also cannot overlap with execution.
 
 ## Saturated holders are marked down
