@@ -255,6 +255,13 @@ impl Consensus {
         })
     }
 
+    /// A removed node stops at once. Voters that missed the commit of its removal, or lost it with
+    /// their power, would still need its vote.
+    pub fn announce_removal(&mut self) {
+        let members = self.state.membership.members.keys().filter(|node| **node != self.disk.0);
+        self.send_directly(members.copied().collect(), Body::Commit(self.get_commit_position()));
+    }
+
     pub fn get_lease_expiry(&self) -> Option<Instant> {
         self.lease.get_start().map(|start| start + self.tuning.lease_duration)
     }
@@ -382,6 +389,7 @@ impl Consensus {
                 self.termination = Some(reason);
             }
             Body::Retired { .. } => {}
+            Body::Commit(position) => self.handle_commit(position),
             // The sender may have joined while this node was down, so no broadcast reaches it.
             Body::Heartbeat(_) | Body::Raft(_) if !self.is_verified() => {
                 self.poll_peer(from.0, false)
@@ -391,7 +399,6 @@ impl Consensus {
             Body::Raft(message) => self.handle_raft_message(from, message),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
             Body::HeartbeatReply(reply) => self.handle_heartbeat_reply(from, reply),
-            Body::Commit(position) => self.handle_commit(position),
             Body::LastPosition { query_id } => {
                 let position = self.get_last_position();
                 self.send_message(from.0, Body::LastPositionReply { query_id, position });
