@@ -12,7 +12,7 @@ use super::{AnswerStatus, JobError};
 use crate::Node;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{
-    Coverage, Graph, Hash, Location, Map, REPLICA_COUNT, Set, StepIndex, TenantId,
+    Coverage, Graph, Hash, Location, Map, Member, REPLICA_COUNT, Set, StepIndex, TenantId,
 };
 use hashfold_replication::LocateError;
 use std::{sync::Arc, time::Duration};
@@ -121,8 +121,9 @@ impl Node {
 
     pub(super) fn may_have_lost_replicas(&self) -> bool {
         let view = self.get_view();
-        let members = view.members().iter();
-        members.filter(|member| !self.is_reachable(&view, member.index)).count() >= REPLICA_COUNT
+        // This node counts too if it is marked down, since others then pass over its replicas.
+        let is_lost = |member: &&Member| !member.is_up || !self.is_reachable(&view, member.index);
+        view.members().iter().filter(is_lost).count() >= REPLICA_COUNT
     }
 
     fn has_live_packs(&self, entry: &JobEntry) -> bool {
