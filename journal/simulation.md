@@ -93,3 +93,12 @@ The first attempt at 100,000 seeds failed three times in its first 20,000:
 - 1002205: with an execution timeout shorter than its steps, each level of awaits repeated its timeouts for
   every retry of the level above. Nested runs now inherit the count.
 - 1012055: the checker took three other nodes that were down for the detection of the loss.
+
+Seeds 2,000,000 to 2,099,999 then ran on one commit, and four failed:
+
+- 2085196: a leader removed itself and stopped, and a power loss took the commit of that removal from all
+  others. They still needed its vote. A removed node now repeats that commit for 10 s.
+- 2010975, 2067678: a node that was itself marked down did not count toward the three that start recovery.
+- 2029779: the values that a step awaited exceeded the disk caches of 4 MiB, and evicted one another on every
+  retry. After a repeated loss, recomputed values are now pinned for a minute. Pinning them only in nested
+  runs was not enough, because the awaiting step's own result was evicted too.

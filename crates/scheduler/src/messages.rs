@@ -96,7 +96,7 @@ pub enum ExecutionMode {
     /// The outcome is known but its bytes are lost. If `is_deep`, awaited thunks are executed too.
     Recompute { is_deep: bool },
     /// The outcome is known, and is compared with a new execution.
-    Check { is_background: bool, uses_alternate_backend: bool },
+    Check { is_background: bool, uses_alternate_backend: bool, is_deep: bool },
 }
 
 impl ExecutionMode {

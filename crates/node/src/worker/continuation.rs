@@ -61,6 +61,15 @@ impl Continuation {
     }
 }
 
+/// Whether `task`, or a step that awaits it, has lost values more than once.
+pub(super) fn has_repeated_loss(task: &Task) -> bool {
+    task.run.context.distrusts_records
+        || matches!(
+            task.mode,
+            ExecutionMode::Recompute { is_deep: true } | ExecutionMode::Check { is_deep: true, .. }
+        )
+}
+
 impl Node {
     pub(super) fn start_evaluation(
         &self,
@@ -76,8 +85,7 @@ impl Node {
         thunk_holders.insert(0, self.index);
         let handles = (continuation.locations.values().map(|location| location.handle))
             .chain(task.values.iter().filter_map(Value::get_handle));
-        let distrusts_records = run.context.distrusts_records
-            || task.mode == ExecutionMode::Recompute { is_deep: true };
+        let distrusts_records = has_repeated_loss(task);
         let request = NestedRequest {
             context: RunContext {
                 depth: run.context.depth + 1,

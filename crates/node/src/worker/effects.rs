@@ -45,6 +45,7 @@ impl Node {
         let Outcome::Value(handle) = evidence.outcome else { return Some(evidence) };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         if task.run.context.distrusts_records {
+            self.retain_value(handle.hash);
             let location = Location { handle, holders: [evidence.node][..].into() };
             self.replication.fetch_closures(vec![location], &task.run.meter).await.pop()?.ok()?;
         }

@@ -1,6 +1,6 @@
 //! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
 
-use super::continuation::Suspension;
+use super::continuation::{Suspension, has_repeated_loss};
 use super::host::NodeHost;
 use super::recording::CompletedStep;
 use super::{State, Task};
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 /// About the time of a lookup. A step that needs more is looked up before it runs again.
 const SPECULATION_FUEL: u64 = 4_000_000;
+const RECOMPUTED_VALUE_RETENTION: Duration = Duration::from_secs(60);
 
 /// An application that returned a thunk.
 pub(super) struct TailCall {
@@ -192,9 +193,23 @@ impl Node {
             }
             _ => false,
         };
+        if let Ending::Outcome { outcome: Outcome::Value(handle), .. } = &ending
+            && has_repeated_loss(task)
+        {
+            self.retain_value(handle.hash);
+        }
         let (blocked, waiting) = (host.blocked_time, host.data_wait_time);
         let executing = start_time.elapsed().saturating_sub(blocked);
         Attempt { continuation, ending, is_local, executing, waiting }
+    }
+
+    /// Values that together exceed the caches would evict one another on every retry.
+    pub(super) fn retain_value(&self, hash: Hash) {
+        let pin = self.store.pin(hash);
+        self.tasks.spawn(async move {
+            tokio::time::sleep(RECOMPUTED_VALUE_RETENTION).await;
+            drop(pin);
+        });
     }
 
     /// Returns `None` after a tail call that can run at once.

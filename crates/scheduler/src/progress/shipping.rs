@@ -220,7 +220,8 @@ impl Progress {
                 let draw = self.hashes[step as usize].get_prefix();
                 let uses_alternate_backend =
                     is_background && draw.is_multiple_of(ALTERNATE_BACKEND_DIVISOR);
-                ExecutionMode::Check { is_background, uses_alternate_backend }
+                let is_deep = state.loss_count > 1;
+                ExecutionMode::Check { is_background, uses_alternate_backend, is_deep }
             }
             _ if state.is_lost || state.loss_count > 1 => {
                 ExecutionMode::Recompute { is_deep: state.loss_count > 1 }
