@@ -48,14 +48,27 @@ impl GatewayState {
         results.into_iter().zip(hashes).map(convert_result).collect()
     }
 
+    /// A record may name a live holder that no longer has the object, so only a failed read shows
+    /// that all replicas are lost. The client's retry then finds the restored ones.
+    async fn restore_missing_objects(&self, tenant: TenantId, missing: Vec<Missing>) -> Result<()> {
+        let hashes: Vec<Hash> = missing.iter().map(|Missing(hash)| *hash).collect();
+        self.node.restore_from_recent_jobs(tenant, &hashes).await;
+        missing.into_iter().next().map_or(Ok(()), |missing| Err(missing.into()))
+    }
+
     /// Returns a prefix of `locations`, which is empty only if they are.
-    async fn load_objects(&self, locations: Vec<Location>) -> Result<Vec<Object>> {
+    async fn load_objects(
+        &self,
+        tenant: TenantId,
+        locations: Vec<Location>,
+    ) -> Result<Vec<Object>> {
         let store = self.node.store().clone();
         let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
         let _pins: Vec<_> = hashes.iter().map(|hash| store.pin(*hash)).collect();
         let replication = self.node.replication();
         let fetches = replication.fetch_objects(locations, &TransferMeter::default()).await;
-        fetches.into_iter().collect::<Result<(), Missing>>()?;
+        let missing = fetches.into_iter().filter_map(|fetch| fetch.err()).collect();
+        self.restore_missing_objects(tenant, missing).await?;
         self.run_blocking(move || {
             let (mut objects, mut byte_count) = (Vec::new(), 0);
             for hash in hashes {
@@ -102,9 +115,9 @@ async fn get_object(
         ApiError::new(ErrorCode::NotFound, format!("object {hash} was not found"))
     })?;
     if location.handle.kind == Kind::Blob {
-        return stream_blob(gateway, location, range).await;
+        return stream_blob(gateway, caller.tenant, location, range).await;
     }
-    let object = gateway.load_objects(vec![location]).await?.remove(0);
+    let object = gateway.load_objects(caller.tenant, vec![location]).await?.remove(0);
     let tree = Tree::decode(object.bytes()).map_err(ApiError::from_invalid_input)?;
     let entries = tree.entries().iter();
     let records =
@@ -112,7 +125,12 @@ async fn get_object(
     Ok(Json(records.collect::<Vec<_>>()).into_response())
 }
 
-async fn stream_blob(gateway: Gateway, blob: Location, range: RangeParameters) -> Result<Response> {
+async fn stream_blob(
+    gateway: Gateway,
+    tenant: TenantId,
+    blob: Location,
+    range: RangeParameters,
+) -> Result<Response> {
     let (start, size) = (range.offset.unwrap_or(0), blob.handle.size);
     if start > size {
         return Err(ApiError::from_invalid_input(format!(
@@ -121,15 +139,20 @@ async fn stream_blob(gateway: Gateway, blob: Location, range: RangeParameters) -
     }
     let end = size.min(start.saturating_add(range.length.unwrap_or(size)));
     let indexes = if start < end { start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) } else { 0..0 };
+    let replication = gateway.node.replication().clone();
     let reads = futures::stream::iter(indexes).map(move |index| {
-        let (replication, blob) = (gateway.node.replication().clone(), blob.clone());
+        let (replication, blob) = (replication.clone(), blob.clone());
         let offset = start.max(index * CHUNK_BYTES);
         let length = end.min((index + 1) * CHUNK_BYTES) - offset;
         async move { replication.read_range(&blob, offset, length, &TransferMeter::default()).await }
     });
     let mut chunks = Box::pin(reads.buffered(CONCURRENT_CHUNK_COUNT).fuse());
     // A failure after the first chunk can only close the connection.
-    let first_chunk = chunks.next().await.transpose()?;
+    let first_chunk = chunks.next().await.transpose();
+    gateway
+        .restore_missing_objects(tenant, first_chunk.clone().err().into_iter().collect())
+        .await?;
+    let first_chunk = first_chunk?;
     let headers = [
         (CONTENT_TYPE, "application/octet-stream".into()),
         (X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
@@ -160,7 +183,7 @@ async fn download_objects(
         has_room
     });
     let small_objects = small_objects.cloned().collect();
-    let objects = gateway.load_objects(small_objects).await?;
+    let objects = gateway.load_objects(caller.tenant, small_objects).await?;
     let view = gateway.node.control().subscribe_view().borrow().clone();
     let mut remaining_objects = objects.iter();
     let entries = locations.iter().map_while(|location| match location {

@@ -142,7 +142,7 @@ impl Node {
 
     /// Stores those of `hashes` again that any recent job of `tenant` packed. Returns whether there
     /// were any.
-    pub(super) async fn restore_from_recent_jobs(&self, tenant: TenantId, hashes: &[Hash]) -> bool {
+    pub async fn restore_from_recent_jobs(&self, tenant: TenantId, hashes: &[Hash]) -> bool {
         if hashes.is_empty() || !self.may_have_lost_replicas() {
             return false;
         }
