@@ -4,7 +4,7 @@ use super::Progress;
 use super::costs::{LINK_BYTES_PER_US, NORMAL_SLOWDOWN};
 use crate::planner::PlanningState;
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{Location, NodeIndex, StepIndex};
+use hashfold_model::{Location, NodeIndex, Selector, StepIndex};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -306,7 +306,11 @@ impl Progress {
             // Sending costs the holder CPU time, so a step must take longer than its transfer.
             let transfer_us = self.predict_transfer_us(step, node);
             let max_transfer_us = (step_us * victim.slowdown).max(MINIMUM_GAIN_US / 4.0);
-            let is_worthwhile = victim.is_straggler || transfer_us <= max_transfer_us;
+            let is_worthwhile = match self.graph.get_operation(step).get_selector() {
+                // However slow its holder is, selecting a range costs it less than sending the chunks.
+                Some(Selector::Range { .. }) => transfer_us == 0.0,
+                _ => victim.is_straggler || transfer_us <= max_transfer_us,
+            };
             (is_worthwhile && finish_us + transfer_us < limit_us).then_some((node, transfer_us))
         };
         if idle_nodes.is_empty() {

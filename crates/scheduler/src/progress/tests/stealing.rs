@@ -54,8 +54,11 @@ fn a_short_range_is_priced_at_its_chunk_and_stays_with_its_blob() {
     let mut progress = scenario.start_run(3);
     assert_eq!(progress.list_assigned_steps(0).len(), 100);
     progress.report_execution(0, 10);
-    progress.rebalance_after(1);
-    assert_eq!(progress.list_assigned_steps(0).len(), 99);
+    // After the longer delay the holder is a straggler.
+    for delay_ms in [1, 5000] {
+        progress.rebalance_after(delay_ms);
+        assert_eq!(progress.list_assigned_steps(0).len(), 99);
+    }
 }
 
 #[test]
