@@ -125,3 +125,10 @@ namespace does, and outlives a killed node because another process owns the name
 
 After that fix, all 14 scenarios passed in 12 runs with different seeds. They take 86 s together on 32
 cores at a load average above 100, and 13 minutes of CPU time.
+
+## A live holder without the object
+
+In one of four runs, `get` of a packed input failed for good after the loss of 3 of 7. Its record still named
+a live substitute, which had handed its copy to three nodes that were then lost, so nothing started a restore.
+A download that finds no replica now restores from the packs. That was checked by hand, by damaging the last
+live replica; no test forces it.

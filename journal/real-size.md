@@ -117,3 +117,8 @@ inputs. On one core, a transfer also cannot overlap with execution.
 With `--pull-from-holders`, ten readers fill each holder's link. The leader then marked nodes down six
 or seven times in a run, for up to 50 s, and the job changed its coordinator. The answers were right.
 The logs of three broadcasts over trees show no such case. It happened once, for 0.5 s, in a tree reduce.
+
+## Ranges and stragglers
+
+Pricing a range at its chunks was meant to replace the rule that keeps it with its blob. It did not: a straggler's
+steps move at any price, and under load the test of byte ranges failed 8 times in 20. With the rule it passed 20 of 20.
