@@ -128,7 +128,9 @@ impl Node {
             if driver.apply_faults() != last_fault_count {
                 continue;
             }
-            if driver.reconfirm_outputs() {
+            // A report that arrived since the run ended may have made an output incomplete.
+            let is_stopped = observer.observe(&mut driver.progress);
+            if driver.reconfirm_outputs() || !is_stopped && !driver.progress.is_finished() {
                 driver.drive(|progress| observer.observe(progress)).await;
                 driver.flush_records().await;
                 continue;

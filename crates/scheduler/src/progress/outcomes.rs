@@ -371,6 +371,10 @@ impl Progress {
     fn queue_persistence(&mut self, step: StepIndex) {
         let state = &self.steps[step as usize];
         if state.is_output && !state.is_persisted && state.value.is_some() {
+            // A published output counted as failed while it was lost and an ancestor had an error.
+            if state.cause.is_some() {
+                self.output_cursor = 0;
+            }
             self.unpersisted_outputs.push(step);
         }
     }
