@@ -102,3 +102,15 @@ Seeds 2,000,000 to 2,099,999 then ran on one commit, and four failed:
 - 2029779: the values that a step awaited exceeded the disk caches of 4 MiB, and evicted one another on every
   retry. After a repeated loss, recomputed values are now pinned for a minute. Pinning them only in nested
   runs was not enough, because the awaiting step's own result was evicted too.
+
+With those fixes the same 100,000 seeds passed on 4c4428b. That was no evidence: most fixes leave most runs
+unchanged. The next 100,000, from 3,000,000, failed eight times. Seed 3028314 is fixed: a published output counted
+as complete while it was lost under a faulted ancestor, and was skipped when it reappeared. The others are not
+diagnosed. From their logs:
+
+- 3040691, 3055275: `RemoveNode` shortly before the loss; in the first, the removed node stops 10 s after it.
+- 3012338: four nodes are marked down, three with full disks that keep running.
+- 3049912: after wipes, damage, a removal and a reported repair, two disks hang. It may be within two failures.
+- 3010235: the job was submitted after three disks filled up, and was never accepted, so the checker may be wrong.
+- 3054552: two of six nodes are lost, and a step then misses the same object forever. That is within two failures.
+- 3042492: restoring from packs fails repeatedly for lack of reachable nodes.
