@@ -59,6 +59,20 @@ On 16 one-core virtual machines, with an unoptimized build:
 | In 90 s: a power loss of the first node and two of all nodes, a partition of 5 and 11, two full disks, a pause, two destroyed nodes | 28,477 | 4 |
 | Five more nodes destroyed under load, 7 of 16 in all; audit of accepted jobs | 4,058 | 0 |
 
+After the second round's fixes, a model that wrote none of the code repeated the check. On 16 machines
+it used release builds and the faults in [testing.md](../docs/testing.md#on-real-machines). No run was
+repeated on the same commit with the same seed.
+
+| commit | where | attempts | violations |
+| --- | --- | --- | --- |
+| `59fecae` | one machine, 14 scenarios, seed 101 | | 0 |
+| `6b5d8c0` | the same, seed 101 | | 1: [a stale holder](#a-stale-holder) |
+| `6b5d8c0` | the same, seeds 102 and 103 | | 0 |
+| `4c4428b`, without the fix | 16 machines, up to two destroyed | 38,245 | 0 |
+| `4c4428b` | then 7 of 16 destroyed | 9,738 | 0 |
+| `ec843f7`, with the fix | 16 machines, up to two destroyed | 36,501 | 0 |
+| `ec843f7` | then 7 of 16 destroyed | 9,560 | 0 |
+
 ## False absences
 
 All four violations on 16 machines were `not_found` or `unknown_objects` from the side of 11, for
@@ -132,3 +146,19 @@ In one of four runs, `get` of a packed input failed for good after the loss of 3
 a live substitute, which had handed its copy to three nodes that were then lost, so nothing started a restore.
 A download that finds no replica now restores from the packs. That was checked by hand, by damaging the last
 live replica; no test forces it.
+
+## A stale holder
+
+After the loss of nodes 4, 5 and 6 of seven, `get` answered `unavailable` for 120 s for one input of two
+accepted, finished jobs, although a pack had it. Its record on the survivors listed the holders 3, 5 and
+6, but node 3's index showed that it had dropped its copy. A download restored from packs only if no
+recorded holder was reachable. Up to two failures this is harmless, because a fetch then asks every node.
+
+A download that finds no replica now restores the object, and the client's retry reads it. The timing
+is not reproducible from the seed, so the fix was checked on copies of the failed run's data directories:
+`4c4428b` stayed `unavailable` for the 15 s of the test, and `ec843f7` returned the object at the second
+attempt.
+
+Why the record was stale is not proven. A handoff reads one replica of the record, and if that replica
+lacks it, the handoff drops its copy without an update. That code is unchanged, and no history scenario
+forces this placement.
