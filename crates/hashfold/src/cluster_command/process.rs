@@ -33,11 +33,15 @@ pub fn are_ports_free(node: &LocalNode) -> bool {
     is_port_free(node.peer_port) && is_port_free(node.api_port)
 }
 
-/// Adds or replaces the nodes `indexes`, with consecutive free ports from a random start.
+/// Adds or replaces the nodes `indexes`, with consecutive free ports from a given or random start.
 pub fn assign_ports(directory: &mut ClusterDirectory, indexes: &[NodeIndex]) -> Result<()> {
     let assigned: Vec<u16> =
         directory.nodes.iter().flat_map(|node| [node.peer_port, node.api_port]).collect();
-    let start = rand::random_range(PORT_RANGE);
+    let start = match std::env::var("HASHFOLD_FIRST_PORT") {
+        Ok(text) => (text.parse().ok().filter(|port| PORT_RANGE.contains(port)))
+            .with_context(|| format!("HASHFOLD_FIRST_PORT is {text:?}; expected {PORT_RANGE:?}"))?,
+        Err(_) => rand::random_range(PORT_RANGE),
+    };
     let ports = (start..PORT_RANGE.end).chain(PORT_RANGE.start..start);
     let mut ports = ports.filter(|port| !assigned.contains(port) && is_port_free(*port));
     let mut take_port =

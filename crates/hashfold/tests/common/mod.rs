@@ -118,11 +118,15 @@ pub fn run_command(command: &mut Command, input: &[u8]) -> CommandOutput {
 }
 
 /// A temporary working directory for commands.
-pub struct Workspace(TempDir);
+pub struct Workspace(TempDir, u32);
 
 impl Workspace {
     pub fn create() -> Self {
-        Self(tempfile::Builder::new().prefix("hashfold-test-").tempdir().unwrap())
+        // Disjoint port ranges keep one test's cluster from taking the port of another's dead node.
+        static COUNT: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+        let ordinal = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let first_port = 10_000 + 128 * ((37 * std::process::id() + ordinal) % 177);
+        Self(tempfile::Builder::new().prefix("hashfold-test-").tempdir().unwrap(), first_port)
     }
 
     pub fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {
@@ -153,6 +157,7 @@ impl Workspace {
         for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("HASHFOLD_")) {
             command.env_remove(name);
         }
+        command.env("HASHFOLD_FIRST_PORT", self.1.to_string());
         command
     }
 
