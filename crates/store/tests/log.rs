@@ -124,7 +124,11 @@ fn a_real_directory_is_locked_and_has_a_format_version() {
     assert!(matches!(RealDisk::open(&path), Err(Error::Locked { .. })));
     drop(disk);
     let disk = RealDisk::open(&path).unwrap();
-    disk.rename_file("format.hashfold-store-1", "format.hashfold-store-2").unwrap();
+    disk.rename_file("format.hashfold-store-2", "format.hashfold-store-1").unwrap();
+    drop(disk);
+    let disk = RealDisk::open(&path).unwrap();
+    assert_eq!(disk.list_files("format.").unwrap(), ["hashfold-store-2"]);
+    disk.rename_file("format.hashfold-store-2", "format.hashfold-store-3").unwrap();
     drop(disk);
     assert!(matches!(RealDisk::open(&path), Err(Error::UnsupportedFormat { .. })));
 }

@@ -12,8 +12,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const FORMAT_FILE: &str = "format";
-/// Covers the layout of every file that this crate writes.
-const FORMAT: &str = "hashfold-store-1";
+/// Covers the layout of every file that this crate writes, and of everything stored in them.
+const FORMAT: &str = "hashfold-store-2";
+/// This release reads these too. Each component converts its own data, and notes its own progress.
+const EARLIER_FORMATS: [&str; 1] = ["hashfold-store-1"];
 
 pub struct RealDisk {
     path: PathBuf,
@@ -42,6 +44,12 @@ impl RealDisk {
     fn check_format(&self) -> Result<()> {
         match self.list_files(&format!("{FORMAT_FILE}."))?.pop() {
             Some(found) if found == FORMAT => Ok(()),
+            // Before any other write, so that an earlier release never opens converted data.
+            Some(found) if EARLIER_FORMATS.contains(&found.as_str()) => {
+                let [source, target] = [&found, FORMAT].map(|name| format!("{FORMAT_FILE}.{name}"));
+                self.rename_file(&source, &target)?;
+                self.sync_directory()
+            }
             Some(found) => {
                 Err(Error::UnsupportedFormat { path: self.path.clone(), found, expected: FORMAT })
             }
