@@ -40,7 +40,7 @@ pub fn derive_record(number: u64) -> (Hash, StepRecord) {
     let (outcome, node) = (Outcome::Value(derive_result(execution)), (execution % 1000) as u32);
     let mut record = StepRecord {
         evidence: [Evidence { outcome, node }].into(),
-        origins: [Origin { tenant: TenantId(0), job }].into(),
+        origins: [Origin::new(TenantId(0), job, true)].into(),
         ..StepRecord::default()
     };
     if !number.is_multiple_of(RECORDS_PER_EXECUTION) {

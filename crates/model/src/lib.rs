@@ -33,7 +33,7 @@ pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
 pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};
 pub use outcome::{FUEL_PER_CREDIT, Failure, Outcome, TrapKind, Usage};
-pub use record::{Evidence, Origin, StepRecord};
+pub use record::{Evidence, LatestProducer, Origin, StepRecord};
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};
 pub use view::{ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT};

@@ -85,7 +85,7 @@ impl fmt::Display for TrapKind {
 }
 
 /// The resources of one execution. Every field is a function of the resolved application.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Usage {
     pub fuel: u64,
     /// The bytes that the procedure read from its inputs.

@@ -1,9 +1,15 @@
 //! Step records: the grow-only sets that make up the memo table.
 
+mod version_1;
+
+use crate::wire::{self, DecodeError};
 use crate::{Hash, JobId, NodeIndex, Outcome, TenantId, Usage};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::cmp::Reverse;
+use version_1::StepRecordV1;
 
+const FORMAT_VERSION: u8 = 2;
 /// A popular thunk has any number of parents, and its record must stay small. Once it has this
 /// many, writers put further ones in its overflow records, which may overflow in turn.
 const FULL_PARENT_COUNT: usize = 64;
@@ -18,18 +24,48 @@ pub struct Evidence {
 }
 
 /// Where a tenant's step is described. It is also the tenant's grant for the step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// The job is a hint: it may be released, or name an input that was deleted since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Origin {
     pub tenant: TenantId,
-    /// The job whose graph contains the step, or contains the ancestor that created it.
+    /// A merge keeps the greatest. It is 0 unless the step is known to have settled in `job`.
+    pub precedence: u32,
+    /// The job whose graph contains the step.
     pub job: JobId,
 }
 
+impl Origin {
+    pub fn new(tenant: TenantId, job: JobId, is_settled: bool) -> Self {
+        Self { tenant, precedence: is_settled.into(), job }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.precedence > 0
+    }
+
+    /// An origin in `job` that replaces this one in a merge.
+    pub fn supersede(self, job: JobId) -> Self {
+        Self { precedence: self.precedence.saturating_add(1), job, ..self }
+    }
+}
+
+/// The node that is the most likely to cache a value. It is a hint, so clocks may be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LatestProducer {
+    /// Milliseconds since the Unix epoch.
+    pub recorded_at_ms: u64,
+    pub node: NodeIndex,
+}
+
 /// What is known about one memo key. Replicas converge by [`StepRecord::merge`].
+///
+/// The fields are the stored layout. After a release, changing them needs a new `FORMAT_VERSION`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepRecord {
     /// One entry for each distinct outcome. Two entries are a determinism fault.
     pub evidence: SmallVec<[Evidence; 1]>,
+    pub latest_producer: Option<LatestProducer>,
     /// Zero under the computation hash of a step whose resolved key differs, unless it is claimed.
     pub usage: Usage,
     /// The jobs that executed the step. Two are kept, since only a sole claimant pays.
@@ -44,54 +80,63 @@ pub struct StepRecord {
 }
 
 impl StepRecord {
-    /// Adds the contents of `newer`, and returns whether `self` changed.
-    pub fn merge(&mut self, newer: &Self) -> bool {
-        let mut is_changed = false;
-        for evidence in &newer.evidence {
-            match self.evidence.iter_mut().find(|known| known.outcome == evidence.outcome) {
-                // The most recent producer is the most likely to cache the bytes.
-                Some(known) => is_changed |= std::mem::replace(known, *evidence) != *evidence,
-                None => {
-                    self.evidence.push(*evidence);
-                    is_changed = true;
-                }
-            }
-        }
-        for claim in &newer.claims {
-            if self.claims.len() < 2 && !self.claims.contains(claim) {
-                self.claims.push(*claim);
-                is_changed = true;
-            }
-        }
-        for origin in &newer.origins {
-            if self.find_origin(origin.tenant).is_none() {
-                self.origins.push(*origin);
-                is_changed = true;
-            }
-        }
-        for parent in &newer.parents {
-            if !self.parents.contains(parent) {
-                self.parents.push(*parent);
-                is_changed = true;
-            }
-        }
-        if self.usage == Usage::default() && newer.usage != self.usage {
-            self.usage = newer.usage;
-            is_changed = true;
-        }
-        if self.diagnostic.is_empty() && !newer.diagnostic.is_empty() {
-            self.diagnostic.clone_from(&newer.diagnostic);
-            is_changed = true;
-        }
-        is_changed
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        postcard::to_extend(&(FORMAT_VERSION, self), output)
+            .expect("every sequence has a known length");
     }
 
-    /// The recorded outcome, unless there is none or executions disagree.
-    pub fn get_sole_evidence(&self) -> Option<Evidence> {
-        match self.evidence[..] {
-            [evidence] => Some(evidence),
-            _ => None,
+    /// Decodes the current format and every earlier one.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut record: Self = match bytes.split_first() {
+            Some((1, body)) => wire::decode::<StepRecordV1>(body)?.into(),
+            _ => wire::decode_versioned(FORMAT_VERSION, bytes)?,
+        };
+        record.normalize();
+        Ok(record)
+    }
+
+    /// Adds the contents of `other`, and returns whether `self` changed.
+    ///
+    /// It is commutative, associative and idempotent, so replicas converge to equal bytes.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let previous = self.clone();
+        self.evidence.extend_from_slice(&other.evidence);
+        self.claims.extend_from_slice(&other.claims);
+        self.origins.extend_from_slice(&other.origins);
+        self.parents.extend_from_slice(&other.parents);
+        self.latest_producer = self.latest_producer.max(other.latest_producer);
+        self.usage = self.usage.max(other.usage);
+        if self.diagnostic < other.diagnostic {
+            self.diagnostic.clone_from(&other.diagnostic);
         }
+        self.normalize();
+        *self != previous
+    }
+
+    /// Sorts each set, and keeps the first of the entries that compete.
+    fn normalize(&mut self) {
+        self.evidence.sort_unstable_by_key(|evidence| (evidence.outcome, evidence.node));
+        self.evidence.dedup_by_key(|evidence| evidence.outcome);
+        self.claims.sort_unstable();
+        self.claims.dedup();
+        self.claims.truncate(2);
+        self.origins.sort_unstable_by_key(|origin| (origin.tenant, Reverse(*origin)));
+        self.origins.dedup_by_key(|origin| origin.tenant);
+        self.parents.sort_unstable();
+        self.parents.dedup();
+    }
+
+    /// Makes the node of a new record's evidence replace earlier producers as the cache hint.
+    pub fn set_recording_time(&mut self, recorded_at_ms: u64) {
+        if let [Evidence { node, .. }] = self.evidence[..] {
+            self.latest_producer.get_or_insert(LatestProducer { recorded_at_ms, node });
+        }
+    }
+
+    /// The recorded outcome with its latest producer, unless there is none or executions disagree.
+    pub fn get_sole_evidence(&self) -> Option<Evidence> {
+        let [Evidence { outcome, node }] = self.evidence[..] else { return None };
+        Some(Evidence { outcome, node: self.latest_producer.map_or(node, |latest| latest.node) })
     }
 
     /// Whether further parents may be in the overflow records.

@@ -45,7 +45,7 @@ impl RecordQueue {
 
 impl Node {
     pub(super) async fn write_delegated_records(&self, batch: Arc<RecordBatch>) -> bool {
-        let records = self.replication.write_step_records(batch.create_step_records()).await;
+        let records = self.write_records_once(batch.create_step_records()).await;
         records.is_ok_and(|records| !records.iter().any(StepRecord::has_conflict))
     }
 

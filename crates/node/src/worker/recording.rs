@@ -71,7 +71,7 @@ impl CompletedStep {
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
-            origin: is_described.then_some(Origin { tenant: context.tenant, job: context.job }),
+            origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             computation: task.computation,
             key: continuation.key,
             procedure: continuation.find_procedure(),
@@ -177,11 +177,21 @@ impl Node {
             if records.is_empty() {
                 return Vec::new();
             }
-            match self.replication.write_step_records(records).await {
+            match self.write_records_once(records).await {
                 Ok(records) => return records,
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
             }
         }
+    }
+
+    /// Every write of new evidence goes through here, so that it replaces the cache hint.
+    pub(crate) async fn write_records_once(
+        &self,
+        mut records: Vec<(Hash, StepRecord)>,
+    ) -> Result<Vec<StepRecord>, hashfold_replication::Unavailable> {
+        let now_ms = self.read_clock_ms();
+        records.iter_mut().for_each(|(_, record)| record.set_recording_time(now_ms));
+        self.replication.write_step_records(records).await
     }
 
     /// Saves the coordinator a round of syncs after the report. A large output would delay the

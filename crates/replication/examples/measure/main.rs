@@ -94,7 +94,7 @@ fn create_record(seed: u64) -> (Hash, StepRecord) {
         evidence: [Evidence { outcome: Outcome::Value(handle), node: 0 }].into(),
         usage: Usage { fuel: 300_000, input_bytes: 65_536, output_bytes: 8, memory_bytes: 1 << 20 },
         claims: [job].into(),
-        origins: [Origin { tenant: TENANT, job }].into(),
+        origins: [Origin::new(TENANT, job, true)].into(),
         ..Default::default()
     };
     (handle.hash, record)

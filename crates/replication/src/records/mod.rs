@@ -66,6 +66,16 @@ impl Record for StepRecord {
         self.merge(newer)
     }
 
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        StepRecord::encode_into(self, output);
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        StepRecord::decode(bytes)
+            .inspect_err(|error| tracing::warn!(%error, "invalid step record"))
+            .ok()
+    }
+
     fn limit_growth(&mut self, stored: &Self) {
         if stored.has_full_parents() {
             self.parents.clear();

@@ -95,7 +95,8 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
         }
         let is_changed = merged.merge_from(&received);
         note_conflict(&merged);
-        if !is_changed {
+        // Repair compares bytes, so it also replaces an earlier format or order of entries.
+        if !is_changed && !request.is_repair {
             reply.push(offset, stored);
             return Some(Update::Keep);
         }

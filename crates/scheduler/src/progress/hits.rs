@@ -14,7 +14,8 @@ impl Progress {
     /// key that it depends on can be compared with the faults.
     pub fn apply_record(&mut self, step: StepIndex, record: &StepRecord, requires_ancestors: bool) {
         let state = &mut self.steps[step as usize];
-        state.has_origin |= record.find_origin(self.context.tenant).is_some();
+        state.has_origin |= (record.find_origin(self.context.tenant))
+            .is_some_and(|origin| origin.is_settled() || record.evidence.is_empty());
         let Some(Evidence { outcome, node }) = record.get_sole_evidence() else { return };
         if !state.is_settled && requires_ancestors && state.unsettled_input_count > 0 {
             return;

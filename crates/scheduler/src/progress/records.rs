@@ -14,18 +14,19 @@ pub struct ComputationRecord {
     /// Set if the job claims the execution.
     usage: Option<Usage>,
     diagnostic: String,
+    is_settled: bool,
 }
 
 impl ComputationRecord {
     pub fn to_step_record(&self, context: &RunContext) -> (Hash, StepRecord) {
-        let origin = Origin { tenant: context.tenant, job: context.job };
+        let origin = Origin::new(context.tenant, context.job, self.is_settled);
         let record = StepRecord {
             evidence: self.evidence.clone(),
             usage: self.usage.unwrap_or_default(),
             claims: self.usage.map(|_| context.job).into_iter().collect(),
             origins: (context.depth == 0).then_some(origin).into_iter().collect(),
-            parents: Vec::new(),
             diagnostic: self.diagnostic.clone(),
+            ..StepRecord::default()
         };
         (self.key, record)
     }
@@ -41,6 +42,7 @@ impl Progress {
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             usage: self.usages.remove(&step),
             diagnostic: self.get_diagnostic(step).to_owned(),
+            is_settled: true,
         };
         self.new_records.push(record);
     }
@@ -77,11 +79,12 @@ impl Progress {
         std::mem::take(&mut self.new_records)
     }
 
-    /// Queues records that let the tenant find the steps that were never settled.
+    /// Queues records that let the tenant find the steps that this run did not execute.
     pub fn queue_remaining_origins(&mut self) {
         for (state, hash) in self.steps.iter_mut().zip(self.hashes.iter()) {
             if !std::mem::replace(&mut state.has_origin, true) {
-                self.new_records.push(ComputationRecord { key: *hash, ..Default::default() });
+                let (key, is_settled) = (*hash, state.is_settled);
+                self.new_records.push(ComputationRecord { key, is_settled, ..Default::default() });
             }
         }
     }

@@ -1,0 +1,26 @@
+//! Format version 1 of step records. A replica rewrites such a record when it next merges into it.
+
+use super::{Evidence, Origin, StepRecord};
+use crate::{Hash, JobId, TenantId, Usage};
+use serde::Deserialize;
+use smallvec::SmallVec;
+
+#[derive(Deserialize)]
+pub(super) struct StepRecordV1 {
+    evidence: SmallVec<[Evidence; 1]>,
+    usage: Usage,
+    claims: SmallVec<[JobId; 1]>,
+    /// Each tenant's first job that described the step, whether or not it settled there.
+    origins: SmallVec<[(TenantId, JobId); 1]>,
+    parents: Vec<Hash>,
+    diagnostic: String,
+}
+
+impl From<StepRecordV1> for StepRecord {
+    fn from(record: StepRecordV1) -> Self {
+        let StepRecordV1 { evidence, usage, claims, origins, parents, diagnostic } = record;
+        let origins = origins.iter().map(|(tenant, job)| Origin::new(*tenant, *job, false));
+        let origins = origins.collect();
+        Self { evidence, latest_producer: None, usage, claims, origins, parents, diagnostic }
+    }
+}
