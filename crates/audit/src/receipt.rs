@@ -32,7 +32,7 @@ pub struct Receipt {
     /// For readers. `computation` covers the same fields.
     pub operation: Value,
     pub arguments: Vec<ReceiptArgument>,
-    /// Sufficient for the step and its ancestors.
+    /// The largest of the step and its ancestors. A replay starts with them, and may raise them.
     pub limits: Limits,
     /// Milliseconds since the Unix epoch.
     pub issued_at_ms: u64,

@@ -3,8 +3,10 @@
 use crate::receipt::resolve_thunk;
 use crate::{Bundle, PublicKey, Receipt, SignatureError};
 use hashfold_evaluator::{Cause, EvaluationError, Evaluator, EvaluatorOptions, Objects};
-use hashfold_model::{Abort, Engine, Handle, Hash, Map, Object, Thunk};
+use hashfold_model::{Abort, Engine, Handle, Hash, Limit, Limits, Map, Object, Thunk};
 use std::sync::Arc;
+
+const LIMIT_GROWTH_FACTOR: u64 = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -47,11 +49,7 @@ pub fn replay_bundle(
     objects.into_iter().for_each(|object| _ = store.insert_object(object));
     let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
     store.insert_object(resolved_thunk);
-    // The limit is for thunks that procedures create, but the evaluator counts the bundle's too.
-    let max_thunk_count =
-        EvaluatorOptions::default().max_thunk_count + store.iterate_objects().count() as u64;
-    let options =
-        EvaluatorOptions { limits: receipt.limits, max_thunk_count, ..Default::default() };
+    let options = EvaluatorOptions { limits: receipt.limits, ..Default::default() };
     let mut evaluator = Evaluator::new(engine, store, options);
     if manifest.covers_ancestry {
         for argument in &receipt.arguments {
@@ -100,12 +98,49 @@ fn load_resolved_thunk(store: &mut Objects, receipt: &Receipt) -> Result<Object,
     Ok(Object::from_thunk(&resolve_thunk(&thunk, &receipt.arguments)))
 }
 
+/// The receipt's limits may be too low, because its job may have taken outcomes from the memo table.
+///
+/// They rise gradually: a thunk with a failed argument may have another one that never finishes.
+fn evaluate_with_rising_limits(
+    evaluator: &mut Evaluator,
+    thunk: Hash,
+) -> Result<Handle, EvaluationError> {
+    loop {
+        let result = evaluator.evaluate_thunk(thunk).result;
+        let Err(EvaluationError { cause: Cause::Abort(abort), .. }) = &result else {
+            return result;
+        };
+        if !raise_limits(evaluator.options_mut(), abort) {
+            return result;
+        }
+    }
+}
+
+/// Returns whether another attempt may avoid `abort`.
+fn raise_limits(options: &mut EvaluatorOptions, abort: &Abort) -> bool {
+    let raise = |limit: &mut u64| {
+        let previous =
+            std::mem::replace(limit, (*limit).max(1).saturating_mul(LIMIT_GROWTH_FACTOR));
+        previous < *limit
+    };
+    let Limits { memory_bytes, fuel, output_bytes } = &mut options.limits;
+    match abort {
+        _ if abort.depends_on_engine() => {
+            std::mem::replace(&mut options.limits, Limits::UNBOUNDED) != Limits::UNBOUNDED
+        }
+        Abort::Limit(Limit::ThunkCount(_)) => raise(&mut options.max_thunk_count),
+        Abort::Limit(Limit::AwaitDepth(_)) => raise(&mut options.max_await_depth),
+        Abort::Limit(_) => [memory_bytes, fuel, output_bytes].map(raise).contains(&true),
+        _ => false,
+    }
+}
+
 fn confirm_result(
     evaluator: &mut Evaluator,
     thunk: Hash,
     expected: Hash,
 ) -> Result<Handle, ReplayError> {
-    let found = match evaluator.evaluate_thunk(thunk).result {
+    let found = match evaluate_with_rising_limits(evaluator, thunk) {
         Ok(handle) if handle.hash == expected => return Ok(handle),
         Ok(handle) => handle.hash.to_string(),
         Err(error) => match error.cause {

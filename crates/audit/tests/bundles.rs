@@ -93,6 +93,12 @@ fn replay_executes_one_step_or_its_ancestry() {
 }
 
 #[test]
+fn receipt_whose_limits_are_too_low_is_replayed() {
+    let limits = Limits { memory_bytes: 1 << 16, fuel: 10, output_bytes: 0 };
+    assert_eq!(replay_edited(true, |receipt| receipt.limits = limits).unwrap().execution_count, 3);
+}
+
+#[test]
 fn signed_but_false_receipt_is_refuted() {
     let other = Object::from_blob("4").handle();
     let error = replay_edited(false, |receipt| receipt.result = other).unwrap_err();

@@ -4,8 +4,8 @@ use crate::{Cause, Evaluation, EvaluationError, Objects, Statistics};
 use bytes::Bytes;
 use hashfold_model::rules::{Reduction, compute_resolved_key, reduce};
 use hashfold_model::{
-    Abort, Argument, Completion, Engine, Execution, Graph, Handle, Hash, Host, Kind, Limit, Limits,
-    Map, Object, Operation, Outcome, Set, Thunk, Tree, Value,
+    Abort, Argument, Completion, Engine, Execution, Failure, Graph, Handle, Hash, Host, Kind,
+    Limit, Limits, Map, Object, Operation, Outcome, Set, Thunk, Tree, Value,
 };
 use std::sync::Arc;
 
@@ -99,6 +99,11 @@ impl Evaluator {
     /// Holds the inputs, and the bytes of every result.
     pub fn objects_mut(&mut self) -> &mut Objects {
         &mut self.objects
+    }
+
+    /// They apply from the next evaluation, which repeats only the thunks that were aborted.
+    pub fn options_mut(&mut self) -> &mut EvaluatorOptions {
+        &mut self.options
     }
 
     pub fn statistics(&self) -> Statistics {
@@ -210,7 +215,14 @@ impl Evaluator {
             Stage::Demanding(thunk) => self.reduce_thunk(frame, thunk),
             Stage::TailCall(evaluation) => {
                 let target = evaluation.tail_call.expect("the stage follows a tail call");
-                let result = self.evaluations[&target].result.clone();
+                let result = self.evaluations[&target].result.clone().map_err(|error| {
+                    let Some(failure) = error.get_failure().filter(|_| error.is_in_argument) else {
+                        return error;
+                    };
+                    let cause = Cause::Failure(Failure::FailedArgument);
+                    let diagnostic = failure.to_string();
+                    EvaluationError { diagnostic, ..EvaluationError::new(frame.computation, cause) }
+                });
                 Ok(Progress::Finished(Evaluation { result, ..*evaluation }))
             }
         }

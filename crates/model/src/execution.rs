@@ -22,6 +22,21 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// For a step that is known to finish. It also lifts the limits that a graph cannot set: those
+    /// of run-time thunks, the native stack and the compiler.
+    pub const UNBOUNDED: Self =
+        Self { memory_bytes: u64::MAX, fuel: u64::MAX, output_bytes: u64::MAX };
+
+    /// Only fuel shows it, because a node lowers the other limits to what its machine has.
+    pub fn is_unbounded(&self) -> bool {
+        self.fuel == Self::UNBOUNDED.fuel
+    }
+
+    /// The nearest limits that a graph may ask for.
+    pub fn to_bounded(self) -> Self {
+        Self { fuel: self.fuel.min(Self::UNBOUNDED.fuel - 1), ..self }
+    }
+
     pub fn combine_maximum(self, other: Self) -> Self {
         Self {
             memory_bytes: self.memory_bytes.max(other.memory_bytes),
@@ -82,6 +97,18 @@ pub enum Abort {
     /// A failure of the machine, such as exhausted memory. The execution is retried.
     #[error("{0}")]
     Transient(String),
+}
+
+impl Abort {
+    /// Whether another compiler, or another version of it, may execute the same request.
+    pub fn depends_on_engine(&self) -> bool {
+        use Limit::{CompilationBytes, CompilationMilliseconds, StackBytes};
+        matches!(
+            self,
+            Self::CompilerFailure(_)
+                | Self::Limit(StackBytes(_) | CompilationMilliseconds(_) | CompilationBytes(_))
+        )
+    }
 }
 
 /// An argument after its demand, if any, was replaced by the value.

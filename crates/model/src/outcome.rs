@@ -35,6 +35,9 @@ pub enum Failure {
     WrongKind,
     /// `/out` is not a directory, or contains a dangling or cyclic symbolic link.
     InvalidResult,
+    /// A demand of the thunk that the procedure returned has failed. If several have, an evaluator
+    /// may find any of them first, so the outcome does not say how.
+    FailedArgument,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ impl fmt::Display for Failure {
             Self::InvalidModule => formatter.write_str("invalid module"),
             Self::InvalidMount => formatter.write_str("invalid mount"),
             Self::InvalidResult => formatter.write_str("invalid result directory"),
+            Self::FailedArgument => formatter.write_str("an argument of a tail call failed"),
             Self::MissingEntry => formatter.write_str("the selected entry does not exist"),
             Self::RangePastEnd => formatter.write_str("the selected range is past the end"),
             Self::WrongKind => formatter.write_str("the selection does not fit the object's kind"),

@@ -6,6 +6,7 @@ mod deletion;
 mod downloads;
 mod estimate;
 mod lifecycle;
+mod origins;
 mod queries;
 mod recovery;
 mod report;

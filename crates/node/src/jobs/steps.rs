@@ -1,4 +1,4 @@
-//! Finds, evaluates and verifies any step of an earlier job by its computation hash.
+//! Evaluates and verifies any step of an earlier job by its computation hash.
 
 use super::attachments::Description;
 use super::report::{FAULT_MESSAGE, describe_step_error};
@@ -7,46 +7,12 @@ use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_control::Lookup;
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, StepRecord, TenantId,
+    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
 use hashfold_scheduler::{CheckPurpose, Progress, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Node {
-    /// A graph of the tenant's that describes `computation`, and the step's index in it.
-    pub async fn describe_step(
-        &self,
-        tenant: TenantId,
-        computation: Hash,
-    ) -> Result<(Arc<Graph>, StepIndex), JobError> {
-        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
-        let view = self.get_view();
-        let search = self.replication.search_step_record(computation, has_origin).await;
-        let is_inconclusive = search.is_err();
-        let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant))
-        else {
-            let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
-            let publication = self.control.read_local_publications(tenant, &[computation])?;
-            let is_published = publication[0] != Lookup::NotFound;
-            if is_inconclusive || is_published || self.may_have_lost_replicas() {
-                let message = format!("the record of {computation} may be on nodes that are down");
-                let step = self.search_recent_jobs(tenant, computation).await;
-                return step.ok_or(JobError::Unavailable(message));
-            }
-            return Err(JobError::NotFound);
-        };
-        let graph = match self.load_description(tenant, origin.job).await {
-            // The record names only the first job, which may have finished without packs.
-            Err(error) if self.may_have_lost_replicas() => {
-                return self.search_recent_jobs(tenant, computation).await.ok_or(error);
-            }
-            result => result?,
-        };
-        let Description { graph, hashes } = self.hash_description(graph).await;
-        let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
-        Ok((graph, step as StepIndex))
-    }
-
     /// Returns the step's outcome through a free job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
         &self,

@@ -9,7 +9,8 @@ use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
-    Argument, Handle, Hash, Limit, Location, NodeList, Object, Outcome, Selector, Thunk, Value,
+    Argument, Failure, Handle, Hash, Limit, Location, NodeList, Object, Outcome, Selector, Thunk,
+    Value,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::{ExecutionMode, RunContext};
@@ -44,6 +45,8 @@ enum Resumption {
     Execute,
     /// The current reduction's outcome is already recorded.
     Known(Outcome, NodeList),
+    /// An argument of the returned thunk has this failure.
+    FailedArgument(Failure),
 }
 
 impl Continuation {
@@ -108,10 +111,14 @@ impl Node {
         };
         let evaluation = self.tasks.spawn_with_result(async move {
             let (thunk_count, limit) = (request.thunks.len() as u64, run.context.thunk_limit);
-            if run.job.thunk_count.fetch_add(thunk_count, Ordering::Relaxed) + thunk_count > limit {
+            let is_bounded = !request.limits.is_unbounded();
+            if is_bounded
+                && run.job.thunk_count.fetch_add(thunk_count, Ordering::Relaxed) + thunk_count
+                    > limit
+            {
                 return Err(Stop::Aborted(Limit::ThunkCount(limit).to_string()));
             }
-            if request.context.depth > MAX_AWAIT_DEPTH {
+            if is_bounded && request.context.depth > MAX_AWAIT_DEPTH {
                 let limit = Limit::AwaitDepth(MAX_AWAIT_DEPTH.into());
                 return Err(Stop::Aborted(limit.to_string()));
             }
@@ -146,6 +153,13 @@ impl Node {
                     (executor, holders),
                 );
                 state.complete_step(completed, false);
+            }
+            Ok(Resumption::FailedArgument(failure)) => {
+                let (outcome, source) =
+                    (Outcome::Failure(Failure::FailedArgument), (self.index, NodeList::new()));
+                let completed =
+                    CompletedStep::from_known_outcome(&task, continuation, outcome, source);
+                state.complete_step(completed.with_diagnostic(failure.to_string()), false);
             }
             Err(stop) => state.stop_step(&task, continuation, stop),
         });
@@ -229,10 +243,7 @@ impl Node {
                 }
                 Argument::Strict(_) | Argument::Shallow(_) => match continuation.awaited[&target] {
                     Outcome::Value(handle) => handle,
-                    Outcome::Failure(failure) => {
-                        let message = format!("an argument of a tail call failed: {failure}");
-                        return Err(Stop::Aborted(message));
-                    }
+                    Outcome::Failure(failure) => return Ok(Resumption::FailedArgument(failure)),
                 },
                 Argument::Object(_) | Argument::Reference(_) => {
                     let location = match continuation.locations.get(&target) {

@@ -249,7 +249,9 @@ impl Node {
                     std::mem::take(&mut continuation.usage).compute_price();
                 continuation.record_handles(&references);
                 let thunk_limit = task.run.context.thunk_limit;
-                if task.run.job.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit {
+                if !task.limits.is_unbounded()
+                    && task.run.job.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit
+                {
                     let message = Limit::ThunkCount(thunk_limit).to_string();
                     return Some(Ending::Stopped(Stop::Aborted(message)));
                 }

@@ -94,6 +94,11 @@ impl CompletedStep {
         }
     }
 
+    pub fn with_diagnostic(mut self, diagnostic: String) -> Self {
+        self.finished.diagnostic = diagnostic;
+        self
+    }
+
     /// The record of the `position`-th reduction's resolved key, without a claim.
     fn create_outcome_record(&self, position: usize) -> StepRecord {
         let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;

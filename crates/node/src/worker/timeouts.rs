@@ -68,7 +68,9 @@ pub(super) fn count_timeouts(task: &Task) -> u8 {
 
 impl Node {
     pub(super) fn compute_timeout(&self, task: &Task) -> Duration {
-        let fuel_factor = task.limits.fuel.div_ceil(Limits::default().fuel).max(1);
+        // Without a fuel limit, only the timeout stops a miscompiled loop.
+        let fuel = if task.limits.is_unbounded() { 0 } else { task.limits.fuel };
+        let fuel_factor = fuel.div_ceil(Limits::default().fuel).max(1);
         (self.options.execution_timeout)
             .saturating_mul(fuel_factor.try_into().unwrap_or(u32::MAX))
             .saturating_mul(GROWTH_FACTOR.saturating_pow(count_timeouts(task).into()))

@@ -11,6 +11,7 @@ mod large_cluster;
 mod limits;
 mod recording_engine;
 mod relocation;
+mod reruns;
 mod restoration;
 mod sampled_checks;
 mod static_graphs;

@@ -13,6 +13,9 @@ impl Progress {
     /// With `requires_ancestors`, a hit counts only if its demands are hits too, so that every
     /// key that it depends on can be compared with the faults.
     pub fn apply_record(&mut self, step: StepIndex, record: &StepRecord, requires_ancestors: bool) {
+        if !record.evidence.is_empty() {
+            self.lift_limits(step);
+        }
         let state = &mut self.steps[step as usize];
         state.has_origin |= (record.find_origin(self.context.tenant))
             .is_some_and(|origin| origin.is_settled() || record.evidence.is_empty());
@@ -37,6 +40,7 @@ impl Progress {
 
     /// Uses an outcome that was returned to the tenant before. Call it before `apply_record`.
     pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
+        self.lift_limits(step);
         self.mark_paid(step);
         self.steps[step as usize].is_published = true;
         self.set_outcome(step, outcome, NodeList::new());

@@ -11,6 +11,7 @@ mod checks;
 mod costs;
 mod errors;
 mod hits;
+mod limits;
 mod misses;
 mod outcomes;
 mod persistence;
@@ -104,6 +105,8 @@ struct StepState {
     /// The step's producers may not know its worker, so the coordinator forwards their values.
     needs_forwarding: bool,
     has_origin: bool,
+    /// It, or a step that demands it, had an outcome in an earlier run.
+    has_lifted_limits: bool,
     /// The outcome came from one replica, whose record may never have been acknowledged.
     is_unconfirmed: bool,
     check: Option<CheckPurpose>,

@@ -313,8 +313,8 @@ impl AssignmentBuilder {
             }
         }
         let Assignment { limits, steps, .. } = &mut self.assignment;
-        if limits.last() != Some(&graph.get_limits(step)) {
-            limits.push(graph.get_limits(step));
+        if limits.last() != Some(&progress.get_limits(step)) {
+            limits.push(progress.get_limits(step));
         }
         let (consumers, pushes_bytes) = list_remote_consumers(progress, step, node);
         let state = &progress.steps[step as usize];

@@ -1,0 +1,130 @@
+//! Finds a job of the tenant from which a step can be executed again.
+//!
+//! The step's record names one job as a hint. The same step may be in other jobs, with its inputs
+//! as literals or under other roots, so the others are searched if that job no longer serves.
+
+use super::JobError;
+use super::attachments::Description;
+use super::submission::list_needed_objects;
+use crate::Node;
+use futures::{StreamExt, stream};
+use hashfold_control::{JobEntry, Lookup};
+use hashfold_model::{Graph, Hash, JobId, Origin, StepIndex, StepRecord, TenantId};
+use hashfold_replication::LocateError;
+use hashfold_scheduler::mark_ancestors;
+use std::sync::Arc;
+
+const PAGE_JOB_COUNT: usize = 1024;
+/// Each holds a decoded description in memory.
+const CONCURRENT_JOB_COUNT: usize = 4;
+
+/// A step in the description of a job.
+struct Candidate {
+    job: JobId,
+    graph: Arc<Graph>,
+    step: StepIndex,
+    /// Whether the tenant still has every stored object that the step depends on.
+    has_inputs: bool,
+}
+
+impl Node {
+    /// A graph of the tenant's that describes `computation`, and the step's index in it. It is
+    /// one whose inputs are still stored, if there is any.
+    pub async fn describe_step(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+    ) -> Result<(Arc<Graph>, StepIndex), JobError> {
+        let origin = match self.find_origin(tenant, computation).await {
+            Err(error @ JobError::Unavailable(_)) => {
+                return self.search_recent_jobs(tenant, computation).await.ok_or(error);
+            }
+            result => result?,
+        };
+        let entry = self.find_job(tenant, origin.job).await;
+        let hinted = async { self.inspect_job(&entry?, computation).await }.await;
+        let candidate = match hinted {
+            Ok(candidate) if candidate.has_inputs => candidate,
+            hinted => match self.search_jobs(origin, computation).await {
+                Ok(candidate) => {
+                    self.replace_origin(computation, origin.supersede(candidate.job)).await;
+                    candidate
+                }
+                // The caller's error will name the inputs that are missing.
+                Err(JobError::NotFound) => hinted?,
+                Err(error) => hinted.or(Err(error))?,
+            },
+        };
+        Ok((candidate.graph, candidate.step))
+    }
+
+    async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
+        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
+        let view = self.get_view();
+        let search = self.replication.search_step_record(computation, has_origin).await;
+        let is_inconclusive = search.is_err();
+        if let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant)) {
+            return Ok(origin);
+        }
+        let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
+        let publication = self.control.read_local_publications(tenant, &[computation])?;
+        if is_inconclusive || publication[0] != Lookup::NotFound || self.may_have_lost_replicas() {
+            let message = format!("the record of {computation} may be on nodes that are down");
+            return Err(JobError::Unavailable(message));
+        }
+        Err(JobError::NotFound)
+    }
+
+    /// A failed write only makes the next request search again.
+    async fn replace_origin(&self, computation: Hash, origin: Origin) {
+        let record = StepRecord { origins: [origin].into(), ..StepRecord::default() };
+        if let Err(error) = self.write_records_once(vec![(computation, record)]).await {
+            tracing::debug!(%computation, %error, "cannot replace the origin of a step");
+        }
+    }
+
+    /// The tenant's newest job, other than `origin`, that has the step and its inputs.
+    async fn search_jobs(&self, origin: Origin, computation: Hash) -> Result<Candidate, JobError> {
+        let mut first_error = JobError::NotFound;
+        // A new job shifts the pages, which repeats entries but omits none.
+        for skip_count in (0..).step_by(PAGE_JOB_COUNT) {
+            let control = self.control.clone();
+            let list_jobs = move || control.list_jobs(origin.tenant, skip_count, PAGE_JOB_COUNT);
+            let mut entries = self.tasks.run_blocking(list_jobs).await?;
+            if entries.is_empty() {
+                break;
+            }
+            entries.retain(|entry| entry.id != origin.job);
+            let inspect = |entry| async move { self.inspect_job(&entry, computation).await };
+            let mut results = stream::iter(entries).map(inspect).buffered(CONCURRENT_JOB_COUNT);
+            while let Some(result) = results.next().await {
+                match (result, &first_error) {
+                    (Ok(candidate), _) if candidate.has_inputs => return Ok(candidate),
+                    (Err(error), JobError::NotFound) => first_error = error,
+                    _ => {}
+                }
+            }
+        }
+        Err(first_error)
+    }
+
+    /// Returns `NotFound` if the job does not describe `computation`.
+    async fn inspect_job(
+        &self,
+        entry: &JobEntry,
+        computation: Hash,
+    ) -> Result<Candidate, JobError> {
+        let Description { graph, hashes } = self.load_job_description(entry).await?;
+        let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
+        let inputs: Vec<Hash> = self.run_in_place(graph.step_count(), || {
+            let mut is_needed = vec![false; graph.step_count()];
+            is_needed[step] = true;
+            mark_ancestors(&graph, &mut is_needed);
+            list_needed_objects(&graph, &is_needed).into_iter().map(|(_, hash)| hash).collect()
+        });
+        // An unreachable input may be restored from packs, and is as unreachable in any other job.
+        let locations = self.locate_in_parts(Some(entry.spec.tenant), &inputs).await;
+        let has_inputs = !locations.contains(&Err(LocateError::NotFound));
+        Ok(Candidate { job: entry.id, graph, step: step as StepIndex, has_inputs })
+    }
+}
