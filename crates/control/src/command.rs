@@ -2,7 +2,7 @@
 //!
 //! A command can be applied more than once, so each is idempotent.
 
-use crate::NodeDescriptor;
+use crate::{NodeDescriptor, ReviewCommand};
 use bytes::Bytes;
 use hashfold_model::{Coverage, Evidence, Handle, Hash, JobId, NodeIndex, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,7 @@ pub enum Command {
     Batch(Vec<Command>),
     /// Merges with an earlier fault of the same key.
     Fault(Fault),
+    /// Only in stored entries. Nodes follow it with [`ReviewCommand::AddSuspect`].
     MarkSuspect {
         node: NodeIndex,
         is_suspect: bool,
@@ -102,6 +103,7 @@ pub enum Command {
         incarnation: u32,
         descriptor: NodeDescriptor,
     },
+    Review(ReviewCommand),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -185,6 +185,11 @@ impl Control {
         jobs.values().cloned().collect()
     }
 
+    /// The jobs whose sampled checks have not ended.
+    pub fn list_sampled_jobs(&self) -> Vec<JobId> {
+        self.shared.state.borrow().sampled_jobs.iter().copied().collect()
+    }
+
     /// The accepted jobs whose coverage is invalid for [`Self::get_pending_voters`].
     pub fn list_blocking_jobs(&self) -> Vec<JobId> {
         let voters = self.get_pending_voters();

@@ -1,6 +1,6 @@
 //! Log entries and their stored format.
 
-use crate::{Command, NodeDescriptor};
+use crate::{Command, NodeDescriptor, ReviewCommand};
 use bytes::Bytes;
 use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{Hash, NodeIndex};
@@ -97,7 +97,8 @@ impl Entry {
                     Command::Publish { entries, .. } => {
                         keys.extend(entries.iter().map(|(key, _)| key));
                     }
-                    Command::Fault(fault) => {
+                    Command::Fault(fault)
+                    | Command::Review(ReviewCommand::AddDescendants(fault)) => {
                         keys.extend(fault.related_keys.iter().chain([&fault.key]));
                     }
                     _ => {}

@@ -38,4 +38,4 @@ pub use lookup::Lookup;
 pub use options::{Bootstrap, ControlOptions, NodeDescriptor, Tuning};
 pub use record::Publication;
 pub use shared::ControlStatus;
-pub use state::Faults;
+pub use state::{Doubts, Faults, ReviewCommand};

@@ -5,7 +5,7 @@
 
 use crate::ControlError;
 use crate::consensus::{LogUpdate, LogWrite, SavedState};
-use crate::state::State;
+use crate::state::{State, StateV1};
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
@@ -15,16 +15,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
-enum LogRecord {
+enum LogRecord<S = State> {
     /// The only record until the node is admitted.
     DiskNonce(u64),
     Checkpoint {
         disk: DiskId,
-        state: State,
+        state: S,
     },
     Update(LogUpdate),
 }
@@ -46,6 +46,19 @@ fn encode_record(record: &LogRecord) -> Bytes {
     wire::encode_versioned(FORMAT_VERSION, record).into()
 }
 
+fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
+    let Some((1, body)) = bytes.split_first() else {
+        return wire::decode_versioned(FORMAT_VERSION, bytes);
+    };
+    Ok(match wire::decode::<LogRecord<StateV1>>(body)? {
+        LogRecord::DiskNonce(nonce) => LogRecord::DiskNonce(nonce),
+        LogRecord::Checkpoint { disk, state } => {
+            LogRecord::Checkpoint { disk, state: state.into() }
+        }
+        LogRecord::Update(update) => LogRecord::Update(update),
+    })
+}
+
 /// A full or failing disk only delays `operation`.
 async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(operation: impl Fn() -> F) {
     let mut interval = Duration::from_millis(10);
@@ -65,7 +78,7 @@ impl LogFile {
         let (log, recovery) = Log::open(disk, LOG_NAME, tasks)?;
         let mut contents = LogContents::Empty(None);
         for bytes in &recovery.records {
-            let record = wire::decode_versioned(FORMAT_VERSION, bytes)
+            let record = decode_record(bytes)
                 .map_err(|error| ControlError::Storage(format!("{LOG_NAME}: {error}")))?;
             match (record, &mut contents) {
                 (LogRecord::DiskNonce(nonce), _) => contents = LogContents::Empty(Some(nonce)),

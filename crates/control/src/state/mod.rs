@@ -10,10 +10,14 @@ mod membership;
 #[cfg(test)]
 mod model_check;
 mod publications;
+mod reviews;
 mod tenants;
+mod version_1;
 
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
+pub use reviews::{Doubts, ReviewCommand};
+pub use version_1::StateV1;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::Records;
@@ -21,7 +25,7 @@ use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, T
 use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,8 @@ pub struct State {
     pub tokens: Arc<BTreeMap<Hash, Token>>,
     pub faults: Arc<Faults>,
     pub pack_horizon_ms: u64,
+    /// The jobs whose sampled checks have not ended.
+    pub sampled_jobs: Arc<BTreeSet<JobId>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -158,6 +164,7 @@ impl<R: Records> Transaction<'_, R> {
                 return self.publish_outcomes(tenant, last_fault_count, &entries, proposer);
             }
             Command::Fault(fault) => self.state.record_fault(fault),
+            Command::Review(command) => self.state.apply_review_command(command)?,
             Command::Start { job, spec, coordinator, coverage } => {
                 self.start_job(job, spec, coordinator, coverage)?;
             }

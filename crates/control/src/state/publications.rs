@@ -1,28 +1,52 @@
 //! Publications and determinism faults. Both only grow.
 
-use super::{CommandError, State, Transaction};
+use super::{CommandError, Doubts, State, Transaction};
 use crate::record::{Publication, Record, Records, Value};
 use crate::{Applied, Fault, Rejection};
-use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, TenantId};
+use hashfold_model::{DiskId, Evidence, Hash, NodeIndex, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Every determinism fault of the cluster.
+/// Every determinism fault and suspect of the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Faults {
-    entries: Vec<Fault>,
+    pub(super) entries: Vec<Fault>,
     /// For each faulted key, its index in `entries`.
-    indexes: BTreeMap<Hash, usize>,
-    /// The last entry that faulted a key.
+    pub(super) indexes: BTreeMap<Hash, usize>,
+    /// The last entry that faulted a key or added a suspect.
     pub(crate) log_index: u64,
+    pub(super) suspects: Vec<DiskId>,
+    /// The keys in `indexes` that reviews added.
+    pub(super) descendant_count: u64,
+    pub(super) reviewed: Doubts,
 }
 
 impl Faults {
-    /// The number of faulted keys, related keys included.
+    /// The number of faulted keys, related keys included, and of suspects.
     pub fn count(&self) -> u64 {
-        self.indexes.len() as u64
+        (self.indexes.len() + self.suspects.len()) as u64
+    }
+
+    /// Every node that was ever suspect, oldest first, also if it was replaced or removed since.
+    pub fn suspects(&self) -> &[DiskId] {
+        &self.suspects
+    }
+
+    pub fn get_doubts(&self) -> Doubts {
+        let key_count = self.indexes.len() as u64 - self.descendant_count;
+        Doubts { key_count, suspect_count: self.suspects.len() as u32 }
+    }
+
+    /// Whether a publication may descend from a faulted key or a suspect without being faulted.
+    pub fn needs_review(&self) -> bool {
+        self.reviewed != self.get_doubts()
+    }
+
+    /// Whether a publication may still rely on a suspect alone.
+    pub fn has_unreviewed_suspects(&self) -> bool {
+        (self.reviewed.suspect_count as usize) < self.suspects.len()
     }
 
     pub fn contains(&self, key: &Hash) -> bool {
