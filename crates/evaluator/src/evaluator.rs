@@ -4,8 +4,8 @@ use crate::{Cause, Evaluation, EvaluationError, Objects, Statistics};
 use bytes::Bytes;
 use hashfold_model::rules::{Reduction, compute_resolved_key, reduce};
 use hashfold_model::{
-    Abort, Argument, Completion, Engine, Execution, Failure, Graph, Handle, Hash, Host, Kind,
-    Limit, Limits, Map, Object, Operation, Outcome, Set, Thunk, Tree, Value,
+    Abort, Argument, CodeVariant, Completion, Engine, Execution, Failure, Graph, Handle, Hash,
+    Host, Kind, Limit, Limits, Map, Object, Operation, Outcome, Set, Thunk, Tree, Value,
 };
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ pub struct EvaluatorOptions {
     pub max_await_depth: u64,
     /// The instances that may be blocked in an await. Others are discarded, and replayed later.
     pub kept_instance_count: u32,
-    pub use_alternate_backend: bool,
+    pub code: CodeVariant,
 }
 
 impl Default for EvaluatorOptions {
@@ -29,7 +29,7 @@ impl Default for EvaluatorOptions {
             max_thunk_count: 1_000_000,
             max_await_depth: 100_000,
             kept_instance_count: 8,
-            use_alternate_backend: false,
+            code: CodeVariant::Shared,
         }
     }
 }
@@ -348,7 +348,7 @@ impl EvaluatorHost<'_> {
             values,
             limits: self.frame.limits,
             cancellation_group: 0,
-            use_alternate_backend: self.evaluator.options.use_alternate_backend,
+            code: self.evaluator.options.code,
         };
         let execution = reduce(&reduction, &*self.evaluator.engine.clone(), self);
         if execution.result.is_ok() {

@@ -1,6 +1,6 @@
 //! The contract between an evaluator and the engine that runs one application.
 
-use crate::{Application, Handle, Hash, Object, Outcome, Tree, Usage};
+use crate::{Application, CodeOrigin, Handle, Hash, NodeIndex, Object, Outcome, Tree, Usage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -145,6 +145,18 @@ pub trait Host {
     ) -> Result<Vec<Outcome>, Abort>;
 }
 
+/// Which compilation of a module an execution uses. No choice changes a correct outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CodeVariant {
+    /// The code that nodes exchange.
+    #[default]
+    Shared,
+    /// A separate compilation on this node, which never leaves it. A check must not use `Shared`.
+    Private,
+    /// Like `Private`, by the second compiler back end if that supports the module.
+    Alternate,
+}
+
 pub struct Request<'a> {
     pub application: &'a Application,
     /// The module, then one value for each of `application.paths`.
@@ -152,8 +164,7 @@ pub struct Request<'a> {
     pub limits: Limits,
     /// Names the execution for [`Engine::cancel`]. Several executions may share a value.
     pub cancellation_group: u64,
-    /// Selects the second compiler back end, if it supports the module.
-    pub use_alternate_backend: bool,
+    pub code: CodeVariant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -210,6 +221,21 @@ pub trait CodeCache {
     fn load_code(&self, key: &Hash) -> Option<Bytes>;
 
     /// # Safety
-    /// `code` runs as native code. It must be the result of `load_code(key)` on a trusted engine.
-    unsafe fn store_code(&self, key: &Hash, code: &[u8]);
+    /// `code` runs as native code. It must be the result of `load_code(key)` on a trusted engine,
+    /// which is node `source`.
+    unsafe fn store_code(&self, key: &Hash, code: &[u8], source: NodeIndex);
+
+    /// Where the module's [`CodeVariant::Shared`] code came from, if this engine has it.
+    fn find_code_origin(&self, module: &Handle) -> Option<CodeOrigin>;
+
+    /// Like [`Engine::is_prepared`], for any variant.
+    fn is_variant_prepared(&self, module: &Hash, code: CodeVariant) -> bool;
+
+    /// Like [`Engine::prepare`], for any variant.
+    fn prepare_variant(
+        &self,
+        module: &Handle,
+        code: CodeVariant,
+        host: &mut dyn Host,
+    ) -> Result<(), Abort>;
 }

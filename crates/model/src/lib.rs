@@ -20,12 +20,14 @@ mod thunk;
 mod tree;
 mod view;
 pub mod wire;
+mod witness;
 
 pub use answer::{Answer, AnswerStatus};
 pub use canonical::EncodingError;
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{
-    Abort, CodeCache, Completion, Engine, Execution, Host, Limit, Limits, Request, Value,
+    Abort, CodeCache, CodeVariant, Completion, Engine, Execution, Host, Limit, Limits, Request,
+    Value,
 };
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
@@ -37,6 +39,7 @@ pub use record::{Evidence, LatestProducer, Origin, StepRecord};
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};
 pub use view::{ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT};
+pub use witness::{CodeOrigin, Witness};
 
 /// A map whose iteration order depends only on its history, so that simulations repeat.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

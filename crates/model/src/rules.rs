@@ -1,8 +1,8 @@
 //! The evaluation rules, shared by the cluster's workers and the single-process evaluator.
 
 use crate::{
-    Abort, Argument, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind, Limit,
-    Limits, Object, Operation, Outcome, Request, Selector, Tree, TreeEntry, Usage, Value,
+    Abort, Argument, CodeVariant, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind,
+    Limit, Limits, Object, Operation, Outcome, Request, Selector, Tree, TreeEntry, Usage, Value,
 };
 use bytes::Bytes;
 
@@ -63,23 +63,17 @@ pub struct Reduction<'a> {
     pub values: &'a [Value],
     pub limits: Limits,
     pub cancellation_group: u64,
-    pub use_alternate_backend: bool,
+    pub code: CodeVariant,
 }
 
 pub fn reduce(reduction: &Reduction<'_>, engine: &dyn Engine, host: &mut dyn Host) -> Execution {
-    let &Reduction { operation, values, limits, cancellation_group, use_alternate_backend } =
-        reduction;
+    let &Reduction { operation, values, limits, cancellation_group, code } = reduction;
     let mut handles = values.iter().filter_map(Value::get_handle);
     let mut take_source = || handles.next().expect("a validated selection has one reference");
     let result = match operation {
         Operation::Apply(application) => {
-            let request = Request {
-                application,
-                arguments: values,
-                limits,
-                cancellation_group,
-                use_alternate_backend,
-            };
+            let request =
+                Request { application, arguments: values, limits, cancellation_group, code };
             return engine.execute(&request, host);
         }
         Operation::SelectPath(path)

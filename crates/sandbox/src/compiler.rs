@@ -45,8 +45,13 @@ pub fn compile_module(wasm: Bytes, runtime: &Runtime, options: &SandboxOptions) 
 }
 
 /// Covers the cache's file format, the module's hash and everything that affects its code.
-pub fn compute_artifact_key(module: &Hash, runtime: &Runtime, options: &SandboxOptions) -> Hash {
-    blake3::Hasher::new_derive_key("hashfold/artifact/1")
+pub fn compute_artifact_key(
+    module: &Hash,
+    runtime: &Runtime,
+    is_private: bool,
+    options: &SandboxOptions,
+) -> Hash {
+    blake3::Hasher::new_derive_key("hashfold/artifact/2")
         .update(&module.0)
         .update(&runtime.fingerprint.to_le_bytes())
         .update(&REWRITE_VERSION.to_le_bytes())
@@ -54,6 +59,7 @@ pub fn compute_artifact_key(module: &Hash, runtime: &Runtime, options: &SandboxO
             SEMANTICS_VERSION,
             runtime.kind.get_index() as u8,
             options.nan_canonicalization as u8,
+            is_private.into(),
         ])
         .finalize()
         .into()

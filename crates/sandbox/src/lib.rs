@@ -7,6 +7,7 @@
 
 #[cfg(target_os = "linux")]
 mod aliased_memory;
+mod artifact;
 mod artifact_cache;
 mod compiler;
 mod compiler_process;

@@ -5,8 +5,8 @@ use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The module's hash, and whether it is for Winch.
-pub type ModuleKey = (Hash, bool);
+/// The module's hash, whether the code is Winch's, and whether it is private.
+pub type ModuleKey = (Hash, bool, bool);
 
 /// Each module holds memory mappings and a file descriptor, which are limited too.
 const MAX_MODULE_COUNT: usize = 256;

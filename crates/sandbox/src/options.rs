@@ -53,7 +53,7 @@ pub struct SandboxOptions {
     pub module_cache_bytes: u64,
     /// The compiled code to keep in `cache_directory`.
     pub disk_cache_bytes: u64,
-    /// `Request::use_alternate_backend` selects Winch, or Cranelift if this is Winch.
+    /// `CodeVariant::Alternate` selects Winch, or Cranelift if this is Winch.
     pub backend: Backend,
     pub nan_canonicalization: NanCanonicalization,
     pub memory_allocator: MemoryAllocator,

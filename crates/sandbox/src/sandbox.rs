@@ -1,9 +1,10 @@
 //! The implementation of [`Engine`]: prepares modules through the caches, and runs them in slots.
 
+use crate::artifact::{create_artifact, import_artifact, split_artifact};
 use crate::artifact_cache::ArtifactCache;
 use crate::compiler::{MAX_MODULE_BYTES, Rejection, compile_module, compute_artifact_key};
 use crate::execution::{Command, report_termination};
-use crate::module_cache::ModuleCache;
+use crate::module_cache::{ModuleCache, ModuleKey};
 use crate::process::Termination;
 use crate::runtime::{RUNTIME_COUNT, Runtime, RuntimeKind};
 use crate::slots::Slots;
@@ -13,8 +14,8 @@ use crate::{
 };
 use bytes::Bytes;
 use hashfold_model::{
-    Abort, CodeCache, Engine, Execution, Failure, Handle, Hash, Host, Kind, Request,
-    SEMANTICS_VERSION, Usage, rules,
+    Abort, CodeCache, CodeOrigin, CodeVariant, Engine, Execution, Failure, Handle, Hash, Host,
+    Kind, NodeIndex, Request, SEMANTICS_VERSION, Usage, rules,
 };
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -37,7 +38,7 @@ pub enum SandboxError {
 }
 
 /// A rejection is cached too, or every step of the module would repeat its compilation.
-type PreparedModule = Result<Command, Rejection>;
+type PreparedModule = Result<(Command, CodeOrigin), Rejection>;
 
 pub struct Sandbox {
     options: SandboxOptions,
@@ -92,23 +93,33 @@ impl Sandbox {
         RuntimeKind { uses_winch, uses_pool }
     }
 
-    fn uses_winch(&self, use_alternate_backend: bool) -> bool {
-        use_alternate_backend != (self.options.backend == Backend::Winch)
+    fn create_module_key(&self, module: &Hash, code: CodeVariant) -> ModuleKey {
+        let uses_winch =
+            (code == CodeVariant::Alternate) != (self.options.backend == Backend::Winch);
+        (*module, uses_winch, code != CodeVariant::Shared)
     }
 
     fn prepare_module(
         &self,
         module: &Handle,
-        uses_winch: bool,
+        key @ (_, uses_winch, is_private): ModuleKey,
         host: &mut dyn Host,
     ) -> Result<Arc<PreparedModule>, Abort> {
-        self.modules.get_or_load((module.hash, uses_winch), || {
-            match self.load_module(module, self.select_runtime(module, uses_winch), host) {
+        self.modules.get_or_load(key, || {
+            match self.load_module(
+                module,
+                self.select_runtime(module, uses_winch),
+                is_private,
+                host,
+            ) {
                 Err(Abort::Transient(error)) | Ok((Err(Rejection::CompilerFailure(error)), _))
                     if uses_winch =>
                 {
                     tracing::debug!(error, "using Cranelift instead of Winch");
-                    Ok((self.prepare_module(module, false, host)?, module.size))
+                    Ok((
+                        self.prepare_module(module, (module.hash, false, is_private), host)?,
+                        module.size,
+                    ))
                 }
                 result => result.map(|(prepared, size_bytes)| (Arc::new(prepared), size_bytes)),
             }
@@ -120,6 +131,7 @@ impl Sandbox {
         &self,
         module: &Handle,
         runtime_kind: RuntimeKind,
+        is_private: bool,
         host: &mut dyn Host,
     ) -> Result<(PreparedModule, u64), Abort> {
         let reject_module = |reason: String| Ok((Err(Rejection::Invalid(reason)), 0));
@@ -136,9 +148,9 @@ impl Sandbox {
             ));
         }
         let runtime = self.get_runtime(runtime_kind)?;
-        let key = compute_artifact_key(&module.hash, runtime, &self.options);
+        let key = compute_artifact_key(&module.hash, runtime, is_private, &self.options);
         let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
-            Some(artifact) => artifact.into(),
+            Some(artifact) => artifact,
             None => {
                 let wasm = rules::read_range(module, 0, module.size, host)?;
                 let compilation = match &self.compiler_process {
@@ -146,7 +158,7 @@ impl Sandbox {
                     None => compile_module(wasm, runtime, &self.options),
                 };
                 let artifact = match compilation.map_err(convert_error)? {
-                    Ok(artifact) => artifact,
+                    Ok(code) => create_artifact(&code),
                     Err(rejection) => return Ok((Err(rejection), 0)),
                 };
                 if let Some(cache) = &self.artifacts {
@@ -155,12 +167,17 @@ impl Sandbox {
                 artifact
             }
         };
+        let (code, origin) = split_artifact(&artifact)
+            .ok_or_else(|| convert_error("the artifact is truncated".into()))?;
         // SAFETY: the artifact is the output of an engine with this configuration: either just now,
         // or earlier and with a matching checksum.
-        let compiled = unsafe { Module::deserialize(&runtime.engine, &artifact) }
+        let compiled = unsafe { Module::deserialize(&runtime.engine, code) }
             .map_err(|error| convert_error(format!("{error:#}")))?;
         let command = Command::new(compiled, runtime_kind, self.options.instance_count);
-        Ok((command.map_err(Rejection::Invalid), artifact.len() as u64))
+        Ok((
+            command.map(|command| (command, origin)).map_err(Rejection::Invalid),
+            artifact.len() as u64,
+        ))
     }
 
     fn execute_in_slot(
@@ -172,10 +189,10 @@ impl Sandbox {
         let module = request.arguments[0].get_handle().expect("a validated procedure is an object");
         match &*self.prepare_module(
             &module,
-            self.uses_winch(request.use_alternate_backend),
+            self.create_module_key(&module.hash, request.code),
             host,
         )? {
-            Ok(command) => {
+            Ok((command, _)) => {
                 Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
             Err(Rejection::Invalid(reason)) => {
@@ -191,11 +208,11 @@ impl Sandbox {
 
 impl Engine for Sandbox {
     fn is_prepared(&self, module: &Hash) -> bool {
-        self.modules.get(&(*module, self.uses_winch(false))).is_some()
+        self.is_variant_prepared(module, CodeVariant::Shared)
     }
 
     fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
-        self.prepare_module(module, self.uses_winch(false), host).map(drop)
+        self.prepare_variant(module, CodeVariant::Shared, host)
     }
 
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
@@ -230,11 +247,11 @@ impl Engine for Sandbox {
 impl CodeCache for Sandbox {
     /// Winch's code is not exchanged, since a node that uses it checks the others.
     fn compute_code_key(&self, module: &Handle) -> Option<Hash> {
-        if self.artifacts.is_none() || self.uses_winch(false) {
+        if self.artifacts.is_none() || self.options.backend == Backend::Winch {
             return None;
         }
         let runtime = self.get_runtime(self.select_runtime(module, false)).ok()?;
-        Some(compute_artifact_key(&module.hash, runtime, &self.options))
+        Some(compute_artifact_key(&module.hash, runtime, false, &self.options))
     }
 
     fn contains_code(&self, key: &Hash) -> bool {
@@ -245,9 +262,30 @@ impl CodeCache for Sandbox {
         self.artifacts.as_ref()?.load_artifact(key).map(Bytes::from)
     }
 
-    unsafe fn store_code(&self, key: &Hash, code: &[u8]) {
-        if let Some(cache) = &self.artifacts {
-            cache.store_artifact(key, code);
+    unsafe fn store_code(&self, key: &Hash, code: &[u8], source: NodeIndex) {
+        if let Some((cache, artifact)) = self.artifacts.as_ref().zip(import_artifact(code, source))
+        {
+            cache.store_artifact(key, &artifact);
         }
+    }
+
+    fn find_code_origin(&self, module: &Handle) -> Option<CodeOrigin> {
+        match self.modules.get(&self.create_module_key(&module.hash, CodeVariant::Shared)) {
+            Some(prepared) => prepared.as_ref().as_ref().ok().map(|(_, origin)| *origin),
+            None => Some(split_artifact(&self.load_code(&self.compute_code_key(module)?)?)?.1),
+        }
+    }
+
+    fn is_variant_prepared(&self, module: &Hash, code: CodeVariant) -> bool {
+        self.modules.get(&self.create_module_key(module, code)).is_some()
+    }
+
+    fn prepare_variant(
+        &self,
+        module: &Handle,
+        code: CodeVariant,
+        host: &mut dyn Host,
+    ) -> Result<(), Abort> {
+        self.prepare_module(module, self.create_module_key(&module.hash, code), host).map(drop)
     }
 }

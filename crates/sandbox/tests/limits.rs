@@ -3,7 +3,7 @@
 mod common;
 
 use common::{SANDBOX, Step, create_sandbox, expect_value, format_command};
-use hashfold_model::{Abort, Engine, Limit, Limits};
+use hashfold_model::{Abort, CodeVariant, Engine, Limit, Limits};
 use hashfold_sandbox::SandboxOptions;
 
 #[track_caller]
@@ -91,10 +91,10 @@ fn unbounded_recursion_is_a_limit_on_both_backends_and_on_a_small_thread() {
         (if (result i32) (local.get 0)
           (then (i32.add (call $recurse (i32.sub (local.get 0) (i32.const 1))) (i32.const 1)))
           (else (i32.const 0))))";
-    for use_alternate_backend in [false, true] {
+    for code in [CodeVariant::Shared, CodeVariant::Alternate] {
         let create_step = |depth: i32| {
             let body = format!("(i32.store (i32.const 16) (call $recurse (i32.const {depth})))");
-            Step { use_alternate_backend, ..Step::from_text(&format_command(function, &body, 4)) }
+            Step { code, ..Step::from_text(&format_command(function, &body, 4)) }
         };
         assert_eq!(create_step(100_000).compute_bytes_on(&*SANDBOX), 100_000u32.to_le_bytes());
         check_exceeds(&mut create_step(-1), Limit::StackBytes(16 << 20));

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{SANDBOX, Step, create_sandbox, expect_value, format_command};
-use hashfold_model::{Abort, Engine, Failure, TrapKind};
+use hashfold_model::{Abort, CodeVariant, Engine, Failure, TrapKind};
 use hashfold_sandbox::{Backend, SandboxOptions};
 use std::path::{Path, PathBuf};
 
@@ -90,8 +90,8 @@ fn trap_kind_is_equal_on_both_backends() {
     ];
     for (more_declarations, body, expected) in cases {
         let mut step = create_command(&format!("{declarations} {more_declarations}"), body);
-        for use_alternate_backend in [false, true] {
-            step.use_alternate_backend = use_alternate_backend;
+        for code in [CodeVariant::Shared, CodeVariant::Alternate] {
+            step.code = code;
             assert_eq!(
                 step.expect_failure().0,
                 Failure::Trap(expected),

@@ -3,8 +3,8 @@
 use crate::{Charge, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
-    Edge, Hash, JobId, Limits, Location, NodeIndex, NodeList, Operation, Outcome, StepIndex,
-    TenantId,
+    CodeVariant, Edge, Hash, JobId, Limits, Location, NodeIndex, NodeList, Operation, Outcome,
+    StepIndex, TenantId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -96,7 +96,7 @@ pub enum ExecutionMode {
     /// The outcome is known but its bytes are lost. If `is_deep`, awaited thunks are executed too.
     Recompute { is_deep: bool },
     /// The outcome is known, and is compared with a new execution.
-    Check { is_background: bool, uses_alternate_backend: bool, is_deep: bool },
+    Check { is_background: bool, code: CodeVariant, is_deep: bool },
 }
 
 impl ExecutionMode {

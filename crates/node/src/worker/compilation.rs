@@ -3,12 +3,18 @@
 //! The compiling node is the first reachable one in the module's preference order whose engine and
 //! CPU match. Its code spreads like any object that many nodes need. After any failure a node
 //! compiles the module itself, so this only saves work.
+//!
+//! A check uses a separate compilation of its own node, so that wrong code cannot confirm itself.
 
+use super::Task;
 use super::host::LocalHost;
 use crate::Node;
 use crate::rpc::Compile;
-use hashfold_model::{Abort, Handle, Hash, Location, Map, NodeIndex, Object, TenantId};
+use hashfold_model::{
+    Abort, CodeVariant, Handle, Hash, Location, Map, NodeIndex, Object, TenantId,
+};
 use hashfold_replication::TransferMeter;
+use hashfold_scheduler::ExecutionMode;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -51,6 +57,33 @@ impl Node {
         self.tasks.run_blocking(move || node.engine.prepare(&module, &mut LocalHost(&node))).await
     }
 
+    /// The code with which `task` executes `module`.
+    pub(super) fn select_code(&self, task: &Task) -> CodeVariant {
+        match task.mode {
+            ExecutionMode::Check { code, .. } => code,
+            _ => CodeVariant::Shared,
+        }
+    }
+
+    /// Whether an execution with `code` would first compile `module`, outside the queue's limits.
+    pub(super) fn needs_private_compilation(&self, module: &Handle, code: CodeVariant) -> bool {
+        let cache = self.engine.get_code_cache().filter(|_| code != CodeVariant::Shared);
+        cache.is_some_and(|cache| !cache.is_variant_prepared(&module.hash, code))
+    }
+
+    /// After an error, the execution prepares the module again and reports it.
+    pub(super) async fn compile_privately(&self, task: &Task, module: Location, code: CodeVariant) {
+        let (node, handle) = (self.clone(), module.handle);
+        self.fetch_unmetered(module).await;
+        let tenant = task.run.context.tenant;
+        let _permit = self.worker.compilations.acquire_permit(tenant, handle.hash).await;
+        let compile = move || {
+            let cache = node.engine.get_code_cache()?;
+            cache.prepare_variant(&handle, code, &mut LocalHost(&node)).ok()
+        };
+        self.tasks.run_blocking(compile).await;
+    }
+
     async fn find_code(&self, module: Handle) -> Code {
         let engine = self.engine.clone();
         let search_cache = move || {
@@ -88,7 +121,7 @@ impl Node {
             let code = node.store.read_object(&handle.hash).ok()??;
             // SAFETY: an authenticated node named this hash as its code for `code_key`, and the
             // store verified the bytes.
-            unsafe { node.engine.get_code_cache()?.store_code(&code_key, code.bytes()) };
+            unsafe { node.engine.get_code_cache()?.store_code(&code_key, code.bytes(), peer) };
             Some(())
         };
         self.tasks.run_blocking(store_code).await

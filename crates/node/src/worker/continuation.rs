@@ -9,8 +9,8 @@ use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
-    Argument, Failure, Handle, Hash, Limit, Location, NodeList, Object, Outcome, Selector, Thunk,
-    Value,
+    Argument, CodeVariant, Failure, Handle, Hash, Limit, Location, NodeList, Object, Outcome,
+    Selector, Thunk, Value,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::{ExecutionMode, RunContext};
@@ -37,6 +37,8 @@ pub(super) enum Suspension {
     /// The current reduction is long, and may be memoized.
     Lookup,
     Fetch(Handle),
+    /// The current reduction needs private code of this module.
+    Compilation(Handle, CodeVariant),
     /// The current reduction reads large awaited values from other nodes.
     Relocation(RelocationRequest),
 }
@@ -185,6 +187,9 @@ impl Node {
                     self.worker.state.lock().relocation_count += 1;
                     return self.delegate_reduction(task, continuation, Some(destination)).await;
                 }
+            }
+            Suspension::Compilation(module, code) => {
+                self.compile_privately(task, continuation.locate_object(task, module), code).await;
             }
             Suspension::Fetch(handle) => {
                 continuation.fetch_count += 1;

@@ -43,6 +43,8 @@ pub(crate) struct Continuation {
     /// Executions of awaited thunks that the job pays for, and that its coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
+    /// The last module whose private compilation the step has waited for.
+    compiled_module: Option<Hash>,
     /// The current reduction moves only for more remote bytes than this.
     pub(super) min_relocation_bytes: u64,
 }
@@ -93,6 +95,7 @@ impl Continuation {
             tail_call_price: 0,
             charges: Vec::new(),
             fetch_count: 0,
+            compiled_module: None,
             min_relocation_bytes: task.run.context.relocated_bytes.saturating_mul(2),
         }
     }
@@ -103,9 +106,13 @@ impl Continuation {
     }
 
     /// The module of the current reduction, unless it is a selection or a collection.
-    pub(super) fn find_procedure(&self) -> Option<Hash> {
+    fn find_module(&self) -> Option<Handle> {
         let is_application = matches!(*self.operation, Operation::Apply(_));
-        self.values.first().filter(|_| is_application)?.get_handle().map(|module| module.hash)
+        self.values.first().filter(|_| is_application)?.get_handle()
+    }
+
+    pub(super) fn find_procedure(&self) -> Option<Hash> {
+        self.find_module().map(|module| module.hash)
     }
 
     pub(super) fn record_handles(&mut self, handles: &[Handle]) {
@@ -214,6 +221,12 @@ impl Node {
         }
         let (operation, values) =
             (host.continuation.operation.clone(), host.continuation.values.clone());
+        let (module, code) = (host.continuation.find_module(), self.select_code(task));
+        if let Some(module) = module.filter(|module| self.needs_private_compilation(module, code))
+            && host.continuation.compiled_module.replace(module.hash) != Some(module.hash)
+        {
+            return Some(Ending::Suspended(Suspension::Compilation(module, code)));
+        }
         let is_speculative = host.continuation.is_speculative;
         let speculation = (task.speculation.filter(|_| host.continuation.tail_calls.is_empty()))
             .unwrap_or(Speculation::Short);
@@ -227,10 +240,7 @@ impl Node {
             values: &values,
             limits: Limits { memory_bytes, fuel: fuel.min(affordable_fuel), output_bytes },
             cancellation_group: host.cancellation_group,
-            use_alternate_backend: matches!(
-                task.mode,
-                ExecutionMode::Check { uses_alternate_backend: true, .. }
-            ),
+            code,
         };
         host.begin_reduction();
         let execution = rules::reduce(&reduction, &*self.engine, host);

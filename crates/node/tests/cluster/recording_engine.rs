@@ -1,6 +1,8 @@
 //! An engine for one node, whose work a test can inspect.
 
-use hashfold_model::{Abort, CodeCache, Engine, Execution, Handle, Hash, Host, Request};
+use hashfold_model::{
+    Abort, CodeCache, CodeVariant, Engine, Execution, Handle, Hash, Host, Request,
+};
 use hashfold_sandbox::{NanCanonicalization, Sandbox, SandboxOptions};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -46,9 +48,11 @@ impl Engine for RecordingEngine {
     }
 
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
-        assert!(self.is_prepared(&request.arguments[0].to_argument().get_target()));
+        let module = request.arguments[0].to_argument().get_target();
+        assert!(self.sandbox.is_variant_prepared(&module, request.code));
         self.commands.lock().unwrap().push(request.application.args.join(" "));
-        self.alternate_backend_count.fetch_add(request.use_alternate_backend.into(), Relaxed);
+        self.alternate_backend_count
+            .fetch_add((request.code == CodeVariant::Alternate).into(), Relaxed);
         self.sandbox.execute(request, host)
     }
 

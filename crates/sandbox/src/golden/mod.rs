@@ -11,8 +11,8 @@ mod wasmi_engine;
 
 use bytes::Bytes;
 use hashfold_model::{
-    Abort, Application, Completion, Engine, Handle, Hash, Host, Limits, Map, Object, Outcome,
-    Request, ResultMode, Thunk, Tree, TreeEntry, Usage, Value, rules,
+    Abort, Application, CodeVariant, Completion, Engine, Handle, Hash, Host, Limits, Map, Object,
+    Outcome, Request, ResultMode, Thunk, Tree, TreeEntry, Usage, Value, rules,
 };
 use std::sync::Arc;
 
@@ -23,12 +23,12 @@ const SEPARATOR: &str = " => ";
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "engine {engine:?} failed the determinism self-test with use_alternate_backend = \
-     {use_alternate_backend}: expected {expected:?}, found {actual:?}"
+    "engine {engine:?} failed the determinism self-test with code = \
+     {code:?}: expected {expected:?}, found {actual:?}"
 )]
 pub struct SelfTestError {
     engine: String,
-    use_alternate_backend: bool,
+    code: CodeVariant,
     expected: &'static str,
     actual: String,
 }
@@ -37,12 +37,11 @@ pub struct SelfTestError {
 /// After an error, the engine's results must not be recorded.
 pub fn run_self_test(engine: &dyn Engine) -> Result<(), SelfTestError> {
     let case = list_cases().next().expect("the manifest has a case");
-    for use_alternate_backend in [false, true] {
-        let (expected, actual) =
-            (case.expected, case.execute_module(QUICK_MODULE, engine, use_alternate_backend));
+    for code in [CodeVariant::Shared, CodeVariant::Alternate] {
+        let (expected, actual) = (case.expected, case.execute_module(QUICK_MODULE, engine, code));
         if actual != expected {
             let engine = engine.get_description();
-            return Err(SelfTestError { engine, use_alternate_backend, expected, actual });
+            return Err(SelfTestError { engine, code, expected, actual });
         }
     }
     Ok(())
@@ -63,12 +62,7 @@ fn list_cases() -> impl Iterator<Item = Case> {
 
 impl Case {
     /// Returns the outcome and the usage in the format of `expected`.
-    fn execute_module(
-        &self,
-        wasm: &[u8],
-        engine: &dyn Engine,
-        use_alternate_backend: bool,
-    ) -> String {
+    fn execute_module(&self, wasm: &[u8], engine: &dyn Engine, code: CodeVariant) -> String {
         let mut words = self.command.split(' ').skip(1);
         let is_directory = words.next() == Some("directory");
         let application = Application {
@@ -85,7 +79,7 @@ impl Case {
             arguments: &arguments,
             limits: Limits::default(),
             cancellation_group: 0,
-            use_alternate_backend,
+            code,
         };
         let execution = engine.execute(&request, &mut host);
         let outcome = match execution.result {
@@ -152,7 +146,7 @@ impl Host for MemoryHost<'_> {
                 values: &[Value::Reference(source)],
                 limits: Limits::default(),
                 cancellation_group: 0,
-                use_alternate_backend: false,
+                code: CodeVariant::Shared,
             };
             match rules::reduce(&reduction, engine, self).result? {
                 Completion::Outcome(outcome) => Ok(outcome),

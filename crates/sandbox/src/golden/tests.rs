@@ -3,7 +3,7 @@
 use super::wasmi_engine::WasmiEngine;
 use super::{Case, MANIFEST, SEPARATOR, list_cases, run_self_test};
 use crate::{Backend, NanCanonicalization, Sandbox, SandboxOptions};
-use hashfold_model::Engine;
+use hashfold_model::{CodeVariant, Engine};
 use std::path::{Path, PathBuf};
 
 fn get_path(file_name: &str) -> PathBuf {
@@ -24,7 +24,7 @@ fn create_sandbox(backend: Backend, nan_canonicalization: NanCanonicalization) -
 fn check_cases(engine: &dyn Engine, cases: impl Iterator<Item = Case>) {
     let mut differences = String::new();
     for case in cases {
-        let actual = case.execute_module(&load_module(&case), engine, false);
+        let actual = case.execute_module(&load_module(&case), engine, CodeVariant::Shared);
         if actual != case.expected {
             differences += &format!("{}{SEPARATOR}{actual}\n", case.command);
         }
@@ -103,7 +103,7 @@ fn record_new_cases() {
     let sandbox = create_sandbox(Backend::Cranelift, NanCanonicalization::BuiltIn);
     let mut manifest = MANIFEST.to_owned();
     for case in list_cases().filter(|case| case.expected == "?") {
-        let actual = case.execute_module(&load_module(&case), &sandbox, false);
+        let actual = case.execute_module(&load_module(&case), &sandbox, CodeVariant::Shared);
         assert!(!actual.starts_with("abort"), "{}: {actual}", case.command);
         let prefix = format!("\n{}{SEPARATOR}", case.command);
         manifest = manifest.replace(&format!("{prefix}?"), &format!("{prefix}{actual}"));

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use hashfold_model::{
-    Abort, Application, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind, Limits,
-    Map, Object, Outcome, Request, ResultMode, Tree, TreeEntry, Value,
+    Abort, Application, CodeVariant, Completion, Engine, Execution, Failure, Handle, Hash, Host,
+    Kind, Limits, Map, Object, Outcome, Request, ResultMode, Tree, TreeEntry, Value,
 };
 use hashfold_sandbox::{Sandbox, SandboxOptions};
 use std::collections::BTreeMap;
@@ -102,24 +102,15 @@ pub struct Step {
     pub bindings: BTreeMap<String, Value>,
     pub limits: Limits,
     pub cancellation_group: u64,
-    pub use_alternate_backend: bool,
+    pub code: CodeVariant,
 }
 
 impl Step {
     pub fn from_module(wasm: impl AsRef<[u8]>) -> Self {
         let mut host = TestHost::default();
         let module = host.add_blob(wasm);
-        let (application, bindings, limits, cancellation_group, use_alternate_backend) =
-            Default::default();
-        Self {
-            host,
-            module,
-            application,
-            bindings,
-            limits,
-            cancellation_group,
-            use_alternate_backend,
-        }
+        let (application, bindings, limits, cancellation_group, code) = Default::default();
+        Self { host, module, application, bindings, limits, cancellation_group, code }
     }
 
     pub fn from_text(text: &str) -> Self {
@@ -157,7 +148,7 @@ impl Step {
             arguments: &arguments,
             limits: self.limits,
             cancellation_group: self.cancellation_group,
-            use_alternate_backend: self.use_alternate_backend,
+            code: self.code,
         };
         engine.execute(&request, &mut self.host)
     }

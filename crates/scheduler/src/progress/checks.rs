@@ -1,7 +1,32 @@
 //! Executes settled steps again on other nodes.
 
-use super::{CheckPurpose, Progress};
-use hashfold_model::{Hash, Map, NodeIndex, Operation, Outcome, StepIndex};
+use super::Progress;
+use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, Operation, Outcome, StepIndex};
+
+/// One in this many sampled checks uses the second compiler back end.
+const ALTERNATE_BACKEND_DIVISOR: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckPurpose {
+    /// A client or an arbitration waits for the comparison.
+    Requested,
+    /// Runs in idle slots.
+    Sampled,
+    /// Tests the shared code itself, and confirms nothing.
+    Reproduction,
+}
+
+impl CheckPurpose {
+    pub(super) fn select_code(self, computation: &Hash) -> CodeVariant {
+        match self {
+            Self::Sampled if computation.get_prefix().is_multiple_of(ALTERNATE_BACKEND_DIVISOR) => {
+                CodeVariant::Alternate
+            }
+            Self::Requested | Self::Sampled => CodeVariant::Private,
+            Self::Reproduction => CodeVariant::Shared,
+        }
+    }
+}
 
 impl Progress {
     /// Executes `step` again on a node other than its executor and `excluded`, if one exists.

@@ -28,6 +28,7 @@ use crate::WorkerStatus;
 use crate::planner::PlanningState;
 use crate::{Ledger, PlacementPolicy, RunContext, Topology, ValueId, WorkerCapacity};
 use bytes::Bytes;
+pub use checks::CheckPurpose;
 use hashfold_model::{
     Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex, Usage,
 };
@@ -52,14 +53,6 @@ pub enum StepResolution<'a> {
         cause: StepIndex,
         error: &'a StepError,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CheckPurpose {
-    /// A client waits for the comparison.
-    Requested,
-    /// Runs in idle slots.
-    Sampled,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -14,8 +14,6 @@ const MAX_FIRST_ASSIGNMENT_STEP_COUNT: usize = 512;
 const ASSIGNMENT_STEP_COUNT: usize = 8192;
 /// A worker with assigned steps that is silent for this long is asked for its status.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
-/// One in this many sampled checks uses the second compiler back end.
-const ALTERNATE_BACKEND_DIVISOR: u64 = 4;
 
 impl Progress {
     pub(super) fn get_worker(&mut self, node: NodeIndex) -> &mut WorkerState {
@@ -242,11 +240,9 @@ impl Progress {
         match state.check {
             Some(purpose) if !state.is_lost => {
                 let is_background = purpose == CheckPurpose::Sampled;
-                let draw = self.hashes[step as usize].get_prefix();
-                let uses_alternate_backend =
-                    is_background && draw.is_multiple_of(ALTERNATE_BACKEND_DIVISOR);
+                let code = purpose.select_code(&self.hashes[step as usize]);
                 let is_deep = state.loss_count > 1;
-                ExecutionMode::Check { is_background, uses_alternate_backend, is_deep }
+                ExecutionMode::Check { is_background, code, is_deep }
             }
             _ if state.is_lost || state.loss_count > 1 => {
                 ExecutionMode::Recompute { is_deep: state.loss_count > 1 }
