@@ -67,7 +67,8 @@ async fn start_node(
     let (endpoint, failure_domain) = Default::default();
     let descriptor = NodeDescriptor { address, endpoint, slot_count: 0, failure_domain };
     let bootstrap = Bootstrap { tenant_name: "default".into(), admin_token_hash: derive_key(0) };
-    let options = ControlOptions::new(descriptor, peers, Some(bootstrap), rand::random());
+    let permit = Arc::new(hashfold_control::MemoryPermit::default());
+    let options = ControlOptions::new(descriptor, peers, Some(bootstrap), rand::random(), permit);
     let disk = Arc::new(RealDisk::open(directory)?);
     Ok(Control::start(options, disk, transport, tasks.clone()).await?)
 }

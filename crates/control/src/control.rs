@@ -69,14 +69,15 @@ impl Control {
         let shared = Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
-        let packets = sender.clone();
+        let is_disk_empty = matches!(contents, LogContents::Empty(_));
+        let joiner = Joiner::start(shared.clone(), sender.clone(), &options, is_disk_empty);
+        let (packets, observer) = (sender.clone(), joiner.clone());
         transport.register(move |from, packet| {
+            observer.record_member(from);
             let _ = packets.try_send(Input::Packet(from, packet));
             std::future::ready(())
         });
         snapshot::register_handlers(&shared);
-        let is_disk_empty = matches!(contents, LogContents::Empty(_));
-        let joiner = Joiner::start(shared.clone(), sender.clone(), &options, is_disk_empty);
 
         let lease_duration = options.tuning.lease_duration;
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };

@@ -71,6 +71,9 @@ impl Supervisor {
                     self.join_cluster(random.random(), true, &mut random).await
                 }
             };
+            self.shared.transport.set_cluster_id(saved.checkpoint.cluster_id);
+            // No other node has heard of a new cluster yet, so a crash before this loses nothing.
+            self.joiner.revoke_founding_permit().await;
             let termination = self.run_incarnation(saved, random.random()).await;
             self.shared.lease.send_replace(LeaseStatus::default());
             self.shared.table.set_complete(false);

@@ -2,16 +2,17 @@
 //!
 //! The node applies to its peers with a random disk nonce. A member passes the application to the
 //! leader, and replies with its state once that names the nonce. The founder is the peer with the
-//! lowest index. It creates a cluster only if the other peers apply to it, which proves that their
-//! disks are empty too. So the same options serve a first start, a restart and a wiped disk.
+//! lowest index. It creates a cluster only with a [`FoundingPermit`], once the other peers have
+//! applied to it. So the same options serve a first start, a restart and a wiped disk.
 
 use crate::driver::Input;
 use crate::entry::Applicant;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::{Bootstrap, ControlOptions};
+use crate::{Bootstrap, ControlOptions, FoundingPermit};
 use hashfold_model::NodeIndex;
 use hashfold_transport::{Lane, Rpc, watch};
+use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// How long the founder holds an application while others are missing.
 const FOUNDER_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +30,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this time without a new applicant, a majority of the peers suffices to found a cluster.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLLS_PER_WARNING: u32 = 30;
 const ATTEMPTS_PER_WARNING: u32 = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +64,9 @@ pub struct Joiner {
     peers: BTreeSet<NodeIndex>,
     /// `Some` on the founder.
     bootstrap: Option<Bootstrap>,
+    founding_permit: Arc<dyn FoundingPermit>,
+    /// The last member that contacted this node. All of `peers` may have lost their disks.
+    last_member: Mutex<Option<NodeIndex>>,
     /// The peers that applied to the founder. `None` once this node knows that a cluster exists.
     founders: watch::Sender<Option<BTreeMap<NodeIndex, Applicant>>>,
 }
@@ -78,10 +84,58 @@ impl Joiner {
         let is_lowest = peers.first().is_none_or(|lowest| local_index < *lowest);
         let bootstrap = options.bootstrap.clone().filter(|_| is_lowest);
         let founders = watch::Sender::new(is_disk_empty.then(BTreeMap::new));
-        let joiner = Arc::new(Self { shared, inputs, peers, bootstrap, founders });
+        let (founding_permit, last_member) = (options.founding_permit.clone(), Mutex::default());
+        let joiner = Arc::new(Self {
+            shared,
+            inputs,
+            peers,
+            bootstrap,
+            founding_permit,
+            last_member,
+            founders,
+        });
         let handler = joiner.clone();
         joiner.shared.transport.register(move |_, request| handler.clone().handle_join(request));
         joiner
+    }
+
+    /// Only a member sends consensus packets, so one from `node` proves that a cluster exists.
+    pub fn record_member(&self, node: NodeIndex) {
+        let previous = self.last_member.lock().replace(node);
+        if previous.is_none() {
+            self.founders.send_replace(None);
+        }
+    }
+
+    pub async fn revoke_founding_permit(&self) {
+        loop {
+            let permit = self.founding_permit.clone();
+            match self.shared.tasks.run_blocking(move || permit.revoke()).await {
+                Ok(()) => return,
+                Err(error) => tracing::warn!(%error, "cannot revoke the founding permit; retrying"),
+            }
+            sleep(PERMIT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// `None` if this node learns that a cluster exists.
+    async fn wait_for_founding_permit(&self) -> Option<()> {
+        for poll_count in 0u32.. {
+            self.founders.borrow().as_ref()?;
+            let permit = self.founding_permit.clone();
+            if self.shared.tasks.run_blocking(move || permit.is_valid()).await {
+                break;
+            }
+            if poll_count % POLLS_PER_WARNING == 2 {
+                tracing::warn!(
+                    "waiting for a member of the cluster, because the data directory is empty and \
+                     there is no valid founding permit; only if the cluster has never existed, run \
+                     `hashfold cluster permit-founding CREDENTIALS_DIRECTORY` on this machine"
+                );
+            }
+            sleep(PERMIT_POLL_INTERVAL).await;
+        }
+        Some(())
     }
 
     async fn handle_join(self: Arc<Self>, request: Join) -> JoinReply {
@@ -135,6 +189,7 @@ impl Joiner {
     /// `None` if this node is not the founder, or learns that a cluster exists.
     async fn bootstrap_cluster(&self, local: &Applicant) -> Option<State> {
         let bootstrap = self.bootstrap.as_ref()?;
+        self.wait_for_founding_permit().await?;
         let mut founders = self.founders.subscribe();
         let mut has_timed_out = false;
         loop {
@@ -179,7 +234,7 @@ impl Joiner {
         }
     }
 
-    /// Alternates between the possible founder and a random peer that may be a member.
+    /// Alternates between the possible founder, or else a known member, and a random peer that may be a member.
     fn select_peer(
         &self,
         attempt_count: u32,
@@ -188,6 +243,11 @@ impl Joiner {
         let founders = self.founders.borrow();
         if founders.is_some() && self.bootstrap.is_none() && attempt_count.is_multiple_of(2) {
             return self.peers.first().copied();
+        }
+        if let Some(member) = *self.last_member.lock()
+            && attempt_count.is_multiple_of(2)
+        {
+            return Some(member);
         }
         let state = self.shared.state.borrow();
         let peers = self.peers.iter().chain(state.membership.members.keys()).filter(|node| {

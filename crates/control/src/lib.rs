@@ -16,6 +16,7 @@ mod control;
 mod driver;
 mod entry;
 mod error;
+mod founding_permit;
 mod hit_cache;
 mod join;
 mod log_file;
@@ -33,6 +34,7 @@ pub use command::{
 };
 pub use control::Control;
 pub use error::{ControlError, Rejection};
+pub use founding_permit::{FoundingPermit, MemoryPermit};
 pub use hashfold_model::Coverage;
 pub use lookup::Lookup;
 pub use options::{Bootstrap, ControlOptions, NodeDescriptor, Tuning};

@@ -1,7 +1,9 @@
 //! How a node finds its cluster, and the protocol's timeouts and limits.
 
+use crate::FoundingPermit;
 use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a proposal or a read barrier waits for a majority.
@@ -31,8 +33,10 @@ pub struct ControlOptions {
     pub descriptor: NodeDescriptor,
     /// Every founding node, or any members of the cluster to join. Overrides stored addresses.
     pub peers: Vec<(NodeIndex, String)>,
-    /// Lets the lowest index in `peers` found a cluster if the peers' disks are empty too.
+    /// Lets the lowest index in `peers` found a cluster while `founding_permit` is valid.
     pub bootstrap: Option<Bootstrap>,
+    /// Every member revokes it before it sends its first message.
+    pub founding_permit: Arc<dyn FoundingPermit>,
     /// Must differ at every start: it distinguishes this process and a new disk from earlier ones.
     pub seed: u64,
     pub tuning: Tuning,
@@ -44,8 +48,9 @@ impl ControlOptions {
         peers: Vec<(NodeIndex, String)>,
         bootstrap: Option<Bootstrap>,
         seed: u64,
+        founding_permit: Arc<dyn FoundingPermit>,
     ) -> Self {
-        Self { descriptor, peers, bootstrap, seed, tuning: Tuning::default() }
+        Self { descriptor, peers, bootstrap, founding_permit, seed, tuning: Tuning::default() }
     }
 }
 

@@ -8,6 +8,7 @@ mod status;
 use crate::ExitStatus;
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
+use crate::founding_permit::PermitFile;
 use crate::node_command::{
     DEVELOPMENT_NOTICE, MAX_SLOT_COUNT, MIN_PRODUCTION_NODE_COUNT, create_private_directory,
     raise_file_limit,
@@ -15,6 +16,7 @@ use crate::node_command::{
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, value_parser};
 use hashfold_client::{ClusterDirectory, CredentialsDirectory};
+use hashfold_control::FoundingPermit;
 use hashfold_model::NodeIndex;
 use launch::{Launch, lock_directory};
 use std::path::{Path, PathBuf};
@@ -45,6 +47,12 @@ pub enum ClusterCommand {
     Remove { index: NodeIndex },
     /// Create the CA and admin token of a cluster of real machines
     CreateCredentials { directory: PathBuf },
+    /// Let the first seed found a new cluster once. Run it on that seed's machine, and only if no
+    /// cluster with these credentials exists
+    PermitFounding {
+        /// The credentials directory
+        directory: PathBuf,
+    },
 }
 
 pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> Result<ExitStatus> {
@@ -73,6 +81,18 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
         ClusterCommand::CreateCredentials { directory } => {
             credentials::create_credentials(&CredentialsDirectory(directory.clone()))?;
             eprintln!("Created the credentials in {}. Keep them secret.", directory.display());
+            eprintln!(
+                "If the first seed uses a copy, run `hashfold cluster permit-founding` on that copy."
+            );
+        }
+        ClusterCommand::PermitFounding { directory } => {
+            let (path, credentials) =
+                (directory.display(), CredentialsDirectory(directory.clone()));
+            ensure!(credentials::has_credentials(&credentials), "{path} holds no credentials");
+            PermitFile::new(&credentials).create()?;
+            eprintln!(
+                "The first seed may found a cluster with {path} once, until the next reboot."
+            );
         }
     }
     Ok(ExitStatus::Success)
@@ -91,6 +111,26 @@ fn list_indexes(directory: &ClusterDirectory) -> Vec<NodeIndex> {
 
 fn get_next_index(directory: &ClusterDirectory) -> NodeIndex {
     directory.nodes.last().map_or(0, |node| node.index + 1)
+}
+
+fn has_node_data(directory: &ClusterDirectory) -> bool {
+    directory
+        .nodes
+        .iter()
+        .any(|node| directory.get_data_directory(node.index).join("store").exists())
+}
+
+/// Without either, the nodes would wait for a member forever.
+fn require_data_or_permit(directory: &ClusterDirectory) -> Result<()> {
+    let credentials = directory.get_credentials();
+    ensure!(
+        has_node_data(directory) || PermitFile::new(&credentials).is_valid(),
+        "the data directories of all nodes are empty, and a cluster is founded only once. Restore \
+         them, or start an empty cluster: in a new directory, or after `hashfold cluster \
+         permit-founding {}`",
+        credentials.0.display()
+    );
+    Ok(())
 }
 
 async fn start_cluster(
@@ -119,6 +159,10 @@ async fn start_cluster(
     let added: Vec<_> = (get_next_index(&directory)..).take(added_count).collect();
     process::assign_ports(&mut directory, &added)?;
     directory.slot_count = slot_count.or(directory.slot_count);
+    if is_new && !has_node_data(&directory) {
+        PermitFile::new(&directory.get_credentials()).create()?;
+    }
+    require_data_or_permit(&directory)?;
     directory.save()?;
     drop(lock);
 

@@ -7,6 +7,7 @@ mod connection;
 mod demo;
 mod destination;
 mod exit_status;
+mod founding_permit;
 mod graph_source;
 mod node_command;
 mod output;

@@ -11,6 +11,7 @@ pub use listener::bind_listener;
 
 use crate::ExitStatus;
 use crate::arguments::read_variable;
+use crate::founding_permit::PermitFile;
 use anyhow::{Context, Result};
 use configuration::{Compiler, Configuration, LogFormat, format_address};
 use hashfold_audit::Signer;
@@ -176,8 +177,8 @@ fn create_node_options(
             hash_token(&credentials.read_file(CredentialsDirectory::ADMIN_TOKEN)?);
         bootstrap = Some(Bootstrap { tenant_name: FIRST_TENANT_NAME.into(), admin_token_hash });
     }
-    let control =
-        ControlOptions::new(descriptor, configuration.seeds.clone(), bootstrap, rand::random());
+    let (seeds, permit) = (configuration.seeds.clone(), Arc::new(PermitFile::new(credentials)));
+    let control = ControlOptions::new(descriptor, seeds, bootstrap, rand::random(), permit);
     let defaults = NodeOptions::new(control);
     let disk_cache_bytes = configuration.disk_cache_bytes.unwrap_or_else(|| {
         defaults.disk_cache_bytes.min(get_file_system_bytes(&configuration.data_directory) / 4)

@@ -70,6 +70,23 @@ fn data_survives_the_replacement_of_every_node() {
 }
 
 #[test]
+fn emptied_local_cluster_is_founded_again_only_with_a_new_permit() {
+    let cluster = Cluster::start(3);
+    cluster.kill_all_nodes();
+    (0..3).for_each(|index| cluster.wipe_node(index));
+    cluster.run_command(&["cluster", "up"]).expect_invalid_input(&["founded only once"]);
+    cluster.start_node(0, &[]);
+    let log_path = cluster.workspace.get_path("cluster/logs/node-0.log");
+    wait_until("the first seed to miss the permit", || {
+        std::fs::read_to_string(&log_path).unwrap().contains("no valid founding permit")
+    });
+    cluster.expect_success(&["cluster", "permit-founding", "cluster/credentials"]);
+    cluster.restart();
+    assert_eq!(list_states(&cluster), ["up"; 3]);
+    assert!(!cluster.workspace.get_path("cluster/credentials/founding-permit").exists());
+}
+
+#[test]
 fn failed_start_shows_the_log_and_leaves_no_process() {
     let workspace = Workspace::create();
     let mut command =
@@ -143,6 +160,7 @@ fn default_disk_cache_fits_a_small_file_system() {
     let data_directory = cluster.get_node(0).data_directory;
     std::fs::remove_dir_all(&data_directory).unwrap();
     file_system.link_directory(&data_directory);
+    cluster.expect_success(&["cluster", "permit-founding", "cluster/credentials"]);
     cluster.restart();
     let log = std::fs::read_to_string(data_directory.with_file_name("logs/node-0.log")).unwrap();
     assert!(log.contains(&format!("disk_cache_bytes={}", 100 << 20)), "{log}");

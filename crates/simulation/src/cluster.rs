@@ -4,7 +4,9 @@ use crate::Options;
 use crate::checker::Checker;
 use crate::engine::FakeEngine;
 use crate::random::Random;
-use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, Tuning, hash_token};
+use hashfold_control::{
+    Bootstrap, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
+};
 use hashfold_model::NodeIndex;
 use hashfold_node::{Node, NodeOptions};
 use hashfold_store::SimulatedDisk;
@@ -50,6 +52,7 @@ pub struct Cluster {
     pub checker: Checker,
     pub settings: Settings,
     started_at: Instant,
+    founding_permit: Arc<MemoryPermit>,
     machines: Mutex<BTreeMap<NodeIndex, Machine>>,
     /// The nodes that a starting node is configured to contact.
     peers: Mutex<BTreeSet<NodeIndex>>,
@@ -97,6 +100,7 @@ impl Cluster {
             checker,
             settings,
             started_at: Instant::now(),
+            founding_permit: Arc::default(),
             machines: Mutex::default(),
             random: Mutex::new(random),
         }
@@ -157,8 +161,13 @@ impl Cluster {
         let peers =
             self.peers.lock().clone().into_iter().map(|peer| (peer, format!("host-{peer}:1")));
         let bootstrap = Bootstrap { tenant_name: "first".into(), admin_token_hash: hash_token("") };
-        let mut control =
-            ControlOptions::new(descriptor, peers.collect(), Some(bootstrap), random.draw_seed());
+        let mut control = ControlOptions::new(
+            descriptor,
+            peers.collect(),
+            Some(bootstrap),
+            random.draw_seed(),
+            self.founding_permit.clone(),
+        );
         control.tuning.checkpoint_interval_bytes = settings.checkpoint_interval_bytes;
         control.tuning.max_direct_member_count = settings.max_direct_member_count;
         let elapsed_ms = self.started_at.elapsed().as_millis() as u64;

@@ -125,6 +125,10 @@ impl Core {
         if lane == Lane::Urgent { &self.urgent_tasks } else { &self.tasks }
     }
 
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.network.set_cluster_id(cluster_id);
+    }
+
     pub fn add_member(&self, node: NodeIndex, address: String) {
         self.network.set_address(node, address);
         self.state.lock().grid.add_member(node);
@@ -306,6 +310,7 @@ impl Core {
             }
             Header::Ping => return drop(self.send_on_channel(&**channel, Header::Pong.into())),
             Header::Pong => return self.record_round_trip(from),
+            Header::ClusterId(_) => return,
         };
         match message {
             Message::Request { method, call_id } => {

@@ -3,6 +3,7 @@
 //! [`Transport`] implements calls, failure detection and routing once, above a packet network
 //! that is either [`tls`] over TCP or [`simulated`].
 
+mod cluster_id;
 mod core;
 mod grid;
 mod handlers;

@@ -29,6 +29,8 @@ pub(crate) enum Header {
     },
     Ping,
     Pong,
+    /// Precedes the first packet that a node sends on a connection as a member of this cluster.
+    ClusterId(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,7 @@ pub(crate) trait Network: Send + Sync {
     fn find_accepted_channel(&self, _from: NodeIndex) -> Option<Arc<dyn Channel>> {
         None
     }
+    fn set_cluster_id(&self, cluster_id: u64);
     fn set_address(&self, node: NodeIndex, address: String);
     /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.
     fn close_channels(&self, node: NodeIndex);

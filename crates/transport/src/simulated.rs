@@ -5,6 +5,7 @@
 //! As on TCP, the caller eventually learns of a lost request or reply, and of a restart.
 //! `Tasks::pause` is SIGSTOP: packets wait until the node resumes.
 
+use crate::cluster_id::ClusterId;
 use crate::core::Core;
 use crate::packet::{CallId, Channel, Header, Message, Network, Packet};
 use crate::{CallError, Lane, Tasks, Transport};
@@ -64,6 +65,7 @@ struct State {
 
 struct Process {
     id: u64,
+    cluster_id: ClusterId,
     /// Keyed by arrival time and sequence number.
     inbox: BTreeMap<(Instant, u64), (Address, Event)>,
     wakeup: Arc<Notify>,
@@ -113,8 +115,10 @@ impl SimulatedNetwork {
             let from = Address { node: index, process_id: id };
             state.schedule_event(from, client, Event::Reset, Duration::ZERO);
         }
-        let (inbox, clients) = Default::default();
-        state.processes.insert(index, Process { id, inbox, wakeup: wakeup.clone(), clients });
+        let (cluster_id, inbox, clients) = Default::default();
+        state
+            .processes
+            .insert(index, Process { id, cluster_id, inbox, wakeup: wakeup.clone(), clients });
         drop(state);
 
         let port = Port { network: self.clone(), local: Address { node: index, process_id: id } };
@@ -261,6 +265,12 @@ impl Network for Port {
         Ok(Arc::new(Link { port: self.clone(), remote: Address { node: to, process_id }, lane }))
     }
 
+    fn set_cluster_id(&self, cluster_id: u64) {
+        if let Some(process) = self.network.state.lock().find_process(self.local) {
+            process.cluster_id.set(cluster_id);
+        }
+    }
+
     fn set_address(&self, _node: NodeIndex, _address: String) {}
 
     fn close_channels(&self, _node: NodeIndex) {}
@@ -276,12 +286,17 @@ impl Channel for Link {
     fn send_packet(&self, packet: Packet) -> Result<(), CallError> {
         let (local, remote) = (self.port.local, self.remote);
         let mut state = self.port.network.state.lock();
-        if state.find_process(local).is_none() {
+        let Some(cluster_id) = state.find_process(local).map(|process| process.cluster_id.get())
+        else {
             let reason = "the local node has shut down".into();
             return Err(CallError::Unreachable { node: remote.node, reason });
-        }
+        };
         let event = Event::Packet(self.lane, packet);
-        if state.find_process(remote).is_some() {
+        let admission =
+            state.find_process(remote).map(|peer| peer.cluster_id.check_peer(cluster_id));
+        if let Some(Err(mismatch)) = admission {
+            return Err(CallError::Unreachable { node: remote.node, reason: mismatch.to_string() });
+        } else if admission.is_some() {
             state.transmit(local, remote, event);
         } else if remote.process_id != 0
             || state.is_blocked(local.node, remote.node)

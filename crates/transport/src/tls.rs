@@ -51,6 +51,7 @@ pub fn start_transport(
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
         hello: Hello { index, address, process_nonce: rand::random() },
+        cluster_id: Default::default(),
         protocol_version,
     };
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -129,7 +130,7 @@ impl Network for TlsNetwork {
         if let Some(connection) = find_connection(peer) {
             return Ok(connection);
         }
-        let connection = Connection::new(to, lane, Side::Client);
+        let connection = Connection::new(to, lane, Side::Client, &self.0.handshaker.cluster_id);
         peer.connections[lane as usize] = Some(connection.clone());
         let client =
             self.clone().run_client(core.clone(), connection.clone(), peer.address.clone());
@@ -140,6 +141,10 @@ impl Network for TlsNetwork {
 
     fn find_accepted_channel(&self, from: NodeIndex) -> Option<Arc<dyn Channel>> {
         Some(self.0.peers.read().get(&from)?.accepted_connection.clone()?)
+    }
+
+    fn set_cluster_id(&self, cluster_id: u64) {
+        self.0.handshaker.cluster_id.set(cluster_id);
     }
 
     /// Open connections stay. If the peer has moved, they fail like any other.
@@ -244,7 +249,8 @@ impl TlsNetwork {
         let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         self.set_address(hello.index, hello.address);
-        let connection = Connection::new(hello.index, lane, Side::Server);
+        let connection =
+            Connection::new(hello.index, lane, Side::Server, &self.0.handshaker.cluster_id);
         if lane == Lane::Urgent {
             let mut peers = self.0.peers.write();
             peers.entry(hello.index).or_default().accepted_connection = Some(connection.clone());

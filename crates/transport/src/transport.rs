@@ -26,6 +26,12 @@ impl Transport {
         self.core.get_tasks(Lane::Urgent).clone()
     }
 
+    /// From now on, no packet passes between this node and a member of another cluster, also on
+    /// connections that are already open.
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.core.set_cluster_id(cluster_id);
+    }
+
     /// Adds or replaces `host:port` addresses. Nodes that are not listed keep theirs.
     pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeIndex, String)>) {
         for (node, address) in addresses {

@@ -172,6 +172,25 @@ async fn misconfigured_peers_are_refused_with_the_cause() {
 }
 
 #[tokio::test]
+async fn members_of_different_clusters_cannot_call_each_other() {
+    for is_connected_first in [false, true] {
+        let (client, server) = start_pair();
+        if is_connected_first {
+            client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+        }
+        client.transport.set_cluster_id(1);
+        server.transport.set_cluster_id(2);
+        let refusal = get_refusal(&client, &server.address).await;
+        assert!(is_connected_first || refusal.contains("belongs to cluster"), "{refusal}");
+    }
+    let (client, server) = start_pair();
+    server.transport.set_cluster_id(2);
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+    client.transport.set_cluster_id(2);
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
 async fn mismatched_ca_key_is_refused_at_start() {
     let mut credentials = Credentials::generate().unwrap();
     credentials.ca_key_pem = Credentials::generate().unwrap().ca_key_pem;

@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use hashfold_archive::{Archive, ArchiveOptions, CoverJob, Priority};
 use hashfold_control::{
     Attachment, Bootstrap, Command, Control, ControlOptions, EndState, JobEnd, JobSpec,
-    NodeDescriptor, hash_token,
+    MemoryPermit, NodeDescriptor, hash_token,
 };
 use hashfold_model::{
     Coverage, Hash, JobId, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
@@ -47,6 +47,7 @@ pub struct Cluster {
     pub random: StdRng,
     pub network: SimulatedNetwork,
     founder_count: u32,
+    founding_permit: Arc<MemoryPermit>,
     started_at: Instant,
 }
 
@@ -58,6 +59,7 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             network: SimulatedNetwork::new(seed),
             founder_count: node_count,
+            founding_permit: Arc::default(),
             started_at: Instant::now(),
         };
         for node in 0..node_count {
@@ -82,7 +84,13 @@ impl Cluster {
         let peers = (0..self.founder_count).map(|peer| (peer, format!("node{peer}:1"))).collect();
         let bootstrap =
             Bootstrap { tenant_name: "default".into(), admin_token_hash: hash_token("a") };
-        let options = ControlOptions::new(descriptor, peers, Some(bootstrap), seed);
+        let options = ControlOptions::new(
+            descriptor,
+            peers,
+            Some(bootstrap),
+            seed,
+            self.founding_permit.clone(),
+        );
         let control = Control::start(options, disk.clone(), transport.clone(), tasks.clone());
         let control = control.await.unwrap();
         let store = ObjectStore::open(disk.clone(), ObjectStoreOptions::default(), &tasks);

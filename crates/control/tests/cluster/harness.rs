@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hashfold_control::{
     Applied, Attachment, Bootstrap, Command, Control, ControlError, ControlOptions, Coverage,
-    EndState, JobEnd, JobSpec, JobTotals, Lookup, NodeDescriptor, Tuning, hash_token,
+    EndState, JobEnd, JobSpec, JobTotals, Lookup, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
 use hashfold_model::{ClusterView, Hash, JobId, MemberRole, NodeIndex, Object, Outcome, TenantId};
 use hashfold_store::SimulatedDisk;
@@ -29,7 +29,9 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub disks: BTreeMap<NodeIndex, SimulatedDisk>,
     pub processes: BTreeMap<NodeIndex, Process>,
-    founder_count: u32,
+    /// The nodes below this index are the peers of a starting node.
+    pub founder_count: u32,
+    founding_permit: Arc<MemoryPermit>,
     tuning: Tuning,
     next_seed: u64,
 }
@@ -48,6 +50,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
             founder_count: node_count,
+            founding_permit: Arc::default(),
             tuning,
             next_seed: seed << 20,
         };
@@ -72,7 +75,13 @@ impl Cluster {
         let peers = (0..self.founder_count).map(|peer| (peer, format!("node{peer}:1"))).collect();
         let admin_token_hash = hash_token(ADMIN_TOKEN);
         let bootstrap = Bootstrap { tenant_name: "default".into(), admin_token_hash };
-        let mut options = ControlOptions::new(descriptor, peers, Some(bootstrap), seed);
+        let mut options = ControlOptions::new(
+            descriptor,
+            peers,
+            Some(bootstrap),
+            seed,
+            self.founding_permit.clone(),
+        );
         options.tuning = self.tuning.clone();
         let tasks = Tasks::simulated();
         let transport = self.network.attach(node, &tasks);

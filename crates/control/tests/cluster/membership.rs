@@ -57,6 +57,29 @@ async fn wiped_nodes_are_swapped_one_after_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn emptied_seeds_found_no_second_cluster_and_join_the_first() {
+    for (node_count, seed_count) in [(11, 5), (5, 1), (31, 3)] {
+        let mut cluster = Cluster::start(node_count).await;
+        cluster.publish_range(0, 0..10).await;
+        cluster.founder_count = seed_count;
+        let (seeds, others): (Vec<_>, Vec<_>) = (0..node_count).partition(|n| *n < seed_count);
+        cluster.network.partition(&seeds, &others);
+        for &seed in &seeds {
+            cluster.crash_node(seed);
+            cluster.disks[&seed].wipe();
+            cluster.start_node(seed).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(seeds.iter().all(|seed| cluster.get_view(*seed).members().is_empty()));
+        cluster.network.heal();
+        for seed in seeds {
+            wait_for_swap(&cluster, seed).await;
+        }
+        cluster.assert_published(0..10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rolled_back_disk_is_detected_even_after_every_node_restarts() {
     for restarts_all in [false, true] {
         let mut cluster = Cluster::start(5).await;

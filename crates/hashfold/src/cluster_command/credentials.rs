@@ -1,5 +1,6 @@
 //! Creates a cluster's secrets.
 
+use crate::founding_permit::PermitFile;
 use crate::node_command::create_private_directory;
 use anyhow::{Result, ensure};
 use hashfold_client::{CredentialsDirectory, write_private_file};
@@ -15,6 +16,7 @@ pub fn create_credentials(directory: &CredentialsDirectory) -> Result<()> {
     let path = &directory.0;
     ensure!(!has_credentials(directory), "{} already holds credentials", path.display());
     create_private_directory(path)?;
+    PermitFile::new(directory).create()?;
     let credentials = Credentials::generate()?;
     let files = [
         (CredentialsDirectory::ADMIN_TOKEN, format!("{}\n", Hash(rand::random()))),

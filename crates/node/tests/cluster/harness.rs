@@ -1,7 +1,7 @@
 //! Starts nodes, runs graph files on them, and compares the answers with the evaluator's.
 
 use hashfold_client::graph_file::{GraphFile, Retention};
-use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
+use hashfold_control::{Bootstrap, ControlOptions, MemoryPermit, NodeDescriptor, hash_token};
 use hashfold_evaluator::{Evaluator, Objects};
 use hashfold_model::{
     Abort, ClusterView, Engine, Execution, Graph, Handle, Hash, Host, JobId, NodeIndex, Object,
@@ -55,6 +55,7 @@ pub struct Cluster {
     engines: Vec<Arc<dyn Engine>>,
     objects: Vec<Object>,
     serial: u64,
+    founding_permit: Arc<MemoryPermit>,
     configure: fn(&mut NodeOptions),
 }
 
@@ -85,6 +86,7 @@ impl Cluster {
             engines,
             objects: vec![],
             serial: 0,
+            founding_permit: Arc::default(),
             configure,
         };
         for node in 0..node_count {
@@ -110,7 +112,13 @@ impl Cluster {
         };
         let peers = (0..self.disks.len() as u32).map(|n| (n, format!("node-{n}:1"))).collect();
         let bootstrap = Bootstrap { tenant_name: "test".into(), admin_token_hash: hash_token("t") };
-        let control = ControlOptions::new(descriptor, peers, Some(bootstrap), self.serial << 32);
+        let control = ControlOptions::new(
+            descriptor,
+            peers,
+            Some(bootstrap),
+            self.serial << 32,
+            self.founding_permit.clone(),
+        );
         let tasks = Tasks::simulated();
         let transport = self.network.attach(node, &tasks);
         let disk = Arc::new(self.disks[node as usize].clone());

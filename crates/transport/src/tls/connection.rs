@@ -6,6 +6,7 @@
 
 use super::framing::{Decoder, Encoder, Segments};
 use super::handshake::Stream;
+use crate::cluster_id::ClusterId;
 use crate::core::Core;
 use crate::packet::{Channel, Header, Message, Packet};
 use crate::{CallError, Lane};
@@ -16,7 +17,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::Notify;
@@ -34,6 +35,9 @@ pub(crate) struct Connection {
     pub peer: NodeIndex,
     pub lane: Lane,
     side: Side,
+    cluster_id: ClusterId,
+    /// A node that joins a cluster keeps its connections, so the handshake does not suffice.
+    sent_cluster_id: AtomicU64,
     /// `None` once closed.
     encoder: Mutex<Option<Encoder>>,
     writer: AtomicWaker,
@@ -57,6 +61,11 @@ impl Channel for Connection {
         {
             return Err(CallError::QueueFull { node });
         }
+        if let Some(cluster_id) = self.cluster_id.get()
+            && self.sent_cluster_id.swap(cluster_id, Ordering::Relaxed) != cluster_id
+        {
+            encoder.push_packet(self.lane, Header::ClusterId(cluster_id).into());
+        }
         encoder.push_packet(self.lane, packet);
         drop(guard);
         self.is_recently_used.store(true, Ordering::Relaxed);
@@ -66,11 +75,13 @@ impl Channel for Connection {
 }
 
 impl Connection {
-    pub fn new(peer: NodeIndex, lane: Lane, side: Side) -> Arc<Self> {
+    pub fn new(peer: NodeIndex, lane: Lane, side: Side, cluster_id: &ClusterId) -> Arc<Self> {
         Arc::new(Self {
             peer,
             lane,
             side,
+            cluster_id: cluster_id.clone(),
+            sent_cluster_id: AtomicU64::new(0),
             encoder: Mutex::new(Some(Encoder::default())),
             writer: AtomicWaker::new(),
             closure: Notify::new(),
@@ -108,6 +119,7 @@ impl Connection {
             stream,
             decoder: Decoder::default(),
             packets: Vec::new(),
+            peer_cluster_id: None,
             output: Segments::default(),
         };
         loop {
@@ -130,6 +142,7 @@ struct Driver<'a> {
     stream: Stream,
     decoder: Decoder,
     packets: Vec<Packet>,
+    peer_cluster_id: Option<u64>,
     /// Frames that TLS has not accepted yet.
     output: Segments,
 }
@@ -169,6 +182,12 @@ impl Driver<'_> {
             Pin::new(&mut self.stream).consume(input_bytes);
             read_bytes += input_bytes;
             for packet in self.packets.drain(..) {
+                if let Header::ClusterId(cluster_id) = packet.header {
+                    self.peer_cluster_id = Some(cluster_id);
+                    continue;
+                }
+                let local = &self.connection.cluster_id;
+                local.check_peer(self.peer_cluster_id).map_err(io::Error::other)?;
                 self.core.handle_packet(peer, lane, packet, &self.channel);
             }
         }

@@ -3,10 +3,11 @@
 //! 1. The client sends `MAGIC` and the lane in plain text, so that the server can move the socket
 //!    to that lane's thread before it spends CPU on TLS.
 //! 2. TLS 1.3, with certificates on both sides.
-//! 3. Each side sends a length-prefixed `Hello`, whose first byte is the protocol version.
+//! 3. Each side sends a length-prefixed message: the protocol version, a `Hello` and its cluster ID.
 
 use super::credentials::get_peer_name;
 use crate::Lane;
+use crate::cluster_id::ClusterId;
 use hashfold_model::{NodeIndex, wire};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -17,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Raise it when the framing or the encoding of any `Rpc` changes.
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 const MAGIC: &[u8; 8] = b"hashfold";
 const LANES: [Lane; 3] = [Lane::Urgent, Lane::Small, Lane::Bulk];
 const TLS_BUFFER_BYTES: usize = 256 << 10;
@@ -37,6 +38,7 @@ pub(crate) struct Handshaker {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
     pub hello: Hello,
+    pub cluster_id: ClusterId,
     pub protocol_version: u8,
 }
 
@@ -109,7 +111,8 @@ impl Handshaker {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
         }
-        let hello = wire::encode_versioned(self.protocol_version, &self.hello);
+        let hello =
+            wire::encode_versioned(self.protocol_version, &(&self.hello, self.cluster_id.get()));
         let length = u16::try_from(hello.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_le_bytes()[..], &hello].concat()).await?;
         stream.flush().await?;
@@ -121,6 +124,11 @@ impl Handshaker {
                 "the peer uses protocol version {version}, and this node uses {supported}"
             )));
         }
-        wire::decode_versioned(supported, &reply).map_err(io::Error::other)
+        let (hello, cluster_id) =
+            wire::decode_versioned(supported, &reply).map_err(io::Error::other)?;
+        self.cluster_id
+            .check_peer(cluster_id)
+            .map_err(|error| create_refusal(error.to_string()))?;
+        Ok(hello)
     }
 }
