@@ -1,12 +1,13 @@
 //! A job's description: thunks in topological order, with shared operations and labels.
 
 use crate::graph_size::measure_tables;
-use crate::{Argument, EncodingError, Hash, Limits, Operation, Thunk, wire};
+use crate::{Argument, EncodingError, Hash, Limits, Operation, SEMANTICS_VERSION, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range};
 
-const FORMAT_VERSION: u8 = 1;
+/// Format 2 starts with the semantics version of its steps. Format 1 implies semantics version 1.
+const FORMAT_VERSION: u8 = 2;
 /// Steps share operations, so a short description could otherwise demand hours of hashing.
 const MAX_EXPANDED_BYTES: u64 = 16 << 30;
 /// Decoded tables may take this many times the size of the encoding. Steps with many arguments of
@@ -68,6 +69,8 @@ pub enum GraphError {
     Malformed(#[from] wire::DecodeError),
     #[error(transparent)]
     InvalidOperation(#[from] EncodingError),
+    #[error("the graph has semantics version {0}; this release executes {SEMANTICS_VERSION}")]
+    UnknownSemantics(u8),
     #[error("the graph contains an index that is out of range")]
     IndexOutOfRange,
     #[error("the steps' descriptions exceed {MAX_EXPANDED_BYTES} bytes in total")]
@@ -211,17 +214,27 @@ impl Graph {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode_versioned(FORMAT_VERSION, self)
+        wire::encode_versioned(FORMAT_VERSION, &(SEMANTICS_VERSION, self))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {
-        let (size, (min_limit, max_limit)) =
-            (measure_tables(FORMAT_VERSION, bytes)?, DECODING_LIMIT_BYTES);
+        let (semantics_version, bytes) = match bytes {
+            [1, tables @ ..] => (1, tables),
+            _ => {
+                let body = wire::strip_version(FORMAT_VERSION, bytes)?;
+                (wire::decode_prefix(body)?, &body[1..])
+            }
+        };
+        // Hashing the steps under another version would give keys that nothing has recorded.
+        if semantics_version != SEMANTICS_VERSION {
+            return Err(GraphError::UnknownSemantics(semantics_version));
+        }
+        let (size, (min_limit, max_limit)) = (measure_tables(bytes)?, DECODING_LIMIT_BYTES);
         let limit = (MAX_DECODING_FACTOR * bytes.len() as u64).clamp(min_limit, max_limit);
         if size > limit {
             return Err(GraphError::TooLargeDecoded { size, limit });
         }
-        let graph: Self = wire::decode_versioned(FORMAT_VERSION, bytes)?;
+        let graph: Self = wire::decode(bytes)?;
         graph.validate()?;
         Ok(graph)
     }

@@ -93,11 +93,11 @@ impl Measure for EncodedOperation<'_> {
 }
 
 /// The memory for the objects, literals and operations of the graph that `bytes` encodes.
-pub(crate) fn measure_tables(version: u8, bytes: &[u8]) -> Result<u64, wire::DecodeError> {
+pub(crate) fn measure_tables(bytes: &[u8]) -> Result<u64, wire::DecodeError> {
     let (objects, literals, operations): (
         Sequence<Hash>,
         Sequence<Text>,
         Sequence<EncodedOperation>,
-    ) = wire::decode_prefix(wire::strip_version(version, bytes)?)?;
+    ) = wire::decode_prefix(bytes)?;
     Ok(objects.0 + literals.0 + operations.0)
 }

@@ -211,3 +211,22 @@ fn invalid_thunks_are_rejected() {
         assert!(Thunk::decode(&thunk.encode()).is_err(), "{thunk:?}");
     }
 }
+
+/// A release with a new semantics version must still hash these descriptions under version 1.
+#[test]
+fn stored_description_keeps_its_semantics_version() {
+    // A selection of 2 bytes at offset 1 from one object, with limits of 0.
+    let tables = [&[1, 32][..], &[7; 32], &[0, 1, 2, 1, 2, 1, 0, 0, 0, 1, 0, 0, 1, 1, 1, 0, 0]];
+    let decode =
+        |header: &[u8]| hashfold_model::Graph::decode(&[header, &tables.concat()].concat());
+    let thunk = [&b"\x01\x02\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x01\0\0\0\x01"[..], &[7; 32]];
+    for header in [&[1][..], &[2, 1]] {
+        let graph = decode(header).unwrap();
+        assert_eq!(
+            graph.compute_hashes(),
+            [Thunk::decode(&thunk.concat()).unwrap().compute_hash()]
+        );
+        assert_eq!(graph.encode()[..2], [2, 1]);
+    }
+    assert!(decode(&[2, 9]).unwrap_err().to_string().contains("semantics version 9"));
+}
