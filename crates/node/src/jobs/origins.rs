@@ -19,10 +19,10 @@ const PAGE_JOB_COUNT: usize = 1024;
 const CONCURRENT_JOB_COUNT: usize = 4;
 
 /// A step in the description of a job.
-struct Candidate {
-    job: JobId,
-    graph: Arc<Graph>,
-    step: StepIndex,
+pub(super) struct Candidate {
+    pub job: JobId,
+    pub graph: Arc<Graph>,
+    pub step: StepIndex,
     /// Whether the tenant still has every stored object that the step depends on.
     has_inputs: bool,
 }
@@ -35,27 +35,42 @@ impl Node {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<(Arc<Graph>, StepIndex), JobError> {
+        let Candidate { graph, step, .. } = self.locate_step(tenant, computation).await?;
+        Ok((graph, step))
+    }
+
+    pub(super) async fn locate_step(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+    ) -> Result<Candidate, JobError> {
         let origin = match self.find_origin(tenant, computation).await {
             Err(error @ JobError::Unavailable(_)) => {
-                return self.search_recent_jobs(tenant, computation).await.ok_or(error);
+                // Any mistyped hash gets here, so only a returned one is worth reading every job.
+                let publication = self.control.read_local_publications(tenant, &[computation])?;
+                let is_searched = |entry: &JobEntry| {
+                    publication[0] != Lookup::NotFound || self.has_live_packs(entry)
+                };
+                return self.search_jobs(tenant, computation, is_searched).await.or(Err(error));
             }
             result => result?,
         };
         let entry = self.find_job(tenant, origin.job).await;
         let hinted = async { self.inspect_job(&entry?, computation).await }.await;
-        let candidate = match hinted {
-            Ok(candidate) if candidate.has_inputs => candidate,
-            hinted => match self.search_jobs(origin, computation).await {
-                Ok(candidate) => {
-                    self.replace_origin(computation, origin.supersede(candidate.job)).await;
-                    candidate
+        match hinted {
+            Ok(candidate) if candidate.has_inputs => Ok(candidate),
+            hinted => {
+                match self.search_jobs(tenant, computation, |entry| entry.id != origin.job).await {
+                    Ok(candidate) => {
+                        self.replace_origin(computation, origin.supersede(candidate.job)).await;
+                        Ok(candidate)
+                    }
+                    // The caller's error will name the inputs that are missing.
+                    Err(JobError::NotFound) => hinted,
+                    Err(error) => hinted.or(Err(error)),
                 }
-                // The caller's error will name the inputs that are missing.
-                Err(JobError::NotFound) => hinted?,
-                Err(error) => hinted.or(Err(error))?,
-            },
-        };
-        Ok((candidate.graph, candidate.step))
+            }
+        }
     }
 
     async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
@@ -83,24 +98,31 @@ impl Node {
         }
     }
 
-    /// The tenant's newest job, other than `origin`, that has the step and its inputs.
-    async fn search_jobs(&self, origin: Origin, computation: Hash) -> Result<Candidate, JobError> {
+    /// The tenant's newest job that `is_searched`, and has the step and its inputs.
+    async fn search_jobs(
+        &self,
+        tenant: TenantId,
+        computation: Hash,
+        is_searched: impl Fn(&JobEntry) -> bool,
+    ) -> Result<Candidate, JobError> {
         let mut first_error = JobError::NotFound;
         // A new job shifts the pages, which repeats entries but omits none.
         for skip_count in (0..).step_by(PAGE_JOB_COUNT) {
             let control = self.control.clone();
-            let list_jobs = move || control.list_jobs(origin.tenant, skip_count, PAGE_JOB_COUNT);
+            let list_jobs = move || control.list_jobs(tenant, skip_count, PAGE_JOB_COUNT);
             let mut entries = self.tasks.run_blocking(list_jobs).await?;
             if entries.is_empty() {
                 break;
             }
-            entries.retain(|entry| entry.id != origin.job);
+            entries.retain(&is_searched);
             let inspect = |entry| async move { self.inspect_job(&entry, computation).await };
             let mut results = stream::iter(entries).map(inspect).buffered(CONCURRENT_JOB_COUNT);
             while let Some(result) = results.next().await {
                 match (result, &first_error) {
                     (Ok(candidate), _) if candidate.has_inputs => return Ok(candidate),
-                    (Err(error), JobError::NotFound) => first_error = error,
+                    (Err(error @ JobError::Unavailable(_)), JobError::NotFound) => {
+                        first_error = error
+                    }
                     _ => {}
                 }
             }

@@ -10,11 +10,9 @@ use super::types::{JobSettings, StoredReport};
 use super::{AnswerStatus, JobError};
 use crate::Node;
 use hashfold_control::{EndState, JobEntry};
-use hashfold_model::{
-    Coverage, Graph, Hash, Location, Map, Member, REPLICA_COUNT, Set, StepIndex, TenantId,
-};
+use hashfold_model::{Coverage, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId};
 use hashfold_replication::LocateError;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use tokio::time::timeout;
 
 /// The number of a tenant's newest jobs that are searched.
@@ -121,7 +119,7 @@ impl Node {
         view.members().iter().filter(is_lost).count() >= REPLICA_COUNT
     }
 
-    fn has_live_packs(&self, entry: &JobEntry) -> bool {
+    pub(super) fn has_live_packs(&self, entry: &JobEntry) -> bool {
         let horizon_ms = self.control.get_pack_horizon_ms();
         matches!(entry.coverage, Some(Coverage::Packs { renewed_at_ms, .. }) if renewed_at_ms >= horizon_ms)
     }
@@ -184,22 +182,5 @@ impl Node {
             true => self.replication.locate_objects(Some(tenant), hashes).await,
             false => results,
         }
-    }
-
-    /// Finds a step in the descriptions of recent jobs, if its record or its origin is unreachable.
-    pub(super) async fn search_recent_jobs(
-        &self,
-        tenant: TenantId,
-        computation: Hash,
-    ) -> Option<(Arc<Graph>, StepIndex)> {
-        for entry in self.list_packed_jobs(tenant).await {
-            let Ok(Description { graph, hashes }) = self.load_job_description(&entry).await else {
-                continue;
-            };
-            if let Some(step) = hashes.iter().position(|hash| *hash == computation) {
-                return Some((graph, step as StepIndex));
-            }
-        }
-        None
     }
 }
