@@ -173,8 +173,21 @@ fn errors_name_the_line_and_the_cause() {
 }
 
 #[test]
+fn every_line_end_gives_the_same_graph_and_line_numbers() {
+    let text = format!(" \n{}", create_chain(3, "p"));
+    for line_end in ["\r\n", "\r"] {
+        let converted = text.replace('\n', line_end);
+        assert_eq!(parse_graph(&converted).unwrap(), parse_graph(&text).unwrap());
+        let message = parse_graph(converted + "{").unwrap_err().to_string();
+        let line_number = text.lines().count() + 1;
+        assert!(message.starts_with(&format!("line {line_number}: ")), "{message}");
+    }
+}
+
+#[test]
 fn other_encodings_and_oversized_lines_are_refused() {
     let describe_error = |bytes: &[u8]| parse_graph(bytes).unwrap_err().to_string();
+    assert!(describe_error(b"{\0\"\0").contains("UTF-16"));
     assert!(describe_error(b"\xff\xfe{\0").contains("UTF-16"));
     assert!(describe_error(b"{\"name\": \"caf\xe9\", \"text\": \"\"}").contains("not UTF-8"));
     assert!(describe_error(&vec![b'{'; MAX_LINE_BYTES + 1]).contains("exceed the limit"));

@@ -203,7 +203,7 @@ fn lookup_eval_and_verify_find_steps_by_hash_on_any_node() {
     cluster.run_command(&["eval", inner]).expect_invalid_input(&[inner, "not found"]);
     cluster.run_on_node(0, &["run", "graph.jsonl"]).expect_status(0);
 
-    let input = format!("\u{feff}{}\r\n\r\n {inner}", outer.to_uppercase());
+    let input = format!("\u{feff}{}\r {inner}\r\n\r\n", outer.to_uppercase());
     let records = run_command(&mut cluster.create_command(&["lookup"]), input.as_bytes());
     let records = records.expect_status(0).parse_records();
     let expected = json!({"computation": outer, "status": "ok", "result": hash_blob("42"), "size": 2, "kind": "blob"});

@@ -75,18 +75,19 @@ impl<'a> Source<'a> {
         if bytes.len() > MAX_FILE_BYTES {
             return Err(GraphFileError::File(describe_size_limit()));
         }
-        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = bytes {
+        if is_utf16(bytes) {
             return Err(GraphFileError::File("the file is UTF-16; save it as UTF-8".into()));
         }
         let find_content = |line_start: usize| {
             let line = &bytes[line_start..];
             let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
-            let index = line.iter().position(|byte| !matches!(byte, b' ' | b'\t' | b'\r'))?;
-            (line[index] != b'\n').then(|| (bytes.len() - line.len() + index) as u32)
+            let index = line.iter().position(|byte| !matches!(byte, b' ' | b'\t'))?;
+            (!matches!(line[index], b'\n' | b'\r'))
+                .then(|| (bytes.len() - line.len() + index) as u32)
         };
         let blocks: Vec<Vec<u32>> = map_blocks(bytes.len(), SCAN_BLOCK_BYTES, |range| {
             let first_start = (range.start == 0).then_some(0);
-            let newlines = memchr::memchr_iter(b'\n', &bytes[range.clone()]);
+            let newlines = memchr::memchr2_iter(b'\n', b'\r', &bytes[range.clone()]);
             let starts = first_start.into_iter().chain(newlines.map(|end| range.start + end + 1));
             starts.filter_map(find_content).collect()
         });
@@ -100,12 +101,14 @@ impl<'a> Source<'a> {
 
     fn get_text(&self, line: usize) -> &'a [u8] {
         let rest = &self.bytes[self.line_offsets[line] as usize..];
-        rest[..memchr::memchr(b'\n', rest).unwrap_or(rest.len())].trim_ascii_end()
+        rest[..memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len())].trim_ascii_end()
     }
 
     /// Takes time in proportion to the file's size, so it is called only for errors.
     fn compute_line_number(&self, line: usize) -> usize {
-        1 + memchr::memchr_iter(b'\n', &self.bytes[..self.line_offsets[line] as usize]).count()
+        let text = &self.bytes[..self.line_offsets[line] as usize];
+        let crlf_count = memchr::memmem::find_iter(text, b"\r\n").count();
+        1 + memchr::memchr2_iter(b'\n', b'\r', text).count() - crlf_count
     }
 
     fn create_error(&self, (line, message): (usize, String)) -> GraphFileError {
@@ -127,6 +130,17 @@ impl<'a> Source<'a> {
         });
         blocks.into_iter().collect::<Result<_, _>>().map_err(|error| self.create_error(error))
     }
+}
+
+/// Whether `bytes` start with a UTF-16 byte order mark, or with two ASCII characters in UTF-16.
+pub fn is_utf16(bytes: &[u8]) -> bool {
+    matches!(
+        bytes,
+        [0xff, 0xfe, ..]
+            | [0xfe, 0xff, ..]
+            | [1..=127, 0, 1..=127, 0, ..]
+            | [0, 1..=127, 0, 1..=127, ..]
+    )
 }
 
 fn describe_size_limit() -> String {

@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 mod billing;
+mod hash_reader;
 mod jobs;
 mod objects;
 mod results;

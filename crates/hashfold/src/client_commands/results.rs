@@ -1,41 +1,11 @@
 //! `lookup`, `eval`, `verify` and `faults`.
 
-use super::Context;
+use super::{Context, hash_reader::HashReader};
 use crate::ExitStatus;
 use anyhow::Context as _;
 use hashfold_client::api::{Answer, AnswerStatus, ErrorCode, FaultRecord};
 use hashfold_model::Hash;
-use std::io::{self, BufRead, BufReader, Read, Write};
-
-const INPUT_BUFFER_BYTES: usize = 2 << 20;
-const MAX_LINE_BYTES: u64 = 4096;
-
-/// Reads hashes in batches of whatever has arrived, so that a producer can wait for each answer.
-struct HashReader<R> {
-    reader: BufReader<R>,
-    line_number: usize,
-}
-
-impl<R: Read> HashReader<R> {
-    /// Returns an empty batch at the end of the input.
-    fn read_batch(&mut self) -> anyhow::Result<Vec<Hash>> {
-        let (mut hashes, mut line) = (Vec::new(), String::new());
-        while hashes.is_empty() || self.reader.buffer().contains(&b'\n') {
-            line.clear();
-            self.line_number += 1;
-            let describe_line = || format!("standard input: line {}", self.line_number);
-            let mut reader = self.reader.by_ref().take(MAX_LINE_BYTES);
-            if reader.read_line(&mut line).with_context(describe_line)? == 0 {
-                break;
-            }
-            // `hash` prints a name after each hash.
-            if let Some(text) = line.trim_start_matches('\u{feff}').split_whitespace().next() {
-                hashes.push(text.parse().with_context(describe_line)?);
-            }
-        }
-        Ok(hashes)
-    }
-}
+use std::io::{self, Write};
 
 impl Context {
     pub(super) async fn lookup_results(
@@ -45,11 +15,10 @@ impl Context {
         if !computations.is_empty() {
             return self.lookup_batch(&computations).await;
         }
-        let reader = BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin());
-        let mut reader = HashReader { reader, line_number: 0 };
+        let mut reader = HashReader::new(io::stdin());
         let mut status = ExitStatus::Success;
         loop {
-            match &reader.read_batch()?[..] {
+            match &reader.read_batch().context("standard input")?[..] {
                 [] => return Ok(status),
                 batch => status = status.max(self.lookup_batch(batch).await?),
             }
