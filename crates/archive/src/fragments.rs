@@ -19,6 +19,8 @@ pub struct FragmentRecord {
     pub renewed_at_ms: u64,
 }
 
+type RecordPage = (Vec<(Hash, FragmentRecord)>, Option<Hash>);
+
 #[derive(Clone)]
 pub struct FragmentStore {
     pub table: Table,
@@ -53,18 +55,50 @@ impl FragmentStore {
         Ok(records)
     }
 
+    /// Up to `limit` records from `first_pack` on, and the last name scanned if more may follow.
+    pub fn scan_records(&self, first_pack: Hash, limit: usize) -> Result<RecordPage> {
+        let page = self.table.scan(first_pack, limit)?;
+        let records = page.iter().filter_map(|(pack, v)| Some((*pack, decode_record(Some(v))?)));
+        Ok((records.collect(), page.last().filter(|_| page.len() == limit).map(|(pack, _)| *pack)))
+    }
+
     /// Returns whether `object` is a fragment, and is now synced.
     pub async fn insert_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
+        let _insertion = self.insertions.read().await;
+        self.write_fragment(object, renewed_at_ms).await
+    }
+
+    /// Keeps any other fragment of the pack instead, because a coverage may count on that one.
+    pub async fn insert_rebuilt_fragment(
+        &self,
+        object: Object,
+        renewed_at_ms: u64,
+    ) -> Result<bool> {
+        let Some(Fragment { layout, .. }) = Fragment::parse(object.bytes()) else {
+            return Ok(false);
+        };
+        let _insertion = self.insertions.write().await;
+        if self.find_record(&layout.pack)?.is_some_and(|old| self.objects.is_durable(&old.hash)) {
+            return Ok(false);
+        }
+        self.write_fragment(object, renewed_at_ms).await
+    }
+
+    async fn write_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
         let Some(Fragment { layout, index, .. }) = Fragment::parse(object.bytes()) else {
             return Ok(false);
         };
-        let _insertion = self.insertions.read().await;
+        let (hash, mut replaced_hash) = (object.handle().hash, None);
         self.table.update_batch(&[layout.pack], |_, value| {
-            let old_time_ms =
-                decode_record(value).map_or(0, |old: FragmentRecord| old.renewed_at_ms);
-            let renewed_at_ms = renewed_at_ms.max(old_time_ms);
-            put_record(&FragmentRecord { hash: object.handle().hash, index, renewed_at_ms })
+            let old = decode_record::<FragmentRecord>(value);
+            replaced_hash = old.map(|old| old.hash).filter(|old_hash| *old_hash != hash);
+            let renewed_at_ms = renewed_at_ms.max(old.map_or(0, |old| old.renewed_at_ms));
+            put_record(&FragmentRecord { hash, index, renewed_at_ms })
         })?;
+        // A rebuilt fragment can precede the packer's own. The scrub would record it again.
+        if let Some(hash) = replaced_hash {
+            self.objects.remove_objects(&[hash])?;
+        }
         tokio::try_join!(biased; self.objects.insert_durable(vec![(object, 0)]), self.table.sync())?;
         Ok(true)
     }

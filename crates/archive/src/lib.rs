@@ -14,6 +14,7 @@ mod manifest;
 mod pack_index;
 mod packer;
 mod protect;
+mod refill;
 mod relay;
 mod requirement;
 mod restore;
@@ -110,6 +111,7 @@ impl Archive {
             restorer: restore::Restorer::default(),
             unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
             delegation_count: Default::default(),
+            surveyed_voters: Default::default(),
             view: control.subscribe_view(),
             started_at: tokio::time::Instant::now(),
             options,
@@ -124,6 +126,7 @@ impl Archive {
         restore::register_handlers(&state);
         survey::register_handlers(&state);
         background::start_tasks(&state);
+        refill::start_tasks(&state);
         state.tasks.spawn(state.clone().run_expiry());
         state.tasks.spawn(state.clone().run_scrub());
         Ok(Self { state })
@@ -187,6 +190,11 @@ impl Archive {
     /// more slowly if its priority is [`Priority::Background`].
     pub fn pause_background_packing(&self) -> PauseGuard {
         self.state.background.pause()
+    }
+
+    /// Whether this node has yet to rebuild the fragments that lost disks held of its share of packs.
+    pub fn is_refill_pending(&self) -> bool {
+        self.state.is_refill_pending()
     }
 
     /// The size of the fragments on this node's disk.

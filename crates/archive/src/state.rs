@@ -6,7 +6,7 @@ use crate::fragments::FragmentStore;
 use crate::pack_index::PackIndex;
 use crate::restore::Restorer;
 use hashfold_control::Control;
-use hashfold_model::{ClusterView, Hash, NodeIndex, wire};
+use hashfold_model::{ClusterView, DiskId, Hash, NodeIndex, wire};
 use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
 use hashfold_transport::{Rpc, Tasks, Transport, watch};
@@ -37,6 +37,8 @@ pub struct State {
     pub unsynced_budget: Semaphore,
     /// Rotates the choice of the node that builds a coverage.
     pub delegation_count: AtomicUsize,
+    /// The voters for which this node last rebuilt the lost fragments of its share of the packs.
+    pub surveyed_voters: parking_lot::Mutex<Vec<DiskId>>,
 }
 
 impl State {

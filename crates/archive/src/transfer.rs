@@ -47,6 +47,8 @@ impl HashedBytes {
 struct StoreFragment {
     fragment: HashedBytes,
     renewed_at_ms: u64,
+    /// The sender is not the packer, and replaces a fragment that a lost disk held.
+    is_rebuilt: bool,
 }
 
 impl Rpc for StoreFragment {
@@ -82,7 +84,10 @@ async fn handle_store(state: Arc<State>, request: StoreFragment) -> bool {
     let length = request.fragment.bytes.len().min(MAX_UNSYNCED_BYTES) as u32;
     let Ok(_permit) = state.unsynced_budget.try_acquire_many(length) else { return false };
     let Some(object) = request.fragment.verify() else { return false };
-    let result = state.fragments.insert_fragment(object, request.renewed_at_ms).await;
+    let result = match request.is_rebuilt {
+        true => state.fragments.insert_rebuilt_fragment(object, request.renewed_at_ms).await,
+        false => state.fragments.insert_fragment(object, request.renewed_at_ms).await,
+    };
     result.map_err(ArchiveError::from) == Ok(true)
 }
 
@@ -142,8 +147,11 @@ impl State {
         fragments: Vec<Object>,
     ) {
         let renewed_at_ms = status.renewed_at_ms;
-        let create_request =
-            |object| StoreFragment { fragment: HashedBytes::new(&object), renewed_at_ms };
+        let create_request = |object| StoreFragment {
+            fragment: HashedBytes::new(&object),
+            renewed_at_ms,
+            is_rebuilt: false,
+        };
         let mut unsent: BTreeMap<DiskId, StoreFragment> =
             status.holders.drain(..).zip(fragments.into_iter().map(create_request)).collect();
         let required_count =
@@ -182,6 +190,36 @@ impl State {
         let replies =
             disks.into_iter().zip(self.call_group(requests, route, FRAGMENT_TIMEOUT).await);
         replies.filter_map(|(disk, reply)| reply?.then_some(disk)).collect()
+    }
+
+    pub async fn send_rebuilt_fragments(
+        &self,
+        fragments: Vec<(NodeIndex, &Object)>,
+        renewed_at_ms: u64,
+    ) -> Result<()> {
+        let requests = fragments.into_iter().map(|(node, object)| {
+            (
+                node,
+                StoreFragment {
+                    fragment: HashedBytes::new(object),
+                    renewed_at_ms,
+                    is_rebuilt: true,
+                },
+            )
+        });
+        let replies = self.call_nodes(requests.collect::<Vec<_>>(), FRAGMENT_TIMEOUT).await;
+        replies
+            .iter()
+            .all(|reply| *reply == Some(true))
+            .then_some(())
+            .ok_or(ArchiveError::Unavailable)
+    }
+
+    pub async fn read_layout(&self, holder: NodeIndex, pack: Hash) -> Result<PackLayout> {
+        let reply = self.call_nodes([(holder, ReadFragment(pack))], FRAGMENT_TIMEOUT).await.pop();
+        let object = reply.flatten().flatten().and_then(HashedBytes::verify);
+        let fragment = object.and_then(|object| Fragment::parse(object.bytes()));
+        fragment.map(|fragment| fragment.layout).ok_or(ArchiveError::Unavailable)
     }
 
     /// Renews `packs` with one message a disk. A holder that does not confirm is dropped.

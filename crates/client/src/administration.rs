@@ -1,6 +1,6 @@
 //! Cluster status, tenants and tokens.
 
-use crate::api::{ClusterStatus, Quotas, TenantRecord, TokenRecord, TokenRequest};
+use crate::api::{ClusterStatus, Quotas, StopVerdict, TenantRecord, TokenRecord, TokenRequest};
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
 use hashfold_model::{Hash, NodeIndex};
@@ -25,6 +25,22 @@ pub fn validate_tenant_name(name: &str) -> Result<()> {
 impl Client {
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.get_json("/v1/cluster").await
+    }
+
+    /// Like [`Self::get_cluster_status`], with the counters of every member that answers.
+    pub async fn survey_cluster(&self) -> Result<ClusterStatus> {
+        self.get_json("/v1/cluster?survey=true").await
+    }
+
+    /// Whether `node`, or else any one node, can be lost without breaking a promise.
+    pub async fn check_stop(&self, node: Option<NodeIndex>) -> Result<StopVerdict> {
+        let query = node.map(|node| format!("?node={node}")).unwrap_or_default();
+        self.get_json(&format!("/v1/cluster/ok-to-stop{query}")).await
+    }
+
+    pub async fn acknowledge_loss(&self) -> Result<()> {
+        let request = Request::new_json(Method::POST, "/v1/cluster/acknowledge-loss");
+        self.connection.call(&request, &[], |_| Ok(())).await
     }
 
     /// Starts moving the replicas and steps of `node` to other nodes.

@@ -104,6 +104,7 @@ pub enum Command {
         descriptor: NodeDescriptor,
     },
     Review(ReviewCommand),
+    UpdateDiskLedger(crate::LedgerUpdate),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -40,4 +40,5 @@ pub use lookup::Lookup;
 pub use options::{Bootstrap, ControlOptions, NodeDescriptor, Tuning};
 pub use record::Publication;
 pub use shared::ControlStatus;
+pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, ReviewCommand};

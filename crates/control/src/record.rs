@@ -39,6 +39,7 @@ pub enum Value {
     TenantJob(JobId),
     /// The local table holds the effects of every entry through `log_index`.
     Marker,
+    DiskLedger(Box<crate::DiskLedger>),
 }
 
 fn derive_key(fields: &impl Serialize) -> Hash {
@@ -47,6 +48,10 @@ fn derive_key(fields: &impl Serialize) -> Hash {
 
 pub fn derive_marker_key() -> Hash {
     derive_key(&0u8)
+}
+
+pub fn derive_disk_ledger_key() -> Hash {
+    derive_key(&32u8)
 }
 
 pub fn derive_job_key(job: JobId) -> Hash {

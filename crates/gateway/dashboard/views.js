@@ -25,6 +25,8 @@ function classifyNode(member, health, hasReports) {
   if (member.is_suspect) return ["suspect", "bad"];
   if (hasReports && !health) return ["not answering", "warning"];
   if (health && !health.is_ready) return ["not ready", "warning"];
+  if (health?.missing_object_count || health?.lost_segment_count) return ["data missing", "bad"];
+  if (health && !health.is_healthy) return ["repairing", "warning"];
   return member.role === "voter" ? ["up", "good"] : [member.role, "warning"];
 }
 
@@ -38,7 +40,8 @@ function describeReplication(reports) {
         "segments lack another copy"
       : "no under-replication is reported";
   const size = formatBytes(sumValues(reports, "durable_bytes"));
-  return `Replication: ${size} in replicas; ${state}; ${formatCount(repairCount)} repairs pending.`;
+  const free = formatBytes(sumValues(reports, "free_bytes"));
+  return `Replication: ${size} in replicas, ${free} free; ${state}; ${formatCount(repairCount)} repairs pending.`;
 }
 
 /** `reports` is null unless the token belongs to the operator's tenant. */

@@ -76,6 +76,7 @@ impl ApiError {
                 retry_after,
                 ..Self::new(ErrorCode::Overloaded, "the cluster is overloaded")
             },
+            JobError::Lost(message) => Self::new(ErrorCode::Lost, message),
             JobError::TooLarge(message) => Self::new(ErrorCode::TooLarge, message),
             JobError::Unavailable(message) => Self::from_unavailability(message),
         }

@@ -1,47 +1,47 @@
-//! Collects every node's health, at a cost that does not grow with the number of viewers.
+//! Converts the nodes' health reports, and caches them for the dashboard's viewers.
 
 use hashfold_client::api::NodeHealth;
-use hashfold_node::Node;
-use hashfold_transport::{Lane, Rpc};
-use serde::{Deserialize, Serialize};
+use hashfold_model::NodeIndex;
+use hashfold_node::{HealthReport, Node};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::{sync::Mutex, time::Instant};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_CACHE_PERIOD: Duration = Duration::from_secs(1);
 /// A survey sends one message to each node, so this bounds the rate at 100 a second.
 const CACHE_PERIOD_PER_NODE: Duration = Duration::from_millis(10);
 
-#[derive(Serialize, Deserialize)]
-struct GetHealth;
-
-impl Rpc for GetHealth {
-    const METHOD: u16 = 501;
-    const LANE: Lane = Lane::Small;
-    type Reply = Option<NodeHealth>;
+pub fn list_counters(report: &HealthReport) -> BTreeMap<String, u64> {
+    let counters = serde_json::to_value(report.replication).and_then(serde_json::from_value);
+    let mut counters: BTreeMap<String, u64> = counters.expect("every field is a count");
+    let further_counters = [
+        ("pending_repair_count", Some(report.count_pending_repairs())),
+        ("unrepaired_disk_count", Some(report.unrepaired_disk_count)),
+        ("lost_segment_count", Some(report.lost_segment_count)),
+        ("free_bytes", report.free_bytes),
+    ];
+    let known = further_counters.into_iter().filter_map(|(name, n)| Some((name.into(), n?)));
+    counters.extend(known);
+    counters
 }
 
-fn read_health(node: &Node) -> NodeHealth {
-    let (health, load) = (node.replication().get_health(), node.get_worker_load());
+fn convert_report((node, report): (NodeIndex, HealthReport)) -> NodeHealth {
+    let health = &report.replication;
     NodeHealth {
-        node: node.transport().get_local_index(),
-        is_ready: node.control().is_ready(),
-        busy_slot_count: load.busy_slot_count,
-        runnable_step_count: load.runnable_step_count,
+        node,
+        is_ready: report.is_ready,
+        is_healthy: report.is_healthy(),
+        busy_slot_count: report.busy_slot_count,
+        runnable_step_count: report.runnable_step_count,
         durable_bytes: health.durable_bytes,
+        free_bytes: report.free_bytes,
         under_replicated_object_count: health.under_replicated_object_count,
         under_replicated_record_segment_count: health.under_replicated_record_segment_count,
-        pending_repair_count: health.pending_repair_count,
+        pending_repair_count: report.count_pending_repairs(),
+        missing_object_count: health.missing_object_count,
+        lost_segment_count: report.lost_segment_count,
         corrupt_copy_count: health.corrupt_copy_count,
     }
-}
-
-/// Holds the gateway weakly, since its node owns the transport that owns the handler.
-pub fn register_handler(gateway: &crate::Gateway) {
-    let weak_gateway = std::sync::Arc::downgrade(gateway);
-    gateway.node.transport().register(move |_, GetHealth| {
-        std::future::ready(weak_gateway.upgrade().map(|gateway| read_health(&gateway.node)))
-    });
 }
 
 #[derive(Default)]
@@ -57,13 +57,10 @@ impl HealthSurvey {
         if let Some((_, reports)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
             return reports.clone();
         }
-        let view = node.control().subscribe_view().borrow().clone();
-        let members = view.members().iter().filter(|member| member.is_up);
-        let calls =
-            members.map(|member| node.transport().call(member.index, GetHealth, CALL_TIMEOUT));
-        let reports: Vec<_> =
-            futures::future::join_all(calls).await.into_iter().flatten().flatten().collect();
-        let period = MIN_CACHE_PERIOD.max(CACHE_PERIOD_PER_NODE * view.members().len() as u32);
+        let survey = node.survey_health().await;
+        let reports: Vec<_> = survey.reports.into_iter().map(convert_report).collect();
+        let member_count = survey.view.members().len() as u32;
+        let period = MIN_CACHE_PERIOD.max(CACHE_PERIOD_PER_NODE * member_count);
         *cache = Some((Instant::now() + period, reports.clone()));
         reports
     }

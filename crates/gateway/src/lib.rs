@@ -50,7 +50,6 @@ pub fn create_router(node: Node, signer: Signer, options: GatewayOptions) -> axu
         metrics: Default::default(),
         options,
     });
-    health_survey::register_handler(&gateway);
     routes::create_router(gateway)
 }
 

@@ -153,7 +153,11 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_storage_metrics(registry: &mut Registry, node: &Node) {
-    let (usage, health) = (node.store().get_usage(), node.replication().get_health());
+    let (usage, report) = (node.store().get_usage(), node.get_health_report());
+    let health = report.replication;
+    if let Some(free_bytes) = report.free_bytes {
+        register_gauges(registry, &[("free_bytes", "Free space on the node's disk", free_bytes)]);
+    }
     register_gauges(
         registry,
         &[
@@ -173,7 +177,17 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
                 health.under_replicated_record_segment_count,
             ),
             ("misplaced_objects", "Replicas that belong elsewhere", health.misplaced_object_count),
-            ("pending_repairs", "Changed nodes still to compare with", health.pending_repair_count),
+            (
+                "pending_repairs",
+                "Changes that are not repaired yet",
+                report.count_pending_repairs(),
+            ),
+            ("missing_objects", "Objects without a reachable copy", health.missing_object_count),
+            (
+                "cluster_lost_segments",
+                "Ring segments that lost all holders",
+                report.lost_segment_count,
+            ),
         ],
     );
     register_counters(

@@ -4,6 +4,7 @@ mod credentials;
 mod launch;
 mod process;
 mod status;
+mod stopping;
 
 use crate::ExitStatus;
 use crate::arguments::GlobalOptions;
@@ -35,8 +36,18 @@ pub enum ClusterCommand {
         #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_COUNT)))]
         slots: Option<u32>,
     },
-    /// List the nodes
+    /// List the nodes with their health and free space
     Status,
+    /// Exit with 0 only if a node can be lost without breaking a promise
+    OkToStop {
+        /// The node [default: any one node]
+        index: Option<NodeIndex>,
+        /// How long to wait for the answer to become yes
+        #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+        wait: u32,
+    },
+    /// Accept that the data of the lost ring segments is gone, and reset lost_segment_count
+    AcknowledgeLoss,
     /// Stop a local cluster's nodes, and keep their data
     Down,
     /// Start one local node. The next unused index adds a node
@@ -66,6 +77,14 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
             runtime.block_on(start_cluster(get_path()?, nodes, slots))?;
         }
         ClusterCommand::Status => return runtime.block_on(status::print_status(global)),
+        ClusterCommand::OkToStop { index, wait } => {
+            let timeout = Duration::from_secs(wait.into());
+            return runtime.block_on(stopping::check_stop(global, index, timeout));
+        }
+        ClusterCommand::AcknowledgeLoss => {
+            runtime.block_on(async { anyhow::Ok(connect(global)?.acknowledge_loss().await?) })?;
+            eprintln!("The loss is acknowledged.");
+        }
         ClusterCommand::Down => {
             let directory = ClusterDirectory::open(get_path()?)?;
             let _lock = lock_directory(get_path()?)?;

@@ -87,6 +87,32 @@ fn emptied_local_cluster_is_founded_again_only_with_a_new_permit() {
 }
 
 #[test]
+fn one_endpoint_reports_every_node_and_refuses_a_stop_while_one_is_silent() {
+    let cluster = Cluster::start(5);
+    store_text(&cluster, "kept");
+    let endpoint = cluster.get_node(0).endpoint;
+    let token = cluster.get_client_options().token;
+    let run_client = |arguments: &[&str]| {
+        let mut command = cluster.workspace.create_command(arguments);
+        run_command(command.args(["--endpoint", &endpoint]).env("HASHFOLD_TOKEN", &token), b"")
+    };
+    run_client(&["cluster", "ok-to-stop", "--wait", "170"]).expect_status(0);
+    for record in run_client(&["cluster", "status"]).parse_records() {
+        assert!(record["free_bytes"].as_u64() > Some(0), "{record}");
+        assert!(record["health"]["missing_object_count"] == 0, "{record}");
+    }
+    run_client(&["cluster", "ok-to-stop", "9"]).expect_invalid_input(&["9"]);
+
+    cluster.pause_node(4);
+    let record = run_client(&["cluster", "status"]).get_last_record();
+    assert!(record["state"] != "up" && record["is_healthy"] == false, "{record}");
+    let verdict = run_client(&["cluster", "ok-to-stop", "1", "--wait", "0"]).expect_status(4);
+    assert!(verdict.get_last_record()["reasons"].to_string().contains("node 4"));
+    cluster.resume_node(4);
+    run_client(&["cluster", "ok-to-stop", "1", "--wait", "170"]).expect_status(0);
+}
+
+#[test]
 fn failed_start_shows_the_log_and_leaves_no_process() {
     let workspace = Workspace::create();
     let mut command =

@@ -3,7 +3,7 @@
 mod common;
 
 use common::graph::GraphText;
-use common::{Cluster, generate_bytes, get_text, wait_until};
+use common::{Cluster, generate_bytes, get_text, hash_blob, send_request, wait_until};
 use serde_json::json;
 
 const INPUT_COUNT: usize = 400;
@@ -69,4 +69,42 @@ fn new_and_wiped_nodes_become_voters_while_a_job_is_unfinished() {
     cluster.restart();
     wait_for_seven_voters();
     assert_eq!(cluster.get_job_status(&job)["state"], "running");
+}
+
+#[test]
+fn run_sends_the_inputs_again_that_were_lost_with_three_disks() {
+    let cluster = Cluster::start(7);
+    let contents: Vec<_> = (0..INPUT_COUNT as u64).map(|seed| generate_bytes(100, seed)).collect();
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let send_request =
+        |route: &str, body: &[u8]| send_request(&endpoint, Some(&token), route, body);
+    let mut graph = GraphText::new();
+    for (index, bytes) in contents.iter().enumerate() {
+        let name = format!("file-{index}");
+        cluster.workspace.write_file(&name, bytes);
+        send_request("PUT /v1/objects", bytes).expect_status(200);
+        graph.add_line(json!({"name": name, "file": name}));
+        graph.add_step(&format!("copy-{index}"), "concatenate", &[&name]);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    cluster.expect_success(&["cluster", "ok-to-stop", "--wait", "170"]);
+    cluster.kill_nodes(&[4, 5, 6]);
+    (4..7).for_each(|index| cluster.wipe_node(index));
+    cluster.restart();
+    wait_until("the repair and the report of the loss", || {
+        let nodes = cluster.run_command(&["cluster", "status"]).parse_records();
+        nodes.iter().map(|node| &node["health"]).all(|health| {
+            health["pending_repair_count"] == 0 && health["lost_segment_count"].as_u64() > Some(0)
+        })
+    });
+    cluster.run_command(&["cluster", "ok-to-stop", "--wait", "0"]).expect_status(4);
+    let read_blob = |bytes| send_request(&format!("GET /v1/objects/{}", hash_blob(bytes)), b"");
+    let errors: Vec<_> =
+        contents.iter().map(read_blob).filter(|reply| reply.status != 200).collect();
+    assert!(!errors.is_empty() && errors.iter().all(|reply| reply.parse_json()["code"] == "lost"));
+
+    cluster.expect_success(&["run", "graph.jsonl"]);
+    assert!(contents.iter().all(|bytes| read_blob(bytes).body == *bytes));
+    cluster.expect_success(&["cluster", "acknowledge-loss"]);
+    cluster.expect_success(&["cluster", "ok-to-stop", "--wait", "170"]);
 }

@@ -8,6 +8,7 @@
 mod coordinator;
 mod faults;
 mod jobs;
+mod maintenance;
 mod options;
 mod rpc;
 mod worker;
@@ -17,6 +18,7 @@ pub use jobs::{
     Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,
     NodeTotals, ProcedureUsage, Timeline, TimelineSample, extract_ancestry,
 };
+pub use maintenance::{HealthReport, HealthSurvey};
 pub use options::NodeOptions;
 pub use worker::WorkerLoad;
 
@@ -29,7 +31,6 @@ use hashfold_transport::{Rpc, Tasks, Transport, watch};
 use std::{ops::Deref, sync::Arc, time::Duration};
 use tokio::{runtime, time::Instant};
 
-const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +54,8 @@ pub struct Services {
     start_time: Instant,
     tasks: Tasks,
     transport: Transport,
+    disk: Arc<dyn Disk>,
+    losses: maintenance::LossCache,
     store: ObjectStore,
     control: Control,
     replication: Replication,
@@ -108,7 +111,7 @@ impl Node {
         )?;
         let archive = Archive::start(
             ArchiveOptions::new(options.clock_origin_ms),
-            disk,
+            disk.clone(),
             Arc::new(store.clone()),
             replication.clone(),
             control.clone(),
@@ -125,6 +128,8 @@ impl Node {
             index,
             tasks,
             transport,
+            disk,
+            losses: Default::default(),
             store,
             control,
             replication,
@@ -135,20 +140,11 @@ impl Node {
         node.start_worker()?;
         node.start_coordinator();
         node.start_job_supervisor();
-        node.tasks.spawn(node.clone().announce_drains());
+        node.start_maintenance();
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.clone().commit_conflicts(conflicts));
         node.tasks.spawn(node.clone().complete_abandoned_faults());
         Ok(node)
-    }
-
-    /// Lets the control log remove this node once it has handed over its replicas.
-    async fn announce_drains(self) {
-        loop {
-            self.replication.wait_until_drained().await;
-            self.control.propose(Command::MarkDrained { node: self.index }).await.ok();
-            tokio::time::sleep(DRAIN_ANNOUNCEMENT_INTERVAL).await;
-        }
     }
 
     /// A hung disk is noticed only when its node fails to sync an entry. Until then it holds up

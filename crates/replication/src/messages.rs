@@ -32,6 +32,7 @@ declare_rpcs! {
     221: ReadChunk => Bytes,
     222: FindObjects => Vec<u32>,
     230: RequestRepair => (),
+    231: FindCopies => Vec<bool>,
 }
 
 /// Merges and syncs records. The reply lists only those that differ from the request afterwards.
@@ -177,6 +178,12 @@ pub struct ReadChunk {
 #[derive(Serialize, Deserialize)]
 pub struct FindObjects {
     pub hashes: PackedKeys,
+}
+
+/// The reply tells for each object whether the receiver has a durable copy.
+#[derive(Serialize, Deserialize)]
+pub struct FindCopies {
+    pub hashes: Vec<Hash>,
 }
 
 /// The sender may lack records or replicas that it shares with the receiver.

@@ -78,8 +78,11 @@ pub struct Health {
     /// Local objects that belong on other nodes, and could not be handed off yet.
     pub misplaced_object_count: u64,
     pub misplaced_record_segment_count: u64,
-    /// Changed nodes for which a comparison is scheduled or running.
+    /// Changed nodes for which a comparison is scheduled or running. It is also positive while the
+    /// other counts do not reflect the current view yet.
     pub pending_repair_count: u64,
+    /// Objects without a reachable copy whose records this node holds.
+    pub missing_object_count: u64,
     /// This and the following counts are totals since the node started.
     pub corrupt_copy_count: u64,
     pub repair_bytes: u64,

@@ -14,8 +14,30 @@ pub struct ClusterStatus {
     pub leader: Option<NodeIndex>,
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Member>,
-    /// The answering node's replication counters. Empty unless the token is the operator's.
+    /// The answering node's counters. Empty unless the token is of the cluster's first tenant.
     pub health: BTreeMap<String, u64>,
+    /// The same for each node that was asked and has answered. The others' health is unknown.
+    pub reports: Vec<NodeCounters>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeCounters {
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    pub is_ready: bool,
+    /// No data awaits repair, and none is missing.
+    pub is_healthy: bool,
+    pub counters: BTreeMap<String, u64>,
+    /// For the operator: up to 10 of the objects that `missing_object_count` counts.
+    #[schema(value_type = Vec<String>)]
+    pub missing_objects: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StopVerdict {
+    pub is_ok: bool,
+    /// Empty if `is_ok`.
+    pub reasons: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -26,6 +26,8 @@ pub enum ErrorCode {
     Overloaded,
     /// Retry on another node.
     Unavailable,
+    /// More than two disks were lost, and with them data that the request needs. Do not retry.
+    Lost,
     /// The route has only the methods in the `Allow` header.
     MethodNotAllowed,
 }
@@ -42,7 +44,7 @@ impl ErrorCode {
             Self::TooLarge => 413,
             Self::HashMismatch | Self::UnknownObjects => 422,
             Self::Overloaded => 429,
-            Self::Unavailable => 503,
+            Self::Unavailable | Self::Lost => 503,
         }
     }
 }

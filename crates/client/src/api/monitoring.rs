@@ -64,13 +64,19 @@ pub struct NodeHealth {
     #[schema(value_type = u32)]
     pub node: NodeIndex,
     pub is_ready: bool,
+    /// No data awaits repair, and none is missing.
+    pub is_healthy: bool,
     pub busy_slot_count: u32,
     pub runnable_step_count: u64,
     pub durable_bytes: u64,
+    pub free_bytes: Option<u64>,
     /// Each holder of an object counts it.
     pub under_replicated_object_count: u64,
     pub under_replicated_record_segment_count: u64,
     pub pending_repair_count: u64,
+    /// Each holder of an object's record counts it.
+    pub missing_object_count: u64,
+    pub lost_segment_count: u64,
     /// Since the node started.
     pub corrupt_copy_count: u64,
 }

@@ -5,6 +5,7 @@
 //!
 //! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
 
+mod disk_ledger;
 mod jobs;
 mod membership;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod reviews;
 mod tenants;
 mod version_1;
 
+pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use reviews::{Doubts, ReviewCommand};
@@ -186,6 +188,7 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::Drain { node } => self.state.edit_membership().drain_member(node, false)?,
             Command::Remove { node } => self.state.edit_membership().drain_member(node, true)?,
+            Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;
                 member.is_drained = member.is_draining;

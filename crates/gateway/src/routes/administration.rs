@@ -1,14 +1,12 @@
-//! Routes for the cluster's status, tenants and tokens.
+//! Routes for tenants and tokens.
 
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::Path;
 use crate::synchronization::synchronize_nodes;
 use crate::{Gateway, GatewayState};
-use axum::{Json, body::Body, extract::State, http::StatusCode};
-use hashfold_client::api::{
-    ClusterStatus, ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest,
-};
+use axum::{Json, body::Body, extract::State};
+use hashfold_client::api::{ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest};
 use hashfold_client::validate_tenant_name;
 use hashfold_control::{self as control, Command, Principal, Tenant, Token, hash_token};
 use hashfold_model::{Hash, TenantId};
@@ -20,62 +18,10 @@ const MAX_TOKENS_PER_TENANT: usize = 10_000;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
-        .routes(routes!(get_cluster_status))
-        .routes(routes!(drain_node))
-        .routes(routes!(remove_node))
         .routes(routes!(create_token, list_tokens))
         .routes(routes!(revoke_token))
         .routes(routes!(list_tenants))
         .routes(routes!(set_quotas))
-}
-
-/// List the cluster's members
-#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, body = ClusterStatus)))]
-async fn get_cluster_status(State(gateway): State<Gateway>, caller: Caller) -> Json<ClusterStatus> {
-    let node = &gateway.node;
-    let mut status = ClusterStatus {
-        node: node.transport().get_local_index(),
-        leader: node.control().get_status().leader,
-        members: node.control().subscribe_view().borrow().members().to_vec(),
-        health: Default::default(),
-    };
-    if caller.is_operator() {
-        let health = serde_json::to_value(node.replication().get_health());
-        status.health = health.and_then(serde_json::from_value).expect("every field is a count");
-    } else {
-        status.members.iter_mut().for_each(|member| member.address.clear());
-    }
-    Json(status)
-}
-
-/// Move a node's replicas and steps to other nodes
-#[utoipa::path(
-    post, path = "/v1/nodes/{index}/drain", params(("index" = u32, Path)),
-    responses((status = 202, description = "The node is draining"))
-)]
-async fn drain_node(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    Path(node): Path<u32>,
-) -> Result<StatusCode> {
-    caller.require_operator()?;
-    gateway.node.control().propose(Command::Drain { node }).await?;
-    Ok(StatusCode::ACCEPTED)
-}
-
-/// Drain a node, and then remove it from the cluster
-#[utoipa::path(
-    delete, path = "/v1/nodes/{index}", params(("index" = u32, Path)),
-    responses((status = 202, description = "The node leaves once no accepted job depends on it"))
-)]
-async fn remove_node(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    Path(node): Path<u32>,
-) -> Result<StatusCode> {
-    caller.require_operator()?;
-    gateway.node.control().propose(Command::Remove { node }).await?;
-    Ok(StatusCode::ACCEPTED)
 }
 
 impl GatewayState {

@@ -48,6 +48,14 @@ impl GatewayState {
         results.into_iter().zip(hashes).map(convert_result).collect()
     }
 
+    async fn explain_missing_object(&self, missing @ Missing(hash): Missing) -> ApiError {
+        if self.node.find_lost_objects(&[hash]).await.is_empty() {
+            return missing.into();
+        }
+        let message = format!("object {hash} has no copy left; upload or compute it again");
+        ApiError::new(ErrorCode::Lost, message)
+    }
+
     /// Returns the prefix of `locations` that ends with the object that reaches `max_bytes`.
     pub(super) async fn load_objects(
         &self,
@@ -58,7 +66,9 @@ impl GatewayState {
         let store = self.node.store().clone();
         let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
         let _pins: Vec<_> = hashes.iter().map(|hash| store.pin(*hash)).collect();
-        self.node.fetch_or_restore_objects(tenant, locations).await?;
+        if let Err(missing) = self.node.fetch_or_restore_objects(tenant, locations).await {
+            return Err(self.explain_missing_object(missing).await);
+        }
         self.run_blocking(move || {
             let (mut objects, mut byte_count) = (Vec::new(), 0);
             for hash in hashes {
@@ -101,6 +111,10 @@ async fn get_object(
     Query(range): Query<RangeParameters>,
 ) -> Result<Response> {
     let location = gateway.locate_objects(caller.tenant, &[hash]).await?.pop().flatten();
+    if location.is_none() && gateway.node.may_have_lost_grant(caller.tenant, hash).await {
+        let message = format!("object {hash} was never stored, or was lost with three disks");
+        return Err(ApiError::new(ErrorCode::Lost, message));
+    }
     let location = location.ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, format!("object {hash} was not found"))
     })?;
@@ -135,7 +149,11 @@ async fn stream_blob(
     });
     // A failure after the first chunk can only close the connection.
     let (offset, length) = ranges.next().unwrap_or_default();
-    let first_chunk = gateway.node.read_or_restore_range(tenant, &blob, offset, length).await?;
+    let first_chunk = match gateway.node.read_or_restore_range(tenant, &blob, offset, length).await
+    {
+        Ok(chunk) => chunk,
+        Err(missing) => return Err(gateway.explain_missing_object(missing).await),
+    };
     let reads = futures::stream::iter(ranges).map(move |(offset, length)| {
         let (replication, blob) = (gateway.node.replication().clone(), blob.clone());
         async move { replication.read_range(&blob, offset, length, &TransferMeter::default()).await }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod billing;
+mod cluster;
 mod computations;
 mod downloads;
 mod faults;
@@ -53,6 +54,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
         .merge(billing::create_routes())
         .merge(monitoring::create_routes())
         .merge(administration::create_routes())
+        .merge(cluster::create_routes())
 }
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {

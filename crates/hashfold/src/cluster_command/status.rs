@@ -7,10 +7,11 @@ use crate::connection::connect;
 use crate::node_command::{DEVELOPMENT_NOTICE, MIN_PRODUCTION_NODE_COUNT};
 use crate::output::Output;
 use anyhow::Result;
+use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use hashfold_client::api::ClusterStatus;
 use hashfold_client::{Client, ClientOptions, ClusterDirectory};
-use hashfold_model::{MemberRole, NodeIndex};
+use hashfold_model::{Hash, MemberRole, NodeIndex};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -20,8 +21,14 @@ use std::time::Duration;
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only `--json` prints these, so that a counter in the text always needs attention.
-const USAGE_COUNTERS: [&str; 5] =
-    ["durable_bytes", "durable_object_count", "received_bytes", "repair_bytes", "sent_bytes"];
+const USAGE_COUNTERS: [&str; 6] = [
+    "durable_bytes",
+    "durable_object_count",
+    "free_bytes",
+    "received_bytes",
+    "repair_bytes",
+    "sent_bytes",
+];
 
 #[derive(Default, Serialize)]
 struct NodeRecord {
@@ -30,21 +37,35 @@ struct NodeRecord {
     pid: Option<u32>,
     endpoint: String,
     data_directory: Option<PathBuf>,
-    /// `up`, `down`, or `unavailable` for a local process that does not serve.
+    /// `up`, `down`, or `unavailable` for a node that does not answer or does not serve.
     state: &'static str,
     role: Option<MemberRole>,
     is_leader: bool,
     is_suspect: bool,
-    /// The node's own replication counters.
+    /// The node is an active voter, and has reported that no data awaits repair or is missing.
+    is_healthy: bool,
+    free_bytes: Option<u64>,
+    /// The node's own counters. Empty if they are unknown.
     health: BTreeMap<String, u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    missing_objects: Vec<Hash>,
 }
 
 impl NodeRecord {
-    fn apply_membership(&mut self, status: &ClusterStatus) {
+    fn apply_status(&mut self, status: &ClusterStatus) {
         let member = status.members.iter().find(|member| member.index == self.index);
         self.role = member.map(|member| member.role);
         self.is_suspect = member.is_some_and(|member| member.is_suspect);
         self.is_leader = status.leader == Some(self.index);
+        let Some(report) = status.reports.iter().find(|report| report.node == self.index) else {
+            return;
+        };
+        let is_active =
+            member.is_some_and(|member| member.can_hold_replicas() && !member.is_suspect);
+        self.is_healthy = is_active && report.is_healthy;
+        self.free_bytes = report.counters.get("free_bytes").copied();
+        self.health.clone_from(&report.counters);
+        self.missing_objects.clone_from(&report.missing_objects);
     }
 
     fn format_text(&self) -> String {
@@ -56,6 +77,8 @@ impl NodeRecord {
                 .map(|role| format!("{role:?}").to_lowercase()),
             self.is_leader.then(|| "leader".into()),
             self.is_suspect.then(|| "suspect".into()),
+            self.free_bytes.map(|free_bytes| format!("{} free", ByteSize(free_bytes))),
+            (self.health.is_empty() && *state != "down").then(|| "health unknown".into()),
         ];
         let counters = self
             .health
@@ -97,28 +120,32 @@ async fn list_local_nodes(directory: &ClusterDirectory) -> Result<Vec<NodeRecord
         if record.state == "up"
             && let Some(status) = query_node(&options, &record.endpoint).await
         {
-            record.apply_membership(&status);
-            record.health = status.health;
+            record.apply_status(&status);
         }
         record
     });
     Ok(queries.buffered(MAX_CONCURRENT_REQUESTS).collect().await)
 }
 
-/// Makes one request, so only the answering node has counters.
+/// The answering node asks the others, unless the token may not see their health.
 async fn list_members(global: &GlobalOptions) -> Result<Vec<NodeRecord>> {
-    let status = connect(global)?.get_cluster_status().await?;
+    let status = connect(global)?.survey_cluster().await?;
+    let is_silent = |index: NodeIndex| {
+        let report = status.reports.iter().find(|report| report.node == index);
+        !status.reports.is_empty() && report.is_none_or(|report| !report.is_ready)
+    };
     let records = status.members.iter().map(|member| {
         let mut record = NodeRecord {
             index: member.index,
             endpoint: member.endpoint.clone(),
-            state: if member.is_up { "up" } else { "down" },
+            state: match member.is_up {
+                false => "down",
+                true if is_silent(member.index) => "unavailable",
+                true => "up",
+            },
             ..NodeRecord::default()
         };
-        record.apply_membership(&status);
-        if member.index == status.node {
-            record.health.clone_from(&status.health);
-        }
+        record.apply_status(&status);
         record
     });
     Ok(records.collect())
@@ -134,6 +161,9 @@ pub async fn print_status(global: &GlobalOptions) -> Result<ExitStatus> {
         output.write_record(record, || record.format_text())?;
     }
     output.flush()?;
+    if records.iter().any(|record| !record.missing_objects.is_empty()) {
+        eprintln!("warning: some objects have no reachable copy; --json lists the first of them");
+    }
     if records.len() < MIN_PRODUCTION_NODE_COUNT {
         eprintln!("note: {DEVELOPMENT_NOTICE}");
     }

@@ -31,7 +31,7 @@ pub(crate) enum Event {
     Spending(StepIndex, Spending),
     RecordsWritten,
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
-    Located(Vec<(u32, Location)>),
+    Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -182,12 +182,13 @@ impl RunDriver {
             Event::Spending(step, spending) => self.progress.add_spending(step, spending),
             Event::RecordsWritten => self.records.pending_write_count -= 1,
             Event::Persisted(node, results) => self.handle_persistence(node, results),
-            Event::Located(locations) => {
+            Event::Located { locations, lost_hashes } => {
                 self.is_locating = false;
                 self.progress.finish_locating();
                 locations
                     .into_iter()
                     .for_each(|(i, location)| self.progress.set_object(i, location));
+                self.progress.fail_readers(&lost_hashes);
             }
         }
     }

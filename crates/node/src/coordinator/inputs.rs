@@ -13,6 +13,8 @@ use tokio::sync::Semaphore;
 const INLINE_LITERAL_BYTES: usize = 16 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_FACTOR: u32 = 20;
+/// The first attempts to locate an object usually succeed, and do not ask whether it is lost.
+const MAX_UNCHECKED_ATTEMPT_COUNT: u32 = 2;
 /// Each part of a lookup contacts every node, so a larger cluster has fewer parts.
 const PART_LENGTH_PER_NODE: usize = 1024;
 const CONCURRENT_PART_COUNT: usize = 4;
@@ -236,6 +238,8 @@ impl RunDriver {
         let (hashes, context) = (self.progress.hashes().clone(), self.progress.context().clone());
         let delay = RETRY_DELAY * self.location_attempt_count.min(MAX_RETRY_FACTOR);
         self.location_attempt_count += 1;
+        let checks_loss =
+            context.depth == 0 && self.location_attempt_count > MAX_UNCHECKED_ATTEMPT_COUNT;
         self.is_locating = true;
         self.progress.start_locating();
         for hash in &missing {
@@ -263,9 +267,13 @@ impl RunDriver {
             if node.restore_job_inputs(context.job, &graph, &missing).await {
                 results = node.replication.locate_objects(None, &keys).await;
             }
+            let lost_hashes = match checks_loss {
+                true => node.find_unrecoverable_objects(context.job, &missing).await,
+                false => Default::default(),
+            };
             let located = (indexes.into_iter().zip(results))
                 .filter_map(|(index, result)| Some((index, result.ok()?)));
-            Event::Located(located.chain(literals).collect())
+            Event::Located { locations: located.chain(literals).collect(), lost_hashes }
         });
     }
 }

@@ -48,7 +48,11 @@ impl Node {
             let driving = async {
                 self.drive_job(driver, &options, &mut observer).await;
                 if options.requires_acceptance {
-                    self.wait_for_coverage(entry, live).await;
+                    tokio::select! {
+                        biased;
+                        () = self.wait_for_coverage(entry, live) => {}
+                        () = self.wait_for_lost_input(entry.id, &graph) => {}
+                    }
                 }
             };
             if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
@@ -90,6 +94,11 @@ impl Node {
                 async { self.prepare_job(self.load_job_graph(entry).await?, context, false).await };
             match preparing.await {
                 Ok(driver) => return PreparedJob { driver, start_time },
+                // The job was never accepted, and has no output that could be reported as failed.
+                Err(_) if self.is_attachment_lost(entry.id, &entry.spec.description).await => {
+                    tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
+                    live.cancel_requested.cancel();
+                }
                 Err(error) => {
                     live.status.lock().waiting_for = Some(format!("its description: {error}"))
                 }

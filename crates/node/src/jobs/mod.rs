@@ -6,6 +6,7 @@ mod deletion;
 mod downloads;
 mod estimate;
 mod lifecycle;
+mod lost_objects;
 mod origins;
 mod queries;
 mod recovery;

@@ -45,7 +45,7 @@ impl Node {
         computation: Hash,
     ) -> Result<Candidate, JobError> {
         let origin = match self.find_origin(tenant, computation).await {
-            Err(error @ JobError::Unavailable(_)) => {
+            Err(error @ (JobError::Unavailable(_) | JobError::Lost(_))) => {
                 // Any mistyped hash gets here, so only a returned one is worth reading every job.
                 let publication = self.control.read_local_publications(tenant, &[computation])?;
                 let is_searched = |entry: &JobEntry| {
@@ -83,7 +83,14 @@ impl Node {
         }
         let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
         let publication = self.control.read_local_publications(tenant, &[computation])?;
-        if is_inconclusive || publication[0] != Lookup::NotFound || self.may_have_lost_replicas() {
+        let is_inconclusive = is_inconclusive || self.may_be_out_of_reach(&computation);
+        if !is_inconclusive && self.was_record_lost(&computation) {
+            return Err(JobError::Lost(format!(
+                "any record of {computation} was lost with three disks, and no job has the step \
+                 with its inputs; run its graph again"
+            )));
+        }
+        if is_inconclusive || publication[0] != Lookup::NotFound {
             let message = format!("the record of {computation} may be on nodes that are down");
             return Err(JobError::Unavailable(message));
         }

@@ -1,7 +1,8 @@
 //! Uses the packs of finished jobs after three or more nodes are lost.
 //!
-//! Recovery is on demand: in a large cluster three nodes are often down, and usually return.
-//! It never restores an object whose record is absent or shows a deletion.
+//! While they are down, recovery is on demand: in a large cluster three nodes are often down, and
+//! usually return. It never restores an object that was deleted, or whose record is absent from
+//! nodes that have lost nothing.
 
 use super::attachments::Description;
 use super::steps::extract_ancestries;
@@ -35,16 +36,23 @@ impl Node {
             Ok(report) => (report, None),
             Err(_) if is_cancelled => return Ok(StoredReport::default()),
             Err(_) if self.can_rebuild_report(entry) => {
-                let description = self.load_job_description(entry).await?;
+                let description = self.recover_description(entry).await?;
                 (self.rebuild_report(tenant, &description).await?, Some(description))
             }
             Err(error) => {
                 let message = format!("the report of job {} is lost: {error}", entry.id);
-                return Err(JobError::Unavailable(message));
+                let report = &entry.end.as_ref().expect("the job has ended").report;
+                return Err(match self.is_attachment_lost(entry.id, report).await {
+                    true => JobError::Lost(message),
+                    false => JobError::Unavailable(message),
+                });
             }
         };
-        // Without its inputs, the recomputation would stay pending forever.
-        if !matches!(entry.coverage, Some(Coverage::Empty)) && !self.has_live_packs(entry) {
+        // The recomputation would wait for inputs on nodes that are down.
+        if self.has_three_nodes_down()
+            && !matches!(entry.coverage, Some(Coverage::Empty))
+            && !self.has_live_packs(entry)
+        {
             return Ok(report);
         }
         let values = report.outputs.iter().filter_map(|answer| match answer.status {
@@ -58,7 +66,10 @@ impl Node {
         }
         let Description { graph, hashes } = match description {
             Some(description) => description,
-            None => self.load_job_description(entry).await?,
+            None => match self.recover_description(entry).await {
+                Err(JobError::Lost(_)) => return Ok(report),
+                result => result?,
+            },
         };
         let mut steps = list_outputs(&graph);
         steps.retain(|step| computations.contains(&hashes[*step as usize]));
@@ -74,8 +85,12 @@ impl Node {
         let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
         let recomputing = timeout(RECOMPUTATION_TIMEOUT, self.run_free_job(tenant, &graph, &seed));
         let message = format!("the lost outputs of job {} are being recomputed", entry.id);
-        let (answers, _) = recomputing.await.map_err(|_| JobError::Unavailable(message))??;
-        // A recomputation may expose a determinism fault.
+        let mut answers = match recomputing.await.map_err(|_| JobError::Unavailable(message))? {
+            Err(JobError::UnknownObjects(_)) => return Ok(report),
+            result => result?.0,
+        };
+        // A recomputation may expose a determinism fault. A lost input leaves the hashes valid.
+        answers.retain(|answer| !matches!(answer.status, AnswerStatus::Failed(_)));
         let statuses: Map<Hash, AnswerStatus> =
             answers.into_iter().map(|answer| (answer.computation, answer.status)).collect();
         for answer in &mut report.outputs {
@@ -84,6 +99,16 @@ impl Node {
             }
         }
         Ok(report)
+    }
+
+    async fn recover_description(&self, entry: &JobEntry) -> Result<Description, JobError> {
+        let result = self.load_job_description(entry).await;
+        if result.is_err() && self.is_attachment_lost(entry.id, &entry.spec.description).await {
+            let message =
+                format!("the description of job {} is lost; run the graph again", entry.id);
+            return Err(JobError::Lost(message));
+        }
+        result
     }
 
     /// A publication shows neither that this job executed a step twice, nor that an output without
@@ -113,6 +138,16 @@ impl Node {
     }
 
     pub(super) fn may_have_lost_replicas(&self) -> bool {
+        self.has_three_nodes_down() || self.find_losses().is_some_and(|losses| losses.has_any())
+    }
+
+    /// Whether the record of `key` may be on nodes that are down, or not yet repaired.
+    pub(super) fn may_be_out_of_reach(&self, key: &Hash) -> bool {
+        self.has_three_nodes_down()
+            || self.find_losses().is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
+    }
+
+    fn has_three_nodes_down(&self) -> bool {
         let view = self.get_view();
         // This node counts too if it is marked down, since others then pass over its replicas.
         let is_lost = |member: &&Member| !member.is_up || !self.is_reachable(&view, member.index);
@@ -139,8 +174,21 @@ impl Node {
         if hashes.is_empty() || !self.may_have_lost_replicas() {
             return false;
         }
-        let deleted_hashes = self.replication.find_deleted_objects(tenant, hashes).await;
-        let mut lost_hashes = hashes.to_vec();
+        let mut hashes = hashes.to_vec();
+        // Long after a loss, most objects that are missed are intermediates, which no pack has.
+        if !self.has_three_nodes_down() {
+            let lost_hashes = self.find_lost_objects(&hashes).await;
+            hashes.retain(|hash| lost_hashes.contains(hash) || self.may_be_out_of_reach(hash));
+        }
+        !hashes.is_empty() && self.restore_from_packs(tenant, hashes).await
+    }
+
+    pub(super) async fn restore_from_packs(
+        &self,
+        tenant: TenantId,
+        mut lost_hashes: Vec<Hash>,
+    ) -> bool {
+        let deleted_hashes = self.replication.find_deleted_objects(tenant, &lost_hashes).await;
         lost_hashes.retain(|hash| !deleted_hashes.contains(hash));
         let lost_count = lost_hashes.len();
         for coverage in self.list_packed_jobs(tenant).await.into_iter().filter_map(|e| e.coverage) {
@@ -171,16 +219,28 @@ impl Node {
         if !self.may_have_lost_replicas() {
             return results;
         }
-        let view = self.get_view();
-        let is_lost = |result: &Result<Location, LocateError>| match result {
-            Ok(location) => !location.holders.iter().any(|node| self.is_reachable(&view, *node)),
-            Err(error) => *error == LocateError::Unavailable,
+        let (view, losses) = (self.get_view(), self.find_losses());
+        let may_lack_record = |hash: &Hash| {
+            let position = hash.get_prefix();
+            losses.as_ref().is_some_and(|l| l.was_lost(position) || l.is_unreachable(position))
         };
-        let lost = hashes.iter().zip(&results).filter(|(_, result)| is_lost(result));
+        let is_lost = |(hash, result): &(&Hash, &Result<Location, LocateError>)| match result {
+            Ok(location) => !location.holders.iter().any(|node| self.is_reachable(&view, *node)),
+            Err(error) => *error == LocateError::Unavailable || may_lack_record(hash),
+        };
+        let lost = hashes.iter().zip(&results).filter(is_lost);
         let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
-        match self.restore_from_recent_jobs(tenant, &lost_hashes).await {
-            true => self.replication.locate_objects(Some(tenant), hashes).await,
-            false => results,
+        if self.restore_from_recent_jobs(tenant, &lost_hashes).await {
+            results = self.replication.locate_objects(Some(tenant), hashes).await;
         }
+        // The empty disks of two holders do not show what the third has.
+        for (hash, result) in hashes.iter().zip(&mut results) {
+            let is_unreachable =
+                losses.as_ref().is_some_and(|l| l.is_unreachable(hash.get_prefix()));
+            if result.is_err() && is_unreachable {
+                *result = Err(LocateError::Unavailable);
+            }
+        }
+        results
     }
 }

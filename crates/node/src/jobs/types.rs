@@ -25,6 +25,9 @@ pub enum JobError {
     Overloaded { retry_after: Duration },
     #[error("{0}")]
     Unavailable(String),
+    /// Data that the request needs has no copy left, so a retry cannot succeed.
+    #[error("{0}")]
+    Lost(String),
     /// The request alone exceeds a limit or a quota, so a retry cannot succeed.
     #[error("{0}")]
     TooLarge(String),

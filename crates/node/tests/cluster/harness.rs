@@ -142,6 +142,11 @@ impl Cluster {
         self.disks[node as usize].crash();
     }
 
+    pub fn destroy_node(&mut self, node: NodeIndex) {
+        self.crash_node(node);
+        self.disks[node as usize].wipe();
+    }
+
     pub fn sum_loads(&self, get_count: fn(WorkerLoad) -> u64) -> u64 {
         self.nodes.values().map(|node| get_count(node.get_worker_load())).sum()
     }
@@ -166,7 +171,7 @@ impl Cluster {
         self.store_object(name, object, position).await
     }
 
-    async fn store_object(&mut self, name: &str, object: Object, position: u64) -> Value {
+    pub async fn store_object(&mut self, name: &str, object: Object, position: u64) -> Value {
         let replication = self.get_gateway().replication();
         replication.store_objects(TENANT, position, vec![object.clone()]).await.unwrap();
         self.objects.push(object.clone());

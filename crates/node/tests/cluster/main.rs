@@ -9,6 +9,7 @@ mod harness;
 mod isolation;
 mod large_cluster;
 mod limits;
+mod maintenance;
 mod recording_engine;
 mod relocation;
 mod reruns;

@@ -35,7 +35,8 @@ impl State {
         hashes: &[Hash],
         confirms_all: bool,
     ) -> Set<Hash> {
-        let records = self.find_object_records(Some(tenant), hashes).await;
+        let mut records = self.find_object_records(Some(tenant), hashes).await;
+        self.discard_records_without_copies(hashes, &mut records).await;
         let router = self.create_router();
         let (mut stored_hashes, mut unconfirmed) = (Set::default(), Vec::new());
         for (hash, record) in hashes.iter().zip(records) {

@@ -13,6 +13,8 @@ pub enum Cause {
     DataLoss,
     /// The node joined, drains or left.
     NewPlacement,
+    /// The periodic comparison, which no event has made necessary.
+    Scrub,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,8 +62,8 @@ impl Changes {
             if (known.cause, cause) != (Cause::Return, Cause::Absence) {
                 due_time = due_time.min(known.due_time);
             }
-            if known.cause == Cause::DataLoss {
-                cause = Cause::DataLoss;
+            if known.cause == Cause::DataLoss || cause == Cause::Scrub {
+                cause = known.cause;
             }
         }
         self.sequence_number += 1;
@@ -69,7 +71,19 @@ impl Changes {
     }
 
     pub fn get_count(&self) -> u64 {
-        self.nodes.len() as u64
+        self.nodes.values().filter(|change| change.cause != Cause::Scrub).count() as u64
+    }
+
+    pub fn contains(&self, node: NodeIndex) -> bool {
+        self.nodes.contains_key(&node)
+    }
+
+    /// Ends the grace period of the nodes that are back. Returns whether there were any.
+    pub fn expedite_returns(&mut self, now: Instant) -> bool {
+        let changes = self.nodes.values_mut();
+        let waiting =
+            changes.filter(|change| change.cause == Cause::Return && change.due_time > now);
+        waiting.map(|change| change.due_time = now).count() > 0
     }
 
     pub fn find_next_due_time(&self) -> Option<Instant> {

@@ -3,6 +3,7 @@
 //! - *Handoff* moves what this node holds but should not, and then drops it. It forwards a
 //!   substitute's writes (I6), and rebalances after a join, a drain or a return.
 //! - *Repair* compares what this node holds with the other holders after one of them changed.
+//! - *Missing objects*, which have a record but no copy, are counted after each repair.
 //! - *Scrub* finds corrupt copies that nobody reads.
 //!
 //! All of it is triggered by events, and its state is soft: a restarted node checks everything.
@@ -15,6 +16,7 @@
 //! Three copies therefore remain, whatever views the nodes have. `tests/drop_model.rs` checks this.
 
 mod changes;
+mod missing;
 mod objects;
 mod pacer;
 mod records;
@@ -26,10 +28,14 @@ use crate::records::TableId;
 use crate::state::State;
 use crate::{Health, TransferMeter};
 use changes::{Cause, Changes};
-use hashfold_model::{Hash, Map, MemberRole, NodeIndex};
+use hashfold_model::{Hash, Map, MemberRole, NodeIndex, TenantId};
 use pacer::Pacer;
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -45,11 +51,18 @@ const DATA_LOSS_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct RepairState {
-    record_handoff_request: Notify,
+    record_handoff: Handoff,
     pub announcement_request: Notify,
-    object_handoff_request: Notify,
+    object_handoff: Handoff,
     repair_request: Notify,
     changes: Mutex<Changes>,
+    /// The last view whose changes are in `changes`.
+    watched_view_version: AtomicU64,
+    /// Has a further reference for each request for a repair that a neighbour has not received.
+    pending_requests: Arc<()>,
+    /// Objects without a reachable copy, with their tenants.
+    missing_objects: Mutex<BTreeMap<Hash, Vec<TenantId>>>,
+    recheck_request: Notify,
     /// The number of live `DropMarks` for each object.
     mark_counts: Mutex<Map<Hash, u32>>,
     /// When the current handoff first found each misplaced copy without a record.
@@ -63,14 +76,26 @@ pub struct RepairState {
     health: Mutex<Health>,
 }
 
+#[derive(Default)]
+struct Handoff {
+    request: Notify,
+    /// The view for which the last pass counted misplaced and under-replicated data.
+    counted_view_version: AtomicU64,
+}
+
 impl RepairState {
+    /// Counts as a pending repair until the result is dropped.
+    fn count_request(&self) -> Arc<()> {
+        self.pending_requests.clone()
+    }
+
     pub fn request_record_handoff(&self) {
-        self.record_handoff_request.notify_one();
+        self.record_handoff.request.notify_one();
         self.announcement_request.notify_one();
     }
 
     pub fn request_object_handoff(&self) {
-        self.object_handoff_request.notify_one();
+        self.object_handoff.request.notify_one();
     }
 
     pub fn is_dropping_object(&self, hash: &Hash) -> bool {
@@ -113,17 +138,19 @@ impl Drop for DropMarks<'_> {
 pub fn start_tasks(state: &Arc<State>) {
     state.serve(handle_repair_request);
     state.serve(records::handle_compare);
+    state.serve(missing::handle_find_copies);
+    state.tasks.spawn(missing::recheck_missing_objects(state.clone()));
     state.tasks.spawn(watch_view(state.clone()));
     state.tasks.spawn(run_repairs(state.clone()));
     state.tasks.spawn(run_handoffs(
         state.clone(),
-        |repair| &repair.record_handoff_request,
+        |repair| &repair.record_handoff,
         RECORD_HANDOFF_INTERVAL,
         records::hand_off_records,
     ));
     state.tasks.spawn(run_handoffs(
         state.clone(),
-        |repair| &repair.object_handoff_request,
+        |repair| &repair.object_handoff,
         OBJECT_HANDOFF_INTERVAL,
         objects::hand_off_objects,
     ));
@@ -148,7 +175,7 @@ impl State {
             return;
         }
         let delay = match cause {
-            Cause::Absence | Cause::Return => self.options.repair_grace_period,
+            Cause::Absence | Cause::Return | Cause::Scrub => self.options.repair_grace_period,
             Cause::DataLoss | Cause::NewPlacement => MIN_RETRY_DELAY,
         };
         self.repair.changes.lock().insert(node, cause, Instant::now() + delay);
@@ -162,11 +189,22 @@ impl State {
     }
 
     pub fn get_health(&self) -> Health {
-        let usage = self.store.get_usage();
+        let (usage, repair) = (self.store.get_usage(), &self.repair);
+        let view_version = self.get_view().version();
+        let versions = [
+            &repair.watched_view_version,
+            &repair.record_handoff.counted_view_version,
+            &repair.object_handoff.counted_view_version,
+        ];
+        let is_outdated = versions.iter().any(|version| version.load(SeqCst) < view_version);
+        let has_requests = Arc::strong_count(&repair.pending_requests) > 1;
+        let change_count = repair.changes.lock().get_count();
+        let missing_object_count = repair.missing_objects.lock().len() as u64;
         Health {
             durable_object_count: usage.durable_count,
             durable_bytes: usage.durable_bytes,
-            pending_repair_count: self.repair.changes.lock().get_count(),
+            pending_repair_count: change_count.max((is_outdated || has_requests).into()),
+            missing_object_count,
             repair_bytes: self.repair.copied_bytes.get_byte_count(),
             sent_bytes: self.transfers.sent_bytes.get_byte_count(),
             received_bytes: self.transfers.received_bytes.get_byte_count(),
@@ -214,6 +252,12 @@ async fn watch_view(state: Arc<State>) {
         {
             state.repair.record_data_loss();
         }
+        state.repair.watched_view_version.store(view.version(), SeqCst);
+        if state.is_empty() {
+            for handoff in [&state.repair.record_handoff, &state.repair.object_handoff] {
+                handoff.counted_view_version.fetch_max(view.version(), SeqCst);
+            }
+        }
         // Dates the view in the placement history.
         state.create_router();
         state.repair.request_record_handoff();
@@ -231,11 +275,11 @@ async fn watch_view(state: Arc<State>) {
 /// Runs `hand_off` after each request, and again with a growing delay until it returns `true`.
 async fn run_handoffs<F: Future<Output = bool>>(
     state: Arc<State>,
-    get_request: fn(&RepairState) -> &Notify,
+    get_handoff: fn(&RepairState) -> &Handoff,
     interval: Duration,
     hand_off: fn(Arc<State>, Router) -> F,
 ) {
-    let request = get_request(&state.repair);
+    let Handoff { request, counted_view_version } = get_handoff(&state.repair);
     loop {
         request.notified().await;
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -243,7 +287,10 @@ async fn run_handoffs<F: Future<Output = bool>>(
             sleep(interval).await;
             // A change of this node's own state is a new request.
             let Some(router) = state.create_repair_router() else { break };
-            if hand_off(state.clone(), router).await {
+            let view_version = router.view().version();
+            let is_complete = hand_off(state.clone(), router).await;
+            counted_view_version.fetch_max(view_version, SeqCst);
+            if is_complete {
                 break;
             }
             _ = timeout(retry_delay, request.notified()).await;
@@ -257,7 +304,8 @@ async fn repair_changes(state: &Arc<State>, changes: &Changes) -> bool {
     let Some(router) = state.create_repair_router() else { return false };
     // Records first: they are small, and objects are found through them.
     let has_all_records = records::repair_records(state, &router, changes).await;
-    objects::repair_objects(state, &router, changes).await && has_all_records
+    let has_all_objects = objects::repair_objects(state, &router, changes).await;
+    missing::find_missing_objects(state, changes).await && has_all_objects && has_all_records
 }
 
 async fn wait_for_due_loss(state: &State) {

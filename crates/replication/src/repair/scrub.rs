@@ -41,6 +41,7 @@ fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<NodeI
 
 /// Asks every neighbour to compare its data with this node's.
 async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
+    let _pending = state.repair.count_request();
     let local_index = state.local_index;
     let is_holder = |view: &Arc<ClusterView>| {
         view.find_member(local_index).is_some_and(|m| m.can_hold_replicas())
@@ -130,7 +131,7 @@ async fn run_scrubs(state: Arc<State>) {
             }
         }
         // The comparison reads, and so verifies, every record.
-        state.schedule_repair(state.local_index, Cause::Return);
+        state.schedule_repair(state.local_index, Cause::Scrub);
         if state.store.has_lost_data() {
             request_repair(&state, true).await;
         }

@@ -1,6 +1,6 @@
 //! Decides what to recompute or locate again when a worker cannot fetch an object.
 
-use super::Progress;
+use super::{Progress, StepError};
 use crate::{MissingInput, ValueId};
 use hashfold_model::{Edge, Hash, Map, NodeIndex, Selector, Set, StepIndex};
 use std::{collections::BTreeMap, time::Duration};
@@ -94,6 +94,41 @@ impl Progress {
         };
         if self.context.depth > 0 && (*count > MAX_NESTED_MISS_COUNT || is_lazy_input()) {
             self.misses.irreplaceable_object = Some(object);
+        }
+    }
+
+    /// Fails the steps that cannot run without one of the stored objects `lost_hashes`.
+    pub fn fail_readers(&mut self, lost_hashes: &Set<Hash>) {
+        if lost_hashes.is_empty() {
+            return;
+        }
+        let mut inputs = self.graph.objects().to_vec();
+        inputs.retain(|hash| lost_hashes.contains(hash));
+        let inputs = Set::from_iter(inputs);
+        // An object that the graph does not name is in a tree, or is a value that can be recomputed.
+        let misses = self.misses.counts.iter().filter(|((_, hash), count)| {
+            inputs.contains(hash) || lost_hashes.contains(hash) && **count > MAX_NESTED_MISS_COUNT
+        });
+        let mut readers: BTreeMap<StepIndex, Hash> = misses.map(|(miss, _)| *miss).collect();
+        for step in 0..self.steps.len() as StepIndex {
+            for edge in self.graph.get_edges(step) {
+                if let Some(ValueId::Object(index)) = ValueId::from_edge(*edge)
+                    && self.objects[index as usize].is_none()
+                    && let hash = self.graph.objects()[index as usize]
+                    && inputs.contains(&hash)
+                {
+                    readers.insert(step, hash);
+                }
+            }
+        }
+        for (step, hash) in readers {
+            let state = &self.steps[step as usize];
+            let must_run = state.check.is_some() || state.get_outcome().is_none() || state.is_lost;
+            if must_run && state.cause.is_none() {
+                let message = format!("object {hash} has no copy left; upload it again");
+                self.fail_step(step, StepError::Aborted(message));
+                self.needs_replanning = true;
+            }
         }
     }
 

@@ -28,6 +28,10 @@ pub trait Disk: Send + Sync {
     /// The sorted names that start with `prefix`, without the prefix.
     fn list_files(&self, prefix: &str) -> Result<Vec<String>>;
     fn sync_directory(&self) -> Result<()>;
+    /// The space that the node may still use, if it is known.
+    fn get_free_bytes(&self) -> Option<u64> {
+        None
+    }
     /// The virtual time that a commit takes. It is zero on a real disk, whose syncs block.
     fn get_simulated_latency(&self) -> Duration {
         Duration::ZERO

@@ -90,6 +90,11 @@ fn create_directory(path: &Path) -> io::Result<()> {
 }
 
 impl Disk for RealDisk {
+    fn get_free_bytes(&self) -> Option<u64> {
+        let status = rustix::fs::fstatvfs(&self.directory).ok()?;
+        (status.f_blocks > 0).then(|| status.f_bavail.saturating_mul(status.f_frsize))
+    }
+
     fn open_file(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
         match self.open_with(name, false) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

@@ -1,0 +1,200 @@
+//! Gives new disks the fragments that their predecessors held.
+//!
+//! An unfinished job is packed again before the voters change, but the packs of finished jobs and
+//! of uploads would lose a fragment with each disk. Each voter surveys an equal share of the pack
+//! names, and rebuilds the lost fragments of a pack once its slack is used up. So a large cluster
+//! decodes a pack once for many lost disks.
+
+use crate::coding::PackLayout;
+use crate::{ArchiveError, Result, state::State};
+use hashfold_model::{DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, NodeIndex};
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The fragments that all nodes together list in one round.
+const ROUND_FRAGMENT_COUNT: usize = 1 << 18;
+/// A survey is skipped while at most one in this many disks has changed since the last. It then
+/// leaves every pack that many spare fragments. A new pack has one for every 20 disks.
+const TOLERANCE_DIVISOR: usize = 50;
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ListFragments {
+    first_pack: Hash,
+    last_pack: Hash,
+    limit: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FragmentPage {
+    /// Each pack's name, the fragment's index and its renewal time.
+    fragments: Vec<(Hash, usize, u64)>,
+    /// The page covers the names up to this one.
+    last_pack: Hash,
+}
+
+impl Rpc for ListFragments {
+    const METHOD: u16 = 323;
+    const LANE: Lane = Lane::Small;
+    type Reply = Result<FragmentPage>;
+}
+
+#[derive(Default)]
+struct PackSurvey {
+    indexes: BTreeMap<NodeIndex, usize>,
+    renewed_at_ms: u64,
+}
+
+pub fn start_tasks(state: &Arc<State>) {
+    state.register_relayed(|state, request: ListFragments| async move {
+        let fragments = state.fragments.clone();
+        let list = move || {
+            let ListFragments { first_pack, last_pack, limit } = request;
+            let (records, scanned_pack) = fragments.scan_records(first_pack, limit)?;
+            let stored = records.into_iter().filter(|(pack, record)| {
+                *pack <= last_pack && fragments.objects.is_durable(&record.hash)
+            });
+            let fragments = stored.map(|(pack, record)| (pack, record.index, record.renewed_at_ms));
+            let last_pack = scanned_pack.map_or(last_pack, |pack| pack.min(last_pack));
+            Ok(FragmentPage { fragments: fragments.collect(), last_pack })
+        };
+        state.tasks.run_blocking(list).await
+    });
+    state.tasks.spawn(state.clone().run_refills());
+}
+
+/// The first and last pack name of share `ordinal` of `count`.
+fn compute_share(ordinal: usize, count: usize) -> (Hash, Hash) {
+    let compute_bound = |ordinal: usize| ((ordinal as u128) << 64) / count as u128;
+    let (mut first, mut last) = (Hash([0; 32]), Hash([u8::MAX; 32]));
+    first.0[..8].copy_from_slice(&(compute_bound(ordinal) as u64).to_be_bytes());
+    last.0[..8].copy_from_slice(&((compute_bound(ordinal + 1) - 1) as u64).to_be_bytes());
+    (first, last)
+}
+
+impl State {
+    pub fn is_refill_pending(&self) -> bool {
+        let voters = self.control.get_voters();
+        // As while a cluster forms: no disk has been replaced or removed.
+        let has_all_first_disks =
+            voters.iter().copied().eq((0..voters.len() as u32).map(|n| (n, 0)));
+        let surveyed_voters = self.surveyed_voters.lock();
+        let count_absent = |left: &[DiskId], right: &[DiskId]| {
+            left.iter().filter(|disk| right.binary_search(disk).is_err()).count()
+        };
+        let changed_count =
+            count_absent(&voters, &surveyed_voters).max(count_absent(&surveyed_voters, &voters));
+        voters.len() > MAX_VOTERS_WITHOUT_PACKS
+            && !has_all_first_disks
+            && changed_count > voters.len() / TOLERANCE_DIVISOR
+    }
+
+    async fn run_refills(self: Arc<Self>) {
+        let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
+        loop {
+            self.control.wait_until_ready().await;
+            views.mark_unchanged();
+            if !self.is_refill_pending() {
+                if views.changed().await.is_err() {
+                    return;
+                }
+                continue;
+            }
+            let voters = self.control.get_voters();
+            match self.refill_share(&voters).await {
+                Ok(()) => (*self.surveyed_voters.lock(), retry_delay) = (voters, MIN_RETRY_DELAY),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot rebuild all lost fragments yet");
+                    retry_delay = match timeout(retry_delay, views.changed()).await {
+                        Ok(_) => MIN_RETRY_DELAY,
+                        Err(_) => MAX_RETRY_DELAY.min(2 * retry_delay),
+                    };
+                    tokio::time::sleep(MIN_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// Succeeds if every pack of this node's share has enough fragments, or can get no more.
+    async fn refill_share(&self, voters: &[DiskId]) -> Result<()> {
+        let local_index = self.transport.get_local_index();
+        let Some(ordinal) = voters.iter().position(|(node, _)| *node == local_index) else {
+            return Ok(());
+        };
+        let (first_pack, last_pack) = compute_share(ordinal, voters.len());
+        let (mut next_pack, mut result) = (Some(first_pack), Ok(()));
+        while let Some(first_pack) = next_pack.filter(|pack| *pack <= last_pack) {
+            let limit = ROUND_FRAGMENT_COUNT / voters.len();
+            let request = ListFragments { first_pack, last_pack, limit };
+            let mut pages = BTreeMap::new();
+            for (node, reply) in self.call_available_nodes(request, QUERY_TIMEOUT).await {
+                if voters.binary_search_by_key(&node, |(node, _)| *node).is_ok() {
+                    pages.extend(reply.ok().map(|page| (node, page)));
+                }
+            }
+            let covered_pack = pages.values().map(|page| page.last_pack).min();
+            let covered_pack = covered_pack.ok_or(ArchiveError::Unavailable)?;
+            let mut packs = BTreeMap::<Hash, PackSurvey>::new();
+            for (node, page) in &pages {
+                for (pack, index, renewed_at_ms) in &page.fragments {
+                    let survey = packs.entry(*pack).or_default();
+                    survey.indexes.insert(*node, *index);
+                    survey.renewed_at_ms = survey.renewed_at_ms.max(*renewed_at_ms);
+                }
+            }
+            let nodes: Vec<NodeIndex> = pages.into_keys().collect();
+            for (pack, survey) in packs.range(..=covered_pack) {
+                result = self.refill_pack(*pack, survey, &nodes, voters.len()).await.and(result);
+            }
+            next_pack = covered_pack.get_successor();
+        }
+        result
+    }
+
+    /// `nodes` are the voters that answered the survey.
+    async fn refill_pack(
+        &self,
+        pack: Hash,
+        survey: &PackSurvey,
+        nodes: &[NodeIndex],
+        voter_count: usize,
+    ) -> Result<()> {
+        let indexes: BTreeSet<usize> = survey.indexes.values().copied().collect();
+        if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
+        {
+            return Ok(());
+        }
+        let holder = *survey.indexes.keys().next().expect("a surveyed pack has a holder");
+        let layout @ PackLayout { data_count, fragment_count, .. } =
+            self.read_layout(holder, pack).await?;
+        let required_count = data_count + (voter_count - 1) / 2 + voter_count / TOLERANCE_DIVISOR;
+        if indexes.len() >= required_count.min(fragment_count) {
+            return Ok(());
+        }
+        let lost_indexes = (0..fragment_count).filter(|index| !indexes.contains(index));
+        let free_nodes = nodes.iter().copied().filter(|node| !survey.indexes.contains_key(node));
+        let targets: Vec<(NodeIndex, usize)> = free_nodes.zip(lost_indexes).collect();
+        // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
+        if indexes.len() >= data_count && !targets.is_empty() {
+            self.background.yield_to_foreground().await;
+            let started_at = Instant::now();
+            let (_, payload) = self.read_payload(pack).await?;
+            let fragments = self.tasks.run_blocking(move || layout.encode_fragments(payload)).await;
+            let fragments = fragments.ok_or(ArchiveError::Unavailable)?;
+            let selected = targets.iter().map(|(node, index)| (*node, &fragments[*index]));
+            self.send_rebuilt_fragments(selected.collect(), survey.renewed_at_ms).await?;
+            self.background.record_batch(started_at);
+            tracing::debug!(%pack, fragment_count = targets.len(), "rebuilt lost fragments");
+            if indexes.len() + targets.len() >= required_count {
+                return Ok(());
+            }
+        }
+        if nodes.len() == voter_count { Ok(()) } else { Err(ArchiveError::Unavailable) }
+    }
+}

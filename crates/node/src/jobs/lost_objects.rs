@@ -1,0 +1,101 @@
+//! Tells lost objects from unreachable ones, so that no request waits for what cannot return.
+
+use super::submission::list_stored_objects;
+use crate::Node;
+use hashfold_control::{Attachment, JobEntry};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
+use hashfold_replication::LocateError;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A job's packs may have been unreadable for a while.
+const RESTORATION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+
+impl Node {
+    /// Whether all holders of the record of `key` were lost at some time.
+    pub(super) fn was_record_lost(&self, key: &Hash) -> bool {
+        self.find_losses().is_some_and(|losses| losses.was_lost(key.get_prefix()))
+    }
+
+    /// Those of `hashes` that have no copy left, or no record in a segment that was lost. A pack
+    /// may still have them. Silence of a node that could have either proves nothing.
+    pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {
+        let mut lost_hashes = self.replication.find_lost_objects(hashes).await;
+        let Some(losses) = self.find_losses() else { return lost_hashes };
+        let mut candidates = hashes.to_vec();
+        candidates.retain(|hash| {
+            losses.was_lost(hash.get_prefix()) && !losses.is_unreachable(hash.get_prefix())
+        });
+        if !candidates.is_empty() {
+            let results = candidates.iter().zip(self.locate_in_parts(None, &candidates).await);
+            let absent = results.filter(|(_, result)| *result == Err(LocateError::NotFound));
+            lost_hashes.extend(absent.map(|(hash, _)| *hash));
+        }
+        lost_hashes
+    }
+
+    /// Whether `hash`, of which `tenant` has no record, may have been stored before a loss that the
+    /// operator has not acknowledged. The answer does not depend on other tenants' objects.
+    pub async fn may_have_lost_grant(&self, tenant: TenantId, hash: Hash) -> bool {
+        self.find_losses().is_some_and(|losses| {
+            losses.count_unacknowledged_segments() > 0 && losses.was_lost(hash.get_prefix())
+        }) && self.replication.find_deleted_objects(tenant, &[hash]).await.is_empty()
+    }
+
+    /// Those of `hashes` that are lost although `job` has tried to restore them. The packs of an
+    /// accepted job decode sooner or later, so it has none.
+    pub(crate) async fn find_unrecoverable_objects(
+        &self,
+        job: JobId,
+        hashes: &[Hash],
+    ) -> Set<Hash> {
+        match self.control.get_job(job) {
+            Err(_)
+            | Ok(Some(JobEntry { end: None, coverage: Some(Coverage::Packs { .. }), .. })) => {
+                Set::default()
+            }
+            Ok(_) => self.find_lost_objects(hashes).await,
+        }
+    }
+
+    pub(super) async fn is_attachment_lost(&self, job: JobId, attachment: &Attachment) -> bool {
+        let Attachment::Stored(handle) = attachment else { return false };
+        !self.find_unrecoverable_objects(job, &[handle.hash]).await.is_empty()
+    }
+
+    /// Returns if `graph` has a lost input, with which its job can never be accepted.
+    pub(super) async fn wait_for_lost_input(&self, job: JobId, graph: &Graph) {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if self.may_have_lost_replicas() {
+                let hashes: Vec<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
+                if !self.find_unrecoverable_objects(job, &hashes).await.is_empty() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Restores the objects that repair reports as missing, before their packs expire.
+    pub(crate) async fn restore_missing_objects(self) {
+        let mut attempt_times = BTreeMap::<Hash, tokio::time::Instant>::new();
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            attempt_times.retain(|_, time| time.elapsed() < RESTORATION_RETRY_INTERVAL);
+            let mut objects = self.replication.list_missing_objects(usize::MAX);
+            objects.retain(|(hash, _)| !attempt_times.contains_key(hash));
+            let hashes: Vec<Hash> = objects.iter().map(|(hash, _)| *hash).collect();
+            // Nodes that are only down usually return, and a request restores what it needs.
+            let lost_hashes = self.replication.find_lost_objects(&hashes).await;
+            let mut hashes_by_tenant = BTreeMap::<TenantId, Vec<Hash>>::new();
+            for (hash, tenants) in objects.into_iter().filter(|(h, _)| lost_hashes.contains(h)) {
+                attempt_times.insert(hash, tokio::time::Instant::now());
+                tenants.iter().for_each(|id| hashes_by_tenant.entry(*id).or_default().push(hash));
+            }
+            for (tenant, hashes) in hashes_by_tenant {
+                self.restore_from_packs(tenant, hashes).await;
+            }
+        }
+    }
+}

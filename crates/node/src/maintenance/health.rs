@@ -1,0 +1,130 @@
+//! Each node's report about itself, and a survey of all of them.
+
+use crate::Node;
+use futures::future::join_all;
+use hashfold_model::{ClusterView, Hash, NodeIndex};
+use hashfold_replication::Health;
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LISTED_HASH_COUNT: usize = 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HealthReport {
+    pub view_version: u64,
+    pub is_ready: bool,
+    pub replication: Health,
+    /// The node has yet to rebuild pack fragments that lost disks held.
+    pub is_refill_pending: bool,
+    /// Disks that were replaced or removed, until every node has repaired their data.
+    pub unrepaired_disk_count: u64,
+    /// Ring segments that lost all their holders, until the operator acknowledges that.
+    pub lost_segment_count: u64,
+    /// The first of the objects that `missing_object_count` counts.
+    pub missing_hashes: Vec<Hash>,
+    pub free_bytes: Option<u64>,
+    pub busy_slot_count: u32,
+    pub runnable_step_count: u64,
+}
+
+pub struct HealthSurvey {
+    pub view: Arc<ClusterView>,
+    /// Lacks the members that are down or did not answer.
+    pub reports: BTreeMap<NodeIndex, HealthReport>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetHealth {
+    expedites_repairs: bool,
+}
+
+impl Rpc for GetHealth {
+    const METHOD: u16 = 501;
+    const LANE: Lane = Lane::Small;
+    type Reply = HealthReport;
+}
+
+impl HealthReport {
+    /// Positive unless the other counters are known to be true, and no data awaits a further copy.
+    pub fn count_pending_repairs(&self) -> u64 {
+        let count = self.replication.pending_repair_count.max(self.unrepaired_disk_count);
+        count.max((self.is_refill_pending || !self.is_ready).into())
+    }
+
+    /// The counters that are 0 unless data lacks a copy.
+    pub fn list_repair_counters(&self) -> [(&'static str, u64); 5] {
+        let health = &self.replication;
+        [
+            ("under_replicated_object_count", health.under_replicated_object_count),
+            ("under_replicated_record_segment_count", health.under_replicated_record_segment_count),
+            ("misplaced_object_count", health.misplaced_object_count),
+            ("misplaced_record_segment_count", health.misplaced_record_segment_count),
+            ("pending_repair_count", self.count_pending_repairs()),
+        ]
+    }
+
+    /// Whether no counter needs the operator's attention.
+    pub fn is_healthy(&self) -> bool {
+        self.list_repair_counters().iter().all(|(_, count)| *count == 0)
+            && self.lost_segment_count == 0
+            && self.replication.missing_object_count == 0
+    }
+}
+
+impl Node {
+    pub fn get_health_report(&self) -> HealthReport {
+        // First, so that the counters are at least as new as this version.
+        let view_version = self.get_view().version();
+        let (losses, load) = (self.find_losses(), self.get_worker_load());
+        let missing_objects = self.replication.list_missing_objects(MAX_LISTED_HASH_COUNT);
+        HealthReport {
+            view_version,
+            is_ready: self.control.is_ready() && losses.is_some(),
+            replication: self.replication.get_health(),
+            is_refill_pending: self.archive.is_refill_pending(),
+            unrepaired_disk_count: losses.as_ref().map_or(0, |losses| losses.lost_disk_count),
+            lost_segment_count: losses.map_or(0, |losses| losses.count_unacknowledged_segments()),
+            missing_hashes: missing_objects.into_iter().map(|(hash, _)| hash).collect(),
+            free_bytes: self.disk.get_free_bytes(),
+            busy_slot_count: load.busy_slot_count,
+            runnable_step_count: load.runnable_step_count,
+        }
+    }
+
+    pub(super) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
+        if request.expedites_repairs {
+            self.replication.expedite_repairs();
+        }
+        self.get_health_report()
+    }
+
+    /// Asks every member that is up.
+    pub async fn survey_health(&self) -> HealthSurvey {
+        self.collect_reports(|| GetHealth { expedites_repairs: false }).await
+    }
+
+    /// Like [`Self::survey_health`], for a caller that waits until repair is complete.
+    pub(super) async fn survey_and_expedite_repairs(&self) -> HealthSurvey {
+        self.collect_reports(|| GetHealth { expedites_repairs: true }).await
+    }
+
+    async fn collect_reports(&self, create_request: fn() -> GetHealth) -> HealthSurvey {
+        let view = self.get_view();
+        let nodes = view.members().iter().filter(|member| member.is_up).map(|member| member.index);
+        let query_node = async |node: NodeIndex| {
+            let mut report =
+                self.transport.call(node, create_request(), CALL_TIMEOUT).await.ok()?;
+            // The node has not seen a change that may call for a repair.
+            if report.view_version < view.version() {
+                let count = &mut report.replication.pending_repair_count;
+                *count = (*count).max(1);
+            }
+            Some((node, report))
+        };
+        let reports = join_all(nodes.collect::<Vec<_>>().into_iter().map(query_node)).await;
+        HealthSurvey { reports: reports.into_iter().flatten().collect(), view }
+    }
+}

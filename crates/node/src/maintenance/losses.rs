@@ -1,0 +1,190 @@
+//! Compares the members with the control log's [`DiskLedger`], and keeps that ledger current.
+//!
+//! A segment of the ring is lost if all disks that held it at the last complete repair are gone.
+//! Its data may have been copied in between, so the verdict errs only toward reporting a loss.
+
+use super::HealthSurvey;
+use crate::Node;
+use hashfold_control::{Command, ControlError, DiskLedger, HolderDisk, LedgerUpdate};
+use hashfold_model::{ClusterView, Member, Position, REPLICA_COUNT};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// A survey sends one message to each node, so this bounds the rate at 100 a second.
+const SURVEY_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
+
+type Segment = (Position, Position);
+
+pub(crate) struct Losses {
+    view: Arc<ClusterView>,
+    ledger: DiskLedger,
+    /// The ledger's holders that were replaced or removed.
+    pub lost_disk_count: u64,
+    /// The lost segments that the ledger does not list yet. Sorted, like the next.
+    new_lost_segments: Vec<Segment>,
+    /// The segments of which every holder is lost or down.
+    unreachable_segments: Vec<Segment>,
+}
+
+/// Finding segments walks the whole ring.
+#[derive(Default)]
+pub(crate) struct LossCache(Mutex<Option<Arc<Losses>>>);
+
+fn list_holders(view: &ClusterView) -> Vec<HolderDisk> {
+    let convert = |Member { index, incarnation, failure_domain, .. }: &Member| HolderDisk {
+        index: *index,
+        incarnation: *incarnation,
+        failure_domain: failure_domain.clone(),
+    };
+    view.members().iter().filter(|member| member.can_hold_replicas()).map(convert).collect()
+}
+
+/// The segments of which every holder among `holders` satisfies `is_absent`.
+fn find_segments(holders: &[HolderDisk], is_absent: impl Fn(&HolderDisk) -> bool) -> Vec<Segment> {
+    let absent = holders.iter().filter(|disk| is_absent(disk)).map(|disk| disk.index);
+    let absent_nodes: Vec<_> = absent.collect();
+    if absent_nodes.is_empty() || absent_nodes.len() < REPLICA_COUNT.min(holders.len()) {
+        return Vec::new();
+    }
+    let convert = |disk: &HolderDisk| Member {
+        failure_domain: disk.failure_domain.clone(),
+        ..Member::new_voter(disk.index)
+    };
+    let view = ClusterView::new(0, holders.iter().map(convert).collect());
+    let get_next = |(_, last): &Segment| Some(view.get_segment_bounds(last.checked_add(1)?));
+    let has_no_holder = |(first, _): &Segment| {
+        view.select_holders(*first).iter().all(|node| absent_nodes.binary_search(node).is_ok())
+    };
+    std::iter::successors(Some(view.get_segment_bounds(0)), get_next)
+        .filter(has_no_holder)
+        .collect()
+}
+
+impl Losses {
+    fn new(view: Arc<ClusterView>, ledger: DiskLedger) -> Self {
+        let is_lost = |disk: &HolderDisk| {
+            view.find_member(disk.index).is_none_or(|member| member.incarnation != disk.incarnation)
+        };
+        let is_unreachable = |disk: &HolderDisk| is_lost(disk) || !view.is_up(disk.index);
+        Self {
+            lost_disk_count: ledger.holders.iter().filter(|disk| is_lost(disk)).count() as u64,
+            new_lost_segments: find_segments(&ledger.holders, is_lost),
+            unreachable_segments: find_segments(&ledger.holders, is_unreachable),
+            view,
+            ledger,
+        }
+    }
+
+    pub fn count_unacknowledged_segments(&self) -> u64 {
+        let count = self.ledger.lost_segments.len() + self.new_lost_segments.len();
+        (count as u64).saturating_sub(self.ledger.acknowledged_count)
+    }
+
+    /// Whether any segment has ever been lost, or is out of reach now.
+    pub fn has_any(&self) -> bool {
+        !self.ledger.lost_segments.is_empty() || !self.unreachable_segments.is_empty()
+    }
+
+    /// Whether a record at `position` may be on a node that is down, or may still be restored by
+    /// the repair that is in progress.
+    pub fn is_unreachable(&self, position: Position) -> bool {
+        let segments = &self.unreachable_segments;
+        let segment = segments.get(segments.partition_point(|(_, last)| *last < position));
+        segment.is_some_and(|(first, _)| *first <= position)
+    }
+
+    /// Whether all holders of `position` were lost at some time.
+    pub fn was_lost(&self, position: Position) -> bool {
+        self.ledger.lost_segments.iter().any(|(first, last)| (*first..=*last).contains(&position))
+    }
+
+    /// A segment with a holder that is only down keeps its holders in the ledger, until that one
+    /// returns or is lost too.
+    fn awaits_update(&self) -> bool {
+        self.unreachable_segments == self.new_lost_segments
+            && self.view.version() > self.ledger.view_version
+            && list_holders(&self.view) != self.ledger.holders
+    }
+}
+
+impl HealthSurvey {
+    /// Whether every member that is up has copied its data to the holders in the surveyed view.
+    fn is_repair_complete(&self) -> bool {
+        self.view.members().iter().filter(|member| member.is_up).all(|member| {
+            self.reports.get(&member.index).is_some_and(|report| {
+                report.is_ready
+                    && report.view_version == self.view.version()
+                    && report.replication.pending_repair_count == 0
+            })
+        })
+    }
+}
+
+impl Node {
+    /// `None` while the node has no view, or cannot read the ledger.
+    pub(crate) fn find_losses(&self) -> Option<Arc<Losses>> {
+        let (ledger, view) = (self.control.get_disk_ledger().ok()?, self.get_view());
+        if view.members().is_empty() || view.version() < ledger.view_version {
+            return None;
+        }
+        let mut cache = self.losses.0.lock();
+        cache.take_if(|known| known.view.version() != view.version() || known.ledger != ledger);
+        Some(cache.get_or_insert_with(|| Arc::new(Losses::new(view, ledger))).clone())
+    }
+
+    /// Resets `lost_segment_count`, for the losses whose repair is complete.
+    pub async fn acknowledge_loss(&self) -> Result<(), ControlError> {
+        self.control.wait_for_read_barrier().await?;
+        let losses = self.find_losses().ok_or(ControlError::Unavailable)?;
+        if !losses.new_lost_segments.is_empty() {
+            return Err(ControlError::Unavailable);
+        }
+        let segment_count = losses.ledger.lost_segments.len() as u64;
+        let update = LedgerUpdate::Acknowledged { segment_count };
+        self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
+    }
+
+    pub(super) async fn maintain_disk_ledger(self) {
+        loop {
+            self.control.wait_until_ready().await;
+            if self.control.get_status().leader == Some(self.index)
+                && let Err(error) = self.update_disk_ledger().await
+            {
+                tracing::debug!(%error, "cannot update the disk ledger");
+            }
+            let member_count = self.get_view().members().len() as u32;
+            tokio::time::sleep(MIN_SURVEY_INTERVAL.max(SURVEY_INTERVAL_PER_NODE * member_count))
+                .await;
+        }
+    }
+
+    /// Records the current holders, if they have changed and repair is complete.
+    pub(super) async fn update_disk_ledger(&self) -> Result<(), ControlError> {
+        let Some(losses) = self.find_losses().filter(|losses| losses.awaits_update()) else {
+            return Ok(());
+        };
+        // Without a ledger, no loss would be noticed at all.
+        if losses.ledger.view_version > 0 {
+            let survey = match losses.lost_disk_count {
+                0 => self.survey_health().await,
+                _ => self.survey_and_expedite_repairs().await,
+            };
+            if survey.view.version() != losses.view.version() || !survey.is_repair_complete() {
+                return Ok(());
+            }
+        }
+        let lost_segments = losses.new_lost_segments.clone();
+        if !lost_segments.is_empty() {
+            let (segment_count, disk_count) = (lost_segments.len(), losses.lost_disk_count);
+            tracing::error!(segment_count, disk_count, "all holders of some data were lost");
+        }
+        let update = LedgerUpdate::Repaired {
+            previous_version: losses.ledger.view_version,
+            view_version: losses.view.version(),
+            holders: list_holders(&losses.view),
+            lost_segments,
+        };
+        self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
+    }
+}

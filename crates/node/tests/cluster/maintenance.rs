@@ -1,0 +1,200 @@
+//! Replacing disks by the runbook, and the state of a cluster after it has lost data.
+
+use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use hashfold_model::{Hash, NodeIndex, Object};
+use hashfold_node::{AnswerStatus, JobOptions};
+use hashfold_replication::LocateError;
+use serde_json::Value;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+
+async fn wait_until(description: &str, is_true: impl AsyncFn() -> bool) {
+    let polling = async {
+        while !is_true().await {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(WAIT_TIMEOUT, polling).await.unwrap_or_else(|_| panic!("timeout: {description}"));
+}
+
+async fn list_blockers(cluster: &Cluster, target: Option<NodeIndex>) -> String {
+    cluster.get_gateway().list_stop_blockers(target).await.join("; ")
+}
+
+async fn wait_until_ok_to_stop(cluster: &Cluster, target: Option<NodeIndex>) {
+    wait_until("no blocker", async || list_blockers(cluster, target).await.is_empty()).await;
+}
+
+async fn wait_until_repaired(cluster: &Cluster) {
+    wait_until("no pending repair", async || {
+        let reports = cluster.get_gateway().survey_health().await.reports;
+        reports.len() == cluster.nodes.len()
+            && reports.values().all(|report| report.count_pending_repairs() == 0)
+    })
+    .await;
+}
+
+async fn replace_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|node| cluster.destroy_node(*node));
+    for node in nodes {
+        cluster.start_node(*node).await;
+    }
+}
+
+/// Returns each blob's line and hash. A third of them are placed with their records.
+async fn upload_inputs(cluster: &mut Cluster, count: u32) -> Vec<(Value, Hash)> {
+    let mut inputs = Vec::new();
+    for index in 0..count {
+        let (name, bytes) = (format!("input-{index}"), format!("{index:02000}").into_bytes());
+        let hash = Object::from_blob(bytes.clone()).handle().hash;
+        let position = hash.get_prefix().rotate_left(if index % 3 == 0 { 0 } else { 32 });
+        inputs.push((cluster.store_object(&name, Object::from_blob(bytes), position).await, hash));
+    }
+    inputs
+}
+
+fn count_copies(cluster: &Cluster, hash: &Hash) -> usize {
+    cluster.nodes.values().filter(|node| node.store().is_durable(hash)).count()
+}
+
+/// Runs an accepted job that reads all `inputs`.
+async fn run_accepted_job(cluster: &mut Cluster, inputs: &[(Value, Hash)]) {
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for (index, (line, _)) in inputs.iter().enumerate() {
+        let input = line["name"].as_str().unwrap();
+        lines.extend([line.clone(), create_step(&index.to_string(), "toolbox", "sum", &[input])]);
+    }
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    cluster.wait_for_report(job).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacing_every_disk_keeps_three_copies_and_the_packs_of_finished_jobs() {
+    let mut cluster = Cluster::start(7).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    run_accepted_job(&mut cluster, &inputs).await;
+    for node in 0..7 {
+        wait_until_ok_to_stop(&cluster, Some(node)).await;
+        assert!(inputs.iter().all(|(_, hash)| count_copies(&cluster, hash) >= 3));
+        replace_disks(&mut cluster, &[node]).await;
+    }
+    wait_until_ok_to_stop(&cluster, None).await;
+
+    replace_disks(&mut cluster, &[1, 3, 5]).await;
+    assert!(inputs.iter().any(|(_, hash)| count_copies(&cluster, hash) == 0));
+    wait_until_repaired(&cluster).await;
+    let gateway = cluster.get_gateway();
+    wait_until("the missing objects are restored without a request", async || {
+        let reports = gateway.survey_health().await.reports;
+        reports.values().all(|report| report.replication.missing_object_count == 0)
+    })
+    .await;
+    let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
+    let locations = gateway.locate_or_restore_objects(TENANT, &hashes).await;
+    let locations: Vec<_> = locations.into_iter().map(Result::unwrap).collect();
+    gateway.fetch_or_restore_objects(TENANT, &locations).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_and_a_bare_majority_block_a_stop() {
+    let mut cluster = Cluster::start(5).await;
+    upload_inputs(&mut cluster, 50).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    cluster.network.isolate_node(4);
+    assert!(list_blockers(&cluster, Some(4)).await.contains("node "));
+    wait_until_ok_to_stop(&cluster, Some(4)).await;
+    assert_eq!(list_blockers(&cluster, Some(3)).await, "node 4 is down");
+    cluster.crash_node(3);
+    wait_until("the verdict names the majority", async || {
+        list_blockers(&cluster, Some(2)).await.contains("2 of 5 voters would remain")
+    })
+    .await;
+    cluster.crash_node(2);
+    assert!(list_blockers(&cluster, Some(4)).await.contains("no majority"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn removing_three_drained_nodes_at_once_is_no_loss() {
+    let mut cluster = Cluster::start(8).await;
+    upload_inputs(&mut cluster, 50).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    for node in 5..8 {
+        let removal = hashfold_control::Command::Remove { node };
+        cluster.get_gateway().control().propose(removal).await.unwrap();
+    }
+    let control = cluster.get_gateway().control();
+    wait_until("five voters", async || control.get_voters().len() == 5).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    assert_eq!(control.get_disk_ledger().unwrap().lost_segments, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_its_data() {
+    let mut cluster = Cluster::start(7).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    replace_disks(&mut cluster, &[4, 5, 6]).await;
+    wait_until_repaired(&cluster).await;
+    for node in 0..7 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    wait_until_repaired(&cluster).await;
+
+    let gateway = cluster.get_gateway().clone();
+    let reports = gateway.survey_health().await.reports;
+    assert!(reports.values().all(|report| report.lost_segment_count > 0 && !report.is_healthy()));
+    assert!(list_blockers(&cluster, None).await.contains("lost all their holders"));
+    let missing_hashes = reports.values().flat_map(|report| &report.missing_hashes);
+    assert!(missing_hashes.clone().all(|hash| count_copies(&cluster, hash) == 0));
+    let lost_hash = *missing_hashes.min().expect("an object with a record has no copy");
+    assert!(
+        gateway.replication().find_stored_objects(TENANT, &[lost_hash], false).await.is_empty()
+    );
+
+    let index = inputs.iter().position(|(_, hash)| *hash == lost_hash).unwrap();
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        inputs[index].0.clone(),
+        create_step("reader", "toolbox", "sum", &[&format!("input-{index}")]),
+        create_step("unrelated", "toolbox", "echo 1", &[]),
+    ];
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let report = cluster.wait_for_report(job).await;
+    assert!(get_error(&report, 0).contains("has no copy left"));
+    assert!(matches!(report.outputs[1].status, AnswerStatus::Ok(_)));
+
+    cluster.upload_scattered_blob("input", format!("{index:02000}").into()).await;
+    cluster.run_checked(&lines).await;
+    wait_until("the uploaded object is not missing", async || {
+        let reports = gateway.survey_health().await.reports;
+        reports.values().all(|report| !report.missing_hashes.contains(&lost_hash))
+    })
+    .await;
+    gateway.acknowledge_loss().await.unwrap();
+    wait_until_ok_to_stop(&cluster, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_on_one_node_that_stays_down_is_never_not_found() {
+    let mut cluster = Cluster::start(7).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    cluster.crash_node(6);
+    replace_disks(&mut cluster, &[4, 5]).await;
+    sleep(Duration::from_secs(1800)).await;
+    let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
+    let results = cluster.get_gateway().locate_or_restore_objects(TENANT, &hashes).await;
+    assert!(results.contains(&Err(LocateError::Unavailable)));
+    assert!(!results.contains(&Err(LocateError::NotFound)));
+    assert!(!list_blockers(&cluster, Some(6)).await.is_empty());
+
+    cluster.start_node(6).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    assert!(hashes.iter().all(|hash| count_copies(&cluster, hash) >= 3));
+}

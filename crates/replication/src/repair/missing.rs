@@ -1,0 +1,212 @@
+//! Finds the objects that have a record but no reachable copy.
+//!
+//! Repair starts from copies, so it cannot notice these. Every holder of a record checks it after
+//! a repair that concerns one of the object's holders.
+
+use super::Pacer;
+use super::changes::Changes;
+use crate::messages::FindCopies;
+use crate::objects::ObjectRecord;
+use crate::placement::{SEARCH_WIDTH, has_voted};
+use crate::records::Record;
+use crate::state::{State, log_storage_error};
+use crate::{LocateError, Replication, repair::MAX_RETRY_DELAY};
+use futures::future::join_all;
+use hashfold_model::{ClusterView, Hash, NodeIndex, NodeList, Set, TenantId};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const PAGE_RECORD_COUNT: usize = 4096;
+/// What checking one record counts toward the rate limit.
+const CHECKING_COST_BYTES: u64 = 256;
+const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+const RECHECK_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Availability {
+    Stored,
+    /// No node has answered that it has a copy, and some have not answered.
+    Unreachable,
+    Lost,
+}
+
+pub async fn handle_find_copies(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    FindCopies { hashes }: FindCopies,
+) -> Option<Vec<bool>> {
+    let find = move |state: &Arc<State>| hashes.iter().map(|h| state.store.is_durable(h)).collect();
+    Some(state.run_blocking(find).await)
+}
+
+/// The recorded holders, and then the nodes to which a repair may just have moved the object.
+fn list_candidates(view: &ClusterView, record: &ObjectRecord) -> NodeList {
+    let mut nodes = record.placement.holders.clone();
+    nodes.retain(|node| view.find_member(*node).is_some());
+    for node in view.select_nodes(record.placement.position, SEARCH_WIDTH, has_voted) {
+        if !nodes.contains(&node) {
+            nodes.push(node);
+        }
+    }
+    nodes
+}
+
+impl State {
+    /// Asks one candidate of each object at a time, since the first usually has a copy.
+    async fn probe_copies(&self, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
+        let view = self.get_view();
+        let list = |(_, record): &(Hash, ObjectRecord)| list_candidates(&view, record).into_iter();
+        let mut candidates: Vec<_> = records.iter().map(list).collect();
+        let mut results = vec![Availability::Lost; records.len()];
+        loop {
+            let mut queries = BTreeMap::<NodeIndex, Vec<usize>>::new();
+            for (index, nodes) in candidates.iter_mut().enumerate() {
+                if let Some(node) = nodes.next().filter(|_| results[index] != Availability::Stored)
+                {
+                    queries.entry(node).or_default().push(index);
+                }
+            }
+            if queries.is_empty() {
+                return results;
+            }
+            let calls = queries.iter().map(async |(node, indexes)| {
+                view.is_up(*node).then_some(())?;
+                let hashes: Vec<Hash> = indexes.iter().map(|index| records[*index].0).collect();
+                let size_bytes = size_of_val(&hashes[..]) as u64;
+                self.call(*node, FindCopies { hashes }, size_bytes).await
+            });
+            let replies = join_all(calls).await;
+            for (indexes, reply) in queries.values().zip(replies) {
+                for (offset, index) in indexes.iter().enumerate() {
+                    match reply.as_ref().and_then(|flags| flags.get(offset)) {
+                        Some(true) => results[*index] = Availability::Stored,
+                        Some(false) => {}
+                        None => results[*index] = Availability::Unreachable,
+                    }
+                }
+            }
+        }
+    }
+
+    /// Makes `NotFound` of each record whose recorded holders may all have lost their disks since,
+    /// and whose object no node has.
+    pub async fn discard_records_without_copies(
+        &self,
+        hashes: &[Hash],
+        records: &mut [Result<ObjectRecord, LocateError>],
+    ) {
+        let view = self.get_view();
+        let doubtful = hashes.iter().zip(records).filter_map(|(hash, slot)| {
+            let record = slot.as_ref().ok().filter(|record| !has_original_holder(&view, record))?;
+            Some(((*hash, record.clone()), slot))
+        });
+        let (doubtful_records, slots): (Vec<_>, Vec<_>) = doubtful.unzip();
+        for (slot, result) in slots.into_iter().zip(self.probe_copies(&doubtful_records).await) {
+            if result != Availability::Stored {
+                *slot = Err(LocateError::NotFound);
+            }
+        }
+    }
+
+    /// Updates the list of missing objects for `records`.
+    async fn check_records(&self, mut records: Vec<(Hash, ObjectRecord)>) {
+        records.retain(|(_, record)| record.is_granted(None));
+        let results = self.probe_copies(&records).await;
+        let mut missing_objects = self.repair.missing_objects.lock();
+        for ((hash, record), result) in records.into_iter().zip(results) {
+            if result == Availability::Stored {
+                missing_objects.remove(&hash);
+            } else {
+                missing_objects.insert(hash, list_tenants(&record));
+                self.repair.recheck_request.notify_one();
+            }
+        }
+    }
+}
+
+/// Whether a recorded holder is up, and has never lost its disk.
+fn has_original_holder(view: &ClusterView, record: &ObjectRecord) -> bool {
+    let mut members = record.placement.holders.iter().filter_map(|node| view.find_member(*node));
+    members.any(|member| member.is_up && member.incarnation == 0)
+}
+
+fn list_tenants(record: &ObjectRecord) -> Vec<TenantId> {
+    record.grants.iter().filter(|grant| grant.is_active()).map(|grant| grant.tenant).collect()
+}
+
+/// Checks the local records that `changes` may concern. Returns false after a storage error.
+pub async fn find_missing_objects(state: &Arc<State>, changes: &Changes) -> bool {
+    let view = state.get_view();
+    let is_doubtful = |record: &ObjectRecord| {
+        let holders = &record.placement.holders;
+        changes.contains(state.local_index)
+            || !has_original_holder(&view, record)
+            || holders.iter().any(|node| changes.contains(*node))
+    };
+    let (mut pacer, mut next_key) = (Pacer::new(), Some(Hash::default()));
+    while let Some(start) = next_key {
+        let scan =
+            move |state: &Arc<State>| state.object_table.table.scan(start, PAGE_RECORD_COUNT);
+        let Some(page) = log_storage_error(state.run_blocking(scan).await) else { return false };
+        next_key = page.get(PAGE_RECORD_COUNT - 1).and_then(|(key, _)| key.get_successor());
+        pacer.reserve_bytes(state, page.len() as u64 * CHECKING_COST_BYTES).await;
+        let records = page.iter().filter_map(|(key, bytes)| Some((*key, Record::decode(bytes)?)));
+        state.check_records(records.filter(|(_, record)| is_doubtful(record)).collect()).await;
+    }
+    true
+}
+
+/// Forgets the missing objects that were uploaded again, restored or deleted.
+pub async fn recheck_missing_objects(state: Arc<State>) {
+    loop {
+        state.repair.recheck_request.notified().await;
+        let hashes: Vec<Hash> = state.repair.missing_objects.lock().keys().copied().collect();
+        let interval = RECHECK_INTERVAL_PER_OBJECT * hashes.len() as u32;
+        sleep(interval.clamp(MIN_RECHECK_INTERVAL, 10 * MAX_RETRY_DELAY)).await;
+        for hashes in hashes.chunks(PAGE_RECORD_COUNT) {
+            let mut records = Vec::new();
+            for (hash, result) in hashes.iter().zip(state.find_object_records(None, hashes).await) {
+                match result {
+                    Ok(record) => records.push((*hash, record)),
+                    Err(LocateError::NotFound) => {
+                        state.repair.missing_objects.lock().remove(hash);
+                    }
+                    Err(LocateError::Unavailable) => state.repair.recheck_request.notify_one(),
+                }
+            }
+            state.check_records(records).await;
+        }
+    }
+}
+
+impl Replication {
+    /// The objects without a reachable copy whose records this node holds, with their tenants.
+    pub fn list_missing_objects(&self, limit: usize) -> Vec<(Hash, Vec<TenantId>)> {
+        let missing_objects = self.state.repair.missing_objects.lock();
+        missing_objects.iter().take(limit).map(|(hash, tenants)| (*hash, tenants.clone())).collect()
+    }
+
+    /// Those of `hashes` that have a record, and of which every node that could have a copy has
+    /// answered that it has none.
+    pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {
+        if hashes.is_empty() {
+            return Set::default();
+        }
+        let view = self.state.get_view();
+        let results = hashes.iter().zip(self.state.find_object_records(None, hashes).await);
+        let records: Vec<_> = results.filter_map(|(hash, r)| Some((*hash, r.ok()?))).collect();
+        let results = records.iter().zip(self.state.probe_copies(&records).await);
+        let lost = results.filter(|(_, result)| *result == Availability::Lost);
+        let lost_hashes: Set<Hash> = lost.map(|((hash, _), _)| *hash).collect();
+        let is_conclusive = lost_hashes.is_empty() || self.state.is_view_current(&view).await;
+        if is_conclusive { lost_hashes } else { Set::default() }
+    }
+
+    /// Starts the comparisons with restarted nodes now, because an operator waits for them.
+    pub fn expedite_repairs(&self) {
+        if self.state.repair.changes.lock().expedite_returns(tokio::time::Instant::now()) {
+            self.state.repair.repair_request.notify_one();
+        }
+    }
+}
