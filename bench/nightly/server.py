@@ -61,7 +61,12 @@ class Server:
             "credentials": self.api.credentials_directory,
             "data-directory": self.get_node_directory(index),
         }
-        command = [str(self.context.binary_directory / "hashfold"), "node"]
+        binary = str(self.context.binary_directory / "hashfold")
+        if index == 0 and not self.get_node_directory(index).exists():
+            # Copied credentials hold no valid permit. Binaries that need none lack the command.
+            permit_command = [binary, "cluster", "permit-founding"]
+            subprocess.run([*permit_command, self.api.credentials_directory], check=False)
+        command = [binary, "node"]
         command += [word for name, value in options.items() for word in (f"--{name}", str(value))]
         environment = {"HASHFOLD_LOG": "warn,hashfold=info,hashfold_node::jobs=debug", **os.environ}
         with self.get_log_path(index).open("a") as log:

@@ -7,9 +7,6 @@
 use crate::source::Source;
 use std::ops::Range;
 
-/// The input that holds the WebAssembly module.
-pub const MODULE_INDEX: usize = 0;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operand {
     Input(usize),
@@ -24,13 +21,35 @@ pub enum Action {
     DirectoryKernel(String),
     /// An entry of the directory in operand 0.
     Select(usize),
+    /// A byte range of the blob in operand 0.
+    SelectRange { offset: usize, length: usize },
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Step {
+    /// The input that holds a kernel's WebAssembly module.
+    pub module: usize,
     pub action: Action,
     pub operands: Vec<Operand>,
     pub is_output: bool,
+}
+
+impl Step {
+    /// The module and the kernel's name, or `None` for a selection.
+    pub fn get_kernel(&self) -> Option<(usize, &str)> {
+        let (Action::Kernel(arguments) | Action::DirectoryKernel(arguments)) = &self.action else {
+            return None;
+        };
+        Some((self.module, arguments.split(' ').next()?))
+    }
+
+    /// The indexes of the steps among the operands.
+    pub fn iterate_dependencies(&self) -> impl Iterator<Item = usize> {
+        self.operands.iter().filter_map(|operand| match *operand {
+            Operand::Step(index) => Some(index),
+            Operand::Input(_) => None,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -43,22 +62,30 @@ pub struct Partition {
 pub struct Graph {
     pub inputs: Vec<Source>,
     pub steps: Vec<Step>,
+    /// The modules are the first shared inputs.
+    pub module_count: usize,
     pub shared_input_count: usize,
     pub partitions: Vec<Partition>,
 }
 
 impl Default for Graph {
     fn default() -> Self {
-        Self {
-            inputs: vec![Source::Module],
-            steps: vec![],
-            shared_input_count: 1,
-            partitions: vec![],
-        }
+        Self::new(vec![Source::Module])
     }
 }
 
 impl Graph {
+    pub fn new(modules: Vec<Source>) -> Self {
+        let (module_count, shared_input_count) = (modules.len(), modules.len());
+        Self {
+            inputs: modules,
+            steps: vec![],
+            module_count,
+            shared_input_count,
+            partitions: vec![],
+        }
+    }
+
     pub fn add_shared_input(&mut self, source: Source) -> Operand {
         assert_eq!(self.shared_input_count, self.inputs.len(), "shared inputs come first");
         self.shared_input_count += 1;
@@ -71,7 +98,16 @@ impl Graph {
     }
 
     pub fn add_step(&mut self, action: Action, operands: Vec<Operand>) -> Operand {
-        self.steps.push(Step { action, operands, is_output: false });
+        self.add_module_step(0, action, operands)
+    }
+
+    pub fn add_module_step(
+        &mut self,
+        module: usize,
+        action: Action,
+        operands: Vec<Operand>,
+    ) -> Operand {
+        self.steps.push(Step { module, action, operands, is_output: false });
         Operand::Step(self.steps.len() - 1)
     }
 
@@ -154,11 +190,14 @@ impl Night {
         inputs.filter(|(_, is_changed)| **is_changed).map(|(source, _)| source.get_size()).sum()
     }
 
+    pub fn count_changed_steps(&self) -> u64 {
+        self.is_step_changed.iter().filter(|is_changed| **is_changed).count() as u64
+    }
+
     /// The most executions that this night may need.
     pub fn count_changed_kernels(&self) -> u64 {
         let steps = self.graph.steps.iter().zip(&self.is_step_changed);
-        steps
-            .filter(|(step, is_changed)| **is_changed && !matches!(step.action, Action::Select(_)))
-            .count() as u64
+        steps.filter(|(step, is_changed)| **is_changed && step.get_kernel().is_some()).count()
+            as u64
     }
 }

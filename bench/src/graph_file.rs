@@ -1,6 +1,6 @@
 //! Writes graphs in Hashfold's JSON Lines format.
 
-use crate::graph::{Action, Graph, MODULE_INDEX, Operand, Partition, Step};
+use crate::graph::{Action, Graph, Operand, Partition, Step};
 use anyhow::{Context, Result};
 use blake3::Hash;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -40,7 +40,7 @@ pub fn write_job(
 }
 
 /// Writes a graph for `hashfold upload`: the files of `inputs`, named like their lines, and the
-/// steps of `partitions` that depend on them, because Hashfold stores an input near its consumer.
+/// steps that depend on them, because Hashfold stores an input near its consumer.
 /// Operands outside the batch are left out. The graph is never executed.
 pub fn write_upload_batch(
     path: &Path,
@@ -53,13 +53,14 @@ pub fn write_upload_batch(
     for &index in inputs {
         writeln!(file, r#"{{"name":"{0}","file":"{0}"}}"#, Operand::Input(index))?;
     }
-    if !inputs.contains(&MODULE_INDEX) {
-        writeln!(file, r#"{{"name":"{}","text":""}}"#, Operand::Input(MODULE_INDEX))?;
+    for module in (0..graph.module_count).filter(|module| !inputs.contains(module)) {
+        writeln!(file, r#"{{"name":"{}","text":""}}"#, Operand::Input(module))?;
     }
     let is_in_batch =
         |partition: &&Partition| inputs.range(partition.inputs.clone()).next().is_some();
-    for index in partitions.iter().filter(is_in_batch).flat_map(|partition| partition.steps.clone())
-    {
+    let partition_steps =
+        partitions.iter().filter(is_in_batch).flat_map(|partition| partition.steps.clone());
+    for index in partition_steps.chain(graph.get_final_steps()) {
         let mut step = graph.steps[index].clone();
         step.operands.retain(|operand| written.contains(operand));
         if !step.operands.is_empty() {
@@ -82,9 +83,13 @@ fn write_step(
         Action::Select(entry) => {
             write!(file, r#","select":"{}","path":"{entry}""#, step.operands[0])?
         }
+        Action::SelectRange { offset, length } => {
+            let blob = step.operands[0];
+            write!(file, r#","select":"{blob}","offset":{offset},"length":{length}"#)?
+        }
         Action::Kernel(arguments) | Action::DirectoryKernel(arguments) => {
             let (module, arguments) =
-                (Operand::Input(MODULE_INDEX), arguments.replace(' ', r#"",""#));
+                (Operand::Input(step.module), arguments.replace(' ', r#"",""#));
             write!(
                 file,
                 r#","procedure":"{module}","args":["{arguments}"]{salt_field},"inputs":["#

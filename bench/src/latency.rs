@@ -15,7 +15,7 @@ use std::time::Instant;
 const WARM_UP_JOBS_PER_NODE: u32 = 8;
 
 pub fn measure_latency(options: &Options, sample_count: u32) -> Result<()> {
-    let cluster = Cluster::open(&options.cluster, 0, 0)?;
+    let cluster = Cluster::open_single(&options.cluster, 0)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let warm_up_count =
         u32::from(options.run.warm_up) * options.cluster.nodes * WARM_UP_JOBS_PER_NODE;

@@ -1,31 +1,40 @@
-//! The benchmark. It reaches Hashfold only through its command line and HTTP API, so one build of
+//! The benchmark. It reaches a cluster only through the command line and HTTP API, so one build of
 //! this program measures any build of the product. See `docs/benchmark.md`.
 
+mod calibration;
 mod checker;
 mod cluster;
 mod driver;
-mod faults;
 mod graph;
 mod graph_file;
+mod hosts;
+mod job;
 mod latency;
 mod manifest;
 mod options;
 mod report;
 mod roofline;
+mod sandboxed;
 mod soak;
 mod source;
 #[cfg(test)]
 mod tests;
+mod timed_run;
 mod upload;
+mod usage;
 mod workloads;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use options::{Command, Options};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+use workloads::Workload;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 static IS_INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
@@ -33,6 +42,32 @@ static IS_INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 fn check_interruption() -> Result<()> {
     ensure!(!IS_INTERRUPTED.load(Ordering::Relaxed), "interrupted by a signal");
     Ok(())
+}
+
+/// Calls `poll` until it returns a value. Its errors count only after `timeout`.
+fn wait_until<T>(
+    description: &str,
+    timeout: Duration,
+    mut poll: impl FnMut() -> Result<Option<T>>,
+) -> Result<T> {
+    let start_time = Instant::now();
+    loop {
+        let error = match poll() {
+            Ok(Some(value)) => return Ok(value),
+            Ok(None) => anyhow!("not ready"),
+            Err(error) => error,
+        };
+        if start_time.elapsed() > timeout {
+            return Err(error.context(format!("waited {timeout:?} for {description}")));
+        }
+        check_interruption()?;
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// The checker's threads also execute WebAssembly.
+fn configure_thread_pool() -> rayon::ThreadPoolBuilder {
+    rayon::ThreadPoolBuilder::new().stack_size(hashfold_sandbox::EXECUTION_STACK_BYTES)
 }
 
 fn register_signal_handlers() -> Result<()> {
@@ -43,11 +78,17 @@ fn register_signal_handlers() -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    let options = Options::parse();
+    let options = Options::parse().resolve_settings()?;
+    configure_thread_pool().build_global()?;
     match &options.command {
         Command::Workload(workload) => {
             register_signal_handlers()?;
-            driver::run_workload(&options, workload)
+            driver::run_workloads(&options, std::slice::from_ref(workload))
+        }
+        Command::Shapes { only, parameters } => {
+            register_signal_handlers()?;
+            let create_workload = |&shape| Workload::from_shape(shape, parameters.clone());
+            driver::run_workloads(&options, &only.iter().map(create_workload).collect::<Vec<_>>())
         }
         Command::Soak(soak) => {
             register_signal_handlers()?;

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const EXTENSION: &str = "manifest";
 const MAX_MANIFEST_BYTES: u64 = 1 << 30;
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(60);
@@ -44,14 +44,30 @@ impl FromStr for Shard {
     }
 }
 
-/// The changed inputs and partitions of one night.
+/// The changed inputs of one night.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NightManifest {
+pub struct Upload {
     pub input_hashes: BTreeMap<usize, Hash>,
     /// The time spent in `hashfold upload`, by the slowest shard.
     pub upload_time: Duration,
     /// CPU time to hash the inputs once.
     pub hashing_time: Duration,
+}
+
+impl Upload {
+    /// Adds the upload of another shard.
+    pub fn merge_upload(mut self, other: Self) -> Self {
+        self.input_hashes.extend(other.input_hashes);
+        self.upload_time = self.upload_time.max(other.upload_time);
+        self.hashing_time += other.hashing_time;
+        self
+    }
+}
+
+/// The changed inputs and partitions of one night.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NightManifest {
+    pub upload: Upload,
     pub evaluation: Evaluation,
 }
 
@@ -153,9 +169,7 @@ pub fn read_manifests(directory: &Path, description: &str) -> Result<Vec<NightMa
             manifest.description
         );
         for (merged, night) in nights.iter_mut().zip(manifest.nights) {
-            merged.input_hashes.extend(night.input_hashes);
-            merged.upload_time = merged.upload_time.max(night.upload_time);
-            merged.hashing_time += night.hashing_time;
+            merged.upload = std::mem::take(&mut merged.upload).merge_upload(night.upload);
             merged.evaluation =
                 std::mem::take(&mut merged.evaluation).merge_evaluation(night.evaluation);
         }

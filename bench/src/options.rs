@@ -1,11 +1,15 @@
 //! Command-line options.
 
+use crate::hosts::HostAddress;
 use crate::manifest::Shard;
 use crate::soak::SoakOptions;
 use crate::workloads::Workload;
+use crate::workloads::seeded::{self, Shape};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, Parser, Subcommand, ValueEnum};
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// Times workloads on a Hashfold cluster, and checks every answer against a native evaluation.
 #[derive(Debug, Parser)]
@@ -26,8 +30,65 @@ pub struct Options {
     pub run: RunOptions,
 }
 
+impl Options {
+    /// Checks the combinations that the parser cannot, and sets what other options imply.
+    pub fn resolve_settings(mut self) -> Result<Self> {
+        let Self { command, cluster, upload, run, .. } = &mut self;
+        run.cold_only |= matches!(command, Command::Shapes { .. });
+        if let Some(index) = cluster.host_index {
+            let count = cluster.hosts.len();
+            ensure!(index < count, "--host-index is {index}, but --hosts has {count} entries");
+            cluster.nodes = (count - cluster.get_first_node_host()) as u32;
+            ensure!(cluster.nodes > 0, "--dedicated-driver leaves none of --hosts for a node");
+        }
+        let binaries = &cluster.hashfold;
+        for (index, binary) in binaries.iter().enumerate() {
+            ensure!(!binaries[..index].contains(binary), "--hashfold repeats {}", binary.display());
+        }
+        ensure!(
+            binaries.len() <= 1 || !cluster.is_existing_cluster(),
+            "several --hashfold binaries need fresh clusters, not --cluster or --endpoint"
+        );
+        ensure!(
+            matches!(command, Command::Collect { .. })
+                || (upload.shard.is_none() && upload.manifests.is_none())
+                || (cluster.is_existing_cluster() && matches!(command, Command::Workload(_))),
+            "--shard and --manifests need one workload, and --cluster or --endpoint"
+        );
+        ensure!(
+            upload.shard.is_none() || upload.manifests.is_some() || upload.collector.is_some(),
+            "--shard needs --manifests or --collector"
+        );
+        let (fault_count, node_count) = (run.kill + run.pause, cluster.nodes as usize);
+        ensure!(
+            2 * fault_count < node_count,
+            "--kill and --pause total {fault_count}, which is not a minority of {node_count} nodes"
+        );
+        if let Some(fraction) = run.cache_fraction {
+            ensure!(fraction > 0.0, "--cache-fraction is {fraction}, not a positive number");
+        }
+        Ok(self)
+    }
+
+    /// The settings that must be equal on all hosts.
+    pub fn describe_shared_settings(&self) -> String {
+        let ClusterOptions { hashfold, slots, hosts, dedicated_driver, latency_us, .. } =
+            &self.cluster;
+        let cluster = (hashfold.len(), slots, hosts, dedicated_driver, latency_us);
+        format!("{:?}", (&self.command, self.seed, &self.run, cluster))
+    }
+}
+
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Times the first runs of the six seeded shapes, and prints one table.
+    Shapes {
+        /// The shapes to run, separated by commas.
+        #[arg(long, value_enum, value_delimiter = ',', default_values_t = Shape::value_variants().to_vec())]
+        only: Vec<Shape>,
+        #[command(flatten)]
+        parameters: seeded::Parameters,
+    },
     #[command(flatten)]
     Workload(Workload),
     /// Executes steps twice on four differently configured nodes, which it pauses in turn.
@@ -50,9 +111,10 @@ pub enum Command {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct ClusterOptions {
-    /// The binary to measure [default: `hashfold` beside this program].
+    /// The binary to measure. Repeat it to time several alternately [default: `hashfold` beside
+    /// this program].
     #[arg(long, global = true)]
-    pub hashfold: Option<PathBuf>,
+    pub hashfold: Vec<PathBuf>,
     /// Node count of the temporary cluster, or of the existing one for the roofline.
     #[arg(long, global = true, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     pub nodes: u32,
@@ -68,6 +130,17 @@ pub struct ClusterOptions {
     /// Uses these existing nodes, with HASHFOLD_TOKEN, instead of a temporary cluster.
     #[arg(long, global = true, conflicts_with = "cluster")]
     pub endpoint: Option<String>,
+    /// Starts one node on each of these machines, which all run this command. The first is the
+    /// driver. A host uses PORT (default 7400) and the next two. Use a private network.
+    #[arg(long, global = true, value_name = "HOST[:PORT],...", value_delimiter = ',', requires = "host_index",
+        conflicts_with_all = ["cluster", "endpoint", "nodes", "up_argument", "restart"])]
+    pub hosts: Vec<HostAddress>,
+    /// This machine's position in --hosts, from 0.
+    #[arg(long, global = true, requires = "hosts")]
+    pub host_index: Option<usize>,
+    /// Starts no node on the first of --hosts.
+    #[arg(long, global = true, requires = "hosts")]
+    pub dedicated_driver: bool,
     /// Parent of the temporary files and node data [default: the system's temporary directory].
     #[arg(long, global = true)]
     pub work_directory: Option<PathBuf>,
@@ -77,6 +150,27 @@ pub struct ClusterOptions {
     /// Bytes a second that one node receives, for the roofline.
     #[arg(long, global = true)]
     pub link_bandwidth: Option<ByteSize>,
+    /// One-way latency between nodes, for the roofline [default: measured with --hosts, else 0].
+    #[arg(long, global = true)]
+    pub latency_us: Option<u64>,
+}
+
+impl ClusterOptions {
+    pub fn is_existing_cluster(&self) -> bool {
+        self.cluster.is_some() || self.endpoint.is_some()
+    }
+
+    /// The index in `hosts` of the host of node 0.
+    pub fn get_first_node_host(&self) -> usize {
+        self.dedicated_driver.into()
+    }
+
+    pub fn list_binaries(&self) -> Result<Vec<PathBuf>> {
+        match self.hashfold.is_empty() {
+            true => Ok(vec![std::env::current_exe()?.with_file_name("hashfold")]),
+            false => Ok(self.hashfold.clone()),
+        }
+    }
 }
 
 #[derive(Debug, Args)]
@@ -103,9 +197,17 @@ pub struct RunOptions {
     /// Makes the steps new to a cluster that has run this workload before.
     #[arg(long, global = true, default_value = "")]
     pub salt: String,
-    /// Number of cold runs. Each has a new salt, but finds the caches that earlier runs filled.
+    /// Number of fresh clusters for each binary. An existing cluster gets a new salt instead, and
+    /// keeps the caches that earlier runs filled.
     #[arg(long, global = true, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub repeats: u32,
+    /// Limits the caches of all nodes together to this fraction of the graph's intermediates: half
+    /// in memory, and half on disk.
+    #[arg(long, global = true, conflicts_with_all = ["cluster", "endpoint"])]
+    pub cache_fraction: Option<f64>,
+    /// Reports a run as timed out after this many seconds, and continues with the next cluster.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 3600)]
+    timeout: u64,
     /// Runs a small unrelated job first, so that connections are open and the module is compiled.
     #[arg(long, global = true)]
     pub warm_up: bool,
@@ -118,11 +220,17 @@ pub struct RunOptions {
     /// Restarts the temporary cluster before the next night.
     #[arg(long, global = true, conflicts_with_all = ["cluster", "endpoint"])]
     pub restart: bool,
-    /// Adds a cold run in which this many local nodes get SIGKILL at half time: the job's
+    /// Adds a first run in which this many nodes get SIGKILL at half time: the job's
     /// coordinator, then the leader, then others.
     #[arg(long, global = true, default_value_t = 0, conflicts_with = "endpoint")]
     pub kill: usize,
     /// Like --kill, with SIGSTOP until the job ends. Killed nodes are chosen first.
     #[arg(long, global = true, default_value_t = 0, conflicts_with = "endpoint")]
     pub pause: usize,
+}
+
+impl RunOptions {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout)
+    }
 }

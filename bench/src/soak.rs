@@ -2,8 +2,8 @@
 //!
 //! See `docs/determinism.md`.
 
+use crate::cluster::PausedProcesses;
 use crate::cluster::{Cluster, parse_records};
-use crate::faults::PausedProcesses;
 use crate::options::ClusterOptions;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -62,7 +62,7 @@ struct Soak<'a> {
 pub fn run_soak(cluster: &ClusterOptions, options: &SoakOptions, seed: u64) -> Result<()> {
     let cluster_options = ClusterOptions { nodes: COMPILERS.len() as u32, ..cluster.clone() };
     // The nodes store about 900 bytes for each step, and `open` multiplies this figure by four.
-    let cluster = Cluster::open(&cluster_options, 250 * options.step_count, 0)?;
+    let cluster = Cluster::open_single(&cluster_options, 250 * options.step_count)?;
     ensure!(cluster.is_temporary(), "soak reconfigures nodes, so it needs a temporary cluster");
     fs::write(cluster.get_work_directory().join("stress.wasm"), STRESS_MODULE)?;
     fs::write(cluster.get_work_directory().join("toolbox.wasm"), TOOLBOX_MODULE)?;
@@ -71,7 +71,7 @@ pub fn run_soak(cluster: &ClusterOptions, options: &SoakOptions, seed: u64) -> R
         soak.restart_node(index, None)?;
     }
 
-    let pids: Vec<Pid> = soak.cluster.list_local_nodes()?.iter().map(|(_, pid)| *pid).collect();
+    let pids: Vec<Pid> = soak.cluster.list_local_nodes()?.iter().map(|node| node.pid).collect();
     let pause_count = std::thread::scope(|scope| {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let pauser = scope.spawn(move || pause_nodes(&pids, &stop_receiver));
@@ -198,10 +198,10 @@ impl Soak<'_> {
 
     fn restart_node(&self, index: usize, fault: Option<&str>) -> Result<()> {
         // `start-node` does nothing while the old process exists.
-        while let Some((_, pid)) =
-            self.cluster.list_local_nodes()?.iter().find(|(node, _)| node.index as usize == index)
+        while let Some(node) =
+            self.cluster.list_local_nodes()?.iter().find(|node| node.index as usize == index)
         {
-            match kill(*pid, Signal::SIGKILL) {
+            match kill(node.pid, Signal::SIGKILL) {
                 Ok(()) | Err(nix::Error::ESRCH) => {}
                 Err(error) => return Err(error.into()),
             }

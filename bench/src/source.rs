@@ -6,6 +6,14 @@ use std::sync::LazyLock;
 
 const MODULE: &[u8] = include_bytes!("../../procedures/modules/benchmark.wasm");
 
+macro_rules! include_shape_modules {
+    ($($variant:literal)*) => {
+        [$(include_bytes!(concat!("../../procedures/modules/shape_", $variant, ".wasm"))),*]
+    };
+}
+
+pub const SHAPE_MODULES: [&[u8]; 10] = include_shape_modules!(0 1 2 3 4 5 6 7 8 9);
+
 /// Normal samples with mean 288 and standard deviation 10, of which 1% are NaN.
 static SAMPLES: LazyLock<Vec<f32>> = LazyLock::new(|| {
     let create_sample = |index| match mix_bits(1, index) % 100 {
@@ -18,6 +26,8 @@ static SAMPLES: LazyLock<Vec<f32>> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
     Module,
+    /// The module of this variant of the shapes' kernel.
+    ShapeModule(u32),
     /// `f32` values, uniform from `minimum` to `maximum`.
     Uniform {
         seed: u64,
@@ -73,7 +83,7 @@ fn collect_bytes<T: bytemuck::Pod + Send>(values: impl Iterator<Item = T>) -> By
 impl Source {
     pub fn get_size(&self) -> u64 {
         (match *self {
-            Self::Module => MODULE.len(),
+            Self::Module | Self::ShapeModule(_) => self.generate_bytes().len(),
             Self::Uniform { length, .. } | Self::Chunk { length, .. } => length * size_of::<f32>(),
             Self::Snapshot { cell_count, .. } => {
                 size_of::<Packing>() + cell_count * size_of::<Cell>()
@@ -84,6 +94,7 @@ impl Source {
     pub fn generate_bytes(&self) -> Bytes {
         match *self {
             Self::Module => Bytes::from_static(MODULE),
+            Self::ShapeModule(variant) => Bytes::from_static(SHAPE_MODULES[variant as usize]),
             Self::Uniform { seed, length, minimum, maximum } => collect_bytes(
                 (0..length as u64)
                     .map(|index| minimum + (maximum - minimum) * sample_uniform(seed, index)),

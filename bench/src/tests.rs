@@ -1,15 +1,20 @@
 //! Tests of the workloads and the native checker. `tests/` runs them on a real cluster.
 
 use crate::checker::{Checker, Evaluation};
-use crate::graph::{Night, Operand};
+use crate::graph::{Graph, Night, Operand};
 use crate::manifest::{Manifest, NightManifest, Shard, collect_manifests, read_manifests};
 use crate::options::{Command, Options};
+use crate::source::Source;
 use crate::upload::select_evaluated_partitions;
 use benchmark_kernels::statistics::{BAND_COUNT, MAX_BAND_LENGTH, Summary};
 use benchmark_kernels::{Environment, run_kernel};
 use clap::Parser;
+use std::collections::HashSet;
 use std::io::{self, Cursor};
 use std::net::TcpListener;
+
+const SHAPES: [&str; 6] =
+    ["pipeline", "wide-reductions", "stencil", "two-pass", "shuffle", "long-steps"];
 
 fn build_nights(arguments: &str) -> Vec<Night> {
     let options = Options::parse_from(std::iter::once("bench").chain(arguments.split(' ')));
@@ -18,7 +23,7 @@ fn build_nights(arguments: &str) -> Vec<Night> {
 }
 
 fn evaluate_night(night: &Night) -> Evaluation {
-    let checker = Checker::new(night);
+    let checker = Checker::new(night, 1.0).unwrap();
     let partitions = checker.evaluate_partitions(&night.graph.partitions).unwrap();
     checker.evaluate_final_steps(partitions).unwrap()
 }
@@ -139,7 +144,8 @@ fn collected_shards_give_the_same_answers_as_one_host() {
         for index in [2, 0, 2, 1] {
             let shard = Shard { index, count: 3 };
             let partitions = &select_evaluated_partitions(&night.graph, shard);
-            let evaluation = Checker::new(night).evaluate_partitions(partitions).unwrap();
+            let evaluation =
+                Checker::new(night, 1.0).unwrap().evaluate_partitions(partitions).unwrap();
             let nights = vec![NightManifest { evaluation, ..NightManifest::default() }];
             let manifest = Manifest { description: "audit".into(), shard, nights };
             manifest.send_to_collector(&address).unwrap();
@@ -147,7 +153,7 @@ fn collected_shards_give_the_same_answers_as_one_host() {
     });
 
     let partitions = read_manifests(directory.path(), "audit").unwrap().remove(0).evaluation;
-    let evaluation = Checker::new(night).evaluate_final_steps(partitions).unwrap();
+    let evaluation = Checker::new(night, 1.0).unwrap().evaluate_final_steps(partitions).unwrap();
     assert_eq!(evaluation.output_hashes, evaluate_night(night).output_hashes);
     assert!(evaluation.values.is_empty());
     let error = read_manifests(directory.path(), "statistics").unwrap_err();
@@ -162,4 +168,82 @@ fn a_tree_reduction_has_the_requested_fan_in() {
     let total = compute_outputs(night, &generate_inputs(night)).remove(0);
     assert_eq!(evaluate_night(night).output_hashes[&8], blake3::hash(&total));
     assert!((bytemuck::pod_read_unaligned::<f64>(&total) - 10.0).abs() < 0.5);
+}
+
+fn count_kernel_levels(graph: &Graph) -> usize {
+    let mut depths: Vec<usize> = Vec::new();
+    for step in &graph.steps {
+        let depth = step.iterate_dependencies().map(|used| depths[used]).max().unwrap_or(0);
+        depths.push(depth + usize::from(step.get_kernel().is_some()));
+    }
+    depths.into_iter().max().unwrap()
+}
+
+#[test]
+fn seeded_shapes_have_the_requested_size() {
+    for shape in SHAPES {
+        for (step_count, data_bytes) in [(2_000, 100_000_000), (200_000, 30_000_000_000u64)] {
+            let arguments = format!("{shape} --steps {step_count} --data-size {data_bytes}");
+            let night = &build_nights(&arguments)[0];
+            let step_ratio = night.graph.steps.len() as f64 / f64::from(step_count);
+            let size_ratio = night.sum_changed_input_sizes() as f64 / data_bytes as f64;
+            assert!((step_ratio - 1.0).abs() < 0.1, "{arguments}: step ratio {step_ratio}");
+            assert!((size_ratio - 1.0).abs() < 0.02, "{arguments}: size ratio {size_ratio}");
+        }
+    }
+    // The last level is the output.
+    assert_eq!(count_kernel_levels(&build_nights("stencil")[0].graph), 1001);
+    let graph = &build_nights("pipeline --steps 20 --data-size 1MB")[0].graph;
+    let modules = graph.steps.iter().map(|step| graph.inputs[step.module].generate_bytes());
+    assert_eq!(modules.collect::<HashSet<_>>().len(), 10);
+}
+
+#[test]
+fn seeds_change_the_steps_and_no_step_is_repeated_or_unused() {
+    for (shape, step_count) in SHAPES.into_iter().flat_map(|shape| [(shape, 20), (shape, 300)]) {
+        let arguments = format!("{shape} --steps {step_count} --data-size 100KB --work 1");
+        let build_night = |seed| build_nights(&format!("{arguments} --seed {seed}")).remove(0);
+        let mut night = build_night(1);
+        assert_eq!(night.graph, build_night(1).graph, "{arguments}");
+        assert_ne!(night.graph.steps, build_night(2).graph.steps, "{arguments}");
+
+        let steps = &mut night.graph.steps;
+        let used: HashSet<usize> =
+            steps.iter().flat_map(|step| step.iterate_dependencies()).collect();
+        for (index, step) in steps.iter_mut().enumerate() {
+            assert!(step.is_output || used.contains(&index), "{arguments}: step {index} is unused");
+            step.is_output = true;
+        }
+        let hashes: HashSet<_> = evaluate_night(&night).output_hashes.into_values().collect();
+        assert_eq!(hashes.len() as u64, night.count_changed_kernels(), "{arguments}");
+    }
+}
+
+#[test]
+fn the_last_input_affects_an_output_of_every_shape() {
+    for shape in SHAPES {
+        let mut night =
+            build_nights(&format!("{shape} --steps 60 --data-size 1MB --work 1")).remove(0);
+        let expected = evaluate_night(&night);
+        assert!(expected.costs.values().any(|cost| cost.wasm_time.is_some()), "{shape}");
+        let Some(Source::Uniform { seed, .. }) = night.graph.inputs.last_mut() else { panic!() };
+        *seed ^= 1;
+        assert_ne!(evaluate_night(&night).output_hashes, expected.output_hashes, "{shape}");
+    }
+}
+
+#[test]
+fn contradictory_options_are_errors() {
+    for (arguments, message) in [
+        ("shapes --nodes 4 --kill 2", "not a minority of 4"),
+        ("shapes --hosts a,b,c --host-index 0 --dedicated-driver --pause 1", "minority of 2"),
+        ("shapes --hosts a,b --host-index 2", "--hosts has 2 entries"),
+        ("shapes --cache-fraction 0", "not a positive number"),
+        ("shapes --hashfold a --hashfold a", "repeats a"),
+        ("shapes --hashfold a --hashfold b --cluster c", "need fresh clusters"),
+    ] {
+        let options = Options::parse_from(std::iter::once("bench").chain(arguments.split(' ')));
+        let error = options.resolve_settings().unwrap_err();
+        assert!(error.to_string().contains(message), "{arguments}: {error}");
+    }
 }

@@ -4,7 +4,7 @@ use crate::checker::{Checker, read_thread_cpu_time};
 use crate::cluster::Cluster;
 use crate::graph::{Graph, Night, Operand, Partition};
 use crate::graph_file::write_upload_batch;
-use crate::manifest::{NightManifest, Shard};
+use crate::manifest::{NightManifest, Shard, Upload};
 use anyhow::Result;
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -15,26 +15,22 @@ use std::time::Instant;
 const MIN_FILE_BYTES: u64 = 4096;
 
 /// Uploads the changed inputs of `shard`, and evaluates its share of the partitions.
-pub fn prepare_night(
+pub fn prepare_shard(
     cluster: &Cluster,
     night: &Night,
     shard: Shard,
     batch_bytes: u64,
 ) -> Result<NightManifest> {
     let partitions = select_evaluated_partitions(&night.graph, shard);
-    let evaluate = || Checker::new(night).evaluate_partitions(&partitions);
-    let upload = || upload_inputs(cluster, night, shard, batch_bytes);
-    let (manifest, evaluation) = if shard == Shard::WHOLE {
-        (upload()?, evaluate()?)
-    } else {
-        // One of many uploads spends half its time waiting for other nodes.
-        let pool = rayon::ThreadPoolBuilder::new().build()?;
-        std::thread::scope(|scope| {
-            let evaluation = scope.spawn(|| pool.install(evaluate));
-            anyhow::Ok((upload()?, evaluation.join().expect("the evaluation does not panic")?))
-        })?
-    };
-    Ok(NightManifest { evaluation, ..manifest })
+    let checker = Checker::new(night, 1.0)?;
+    // One of many uploads spends half its time waiting for other nodes.
+    let pool = crate::configure_thread_pool().build()?;
+    std::thread::scope(|scope| {
+        let evaluation = scope.spawn(|| pool.install(|| checker.evaluate_partitions(&partitions)));
+        let upload = upload_inputs(cluster, night, shard, batch_bytes)?;
+        let evaluation = evaluation.join().expect("the evaluation does not panic")?;
+        Ok(NightManifest { upload, evaluation })
+    })
 }
 
 /// Gives each partition, largest first, to the shard that has the fewest input bytes so far. Inputs
@@ -56,12 +52,12 @@ pub fn select_evaluated_partitions(graph: &Graph, shard: Shard) -> Vec<Partition
 }
 
 /// Shard 0 also uploads the shared inputs.
-fn upload_inputs(
+pub fn upload_inputs(
     cluster: &Cluster,
     night: &Night,
     shard: Shard,
     batch_bytes: u64,
-) -> Result<NightManifest> {
+) -> Result<Upload> {
     let graph = &night.graph;
     let partitions = shard.select_items(&graph.partitions);
     let shared_inputs = 0..if shard.index == 0 { graph.shared_input_count } else { 0 };
@@ -69,7 +65,7 @@ fn upload_inputs(
     let mut batches = split_into_batches(night, shared_inputs, batch_bytes);
     batches.extend(split_into_batches(night, own_inputs, batch_bytes));
 
-    let mut manifest = NightManifest::default();
+    let mut upload = Upload::default();
     for batch in &batches {
         let directory = tempfile::tempdir_in(cluster.get_work_directory())?;
         let write_input = |&index: &usize| {
@@ -80,17 +76,17 @@ fn upload_inputs(
             Ok((index, hash, read_thread_cpu_time() - initial_cpu_time))
         };
         for (index, hash, time) in batch.par_iter().map(write_input).collect::<Result<Vec<_>>>()? {
-            manifest.input_hashes.insert(index, hash);
-            manifest.hashing_time += time;
+            upload.input_hashes.insert(index, hash);
+            upload.hashing_time += time;
         }
         let [source, destination] =
             ["batch.jsonl", "uploaded.jsonl"].map(|name| directory.path().join(name));
         write_upload_batch(&source, graph, batch, partitions)?;
         let start_time = Instant::now();
         cluster.run_command(["upload".as_ref(), source.as_path(), "-o".as_ref(), &destination])?;
-        manifest.upload_time += start_time.elapsed();
+        upload.upload_time += start_time.elapsed();
     }
-    Ok(manifest)
+    Ok(upload)
 }
 
 fn split_into_batches(

@@ -16,7 +16,7 @@ fn describe_array(seed: u64, index: usize, size: u64) -> Source {
     Source::Uniform { seed: mix_bits(seed, index as u64), length, minimum: 0.0, maximum: 1.0 }
 }
 
-/// Each array is its own partition, so the arrays' placement is independent of their consumers.
+/// Each array is its own partition, so any shard can upload it.
 fn add_arrays(graph: &mut Graph, seed: u64, count: usize, size: u64) -> Vec<Operand> {
     let add_array = |index| {
         let array = graph.add_input(describe_array(seed, index, size));
@@ -26,11 +26,14 @@ fn add_arrays(graph: &mut Graph, seed: u64, count: usize, size: u64) -> Vec<Oper
     (0..count).map(add_array).collect()
 }
 
-pub fn build_independent_steps(seed: u64, step_count: usize) -> Graph {
-    let mut graph = Graph::default();
-    for index in 0..step_count {
+/// `step_count` steps for each of `modules`.
+pub fn build_independent_steps(seed: u64, modules: &[Source], step_count: usize) -> Graph {
+    let mut graph = Graph::new(modules.to_vec());
+    for index in 0..step_count * modules.len() {
+        let module = index % modules.len();
+        let arguments = if modules[module] == Source::Module { "increment" } else { "mix 0 1 2" };
         let counter = graph.add_input(describe_array(seed, index, COUNTER_SIZE));
-        graph.add_kernel("increment", &[counter]);
+        graph.add_module_step(module, Action::Kernel(arguments.into()), vec![counter]);
         graph.mark_last_step_as_output();
         graph.end_partition();
     }

@@ -1,0 +1,3 @@
+fn main() -> std::io::Result<()> {
+    shape_kernels::run_command(1)
+}
