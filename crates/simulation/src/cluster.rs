@@ -4,6 +4,7 @@ use crate::Options;
 use crate::checker::Checker;
 use crate::engine::FakeEngine;
 use crate::random::Random;
+use crate::scenario::Scenario;
 use hashfold_control::{
     Bootstrap, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
@@ -26,7 +27,10 @@ const CLOCK_SKEW_UNIT_MS: u64 = 3_600_000;
 /// Settings that all nodes of a run share. Small limits make rare paths common.
 #[derive(Debug)]
 pub struct Settings {
+    pub scenario: Scenario,
     pub founder_count: u32,
+    /// Every node is configured to contact the first so many.
+    pub seed_count: u32,
     /// One node that corrupts outputs, and the probability.
     pub corruption: Option<(NodeIndex, f64)>,
     memory_cache_bytes: u64,
@@ -71,8 +75,17 @@ impl Settings {
         let corruption =
             (random.draw_count(0..founder_count as usize) as u32, random.choose_value([0.1, 1.0]));
         let tuning = Tuning::default();
+        let drawn_scenario = Scenario::draw(random);
+        let scenario = options.scenario.unwrap_or(drawn_scenario);
+        let minority_size = random.draw_count(1..founder_count.div_ceil(2) as usize) as u32;
         Self {
+            scenario,
             founder_count,
+            seed_count: if scenario == Scenario::EmptiedSeeds {
+                minority_size
+            } else {
+                founder_count
+            },
             corruption: random.draw_bool(0.25).then_some(corruption),
             memory_cache_bytes: random.choose_value([16 << 10, 64 << 20]),
             disk_cache_bytes: random.choose_value([4 << 20, 1 << 30]),
@@ -95,7 +108,7 @@ impl Cluster {
         let network = SimulatedNetwork::new(random.draw_seed());
         let settings = Settings::draw(options, &mut random);
         Self {
-            peers: Mutex::new((0..settings.founder_count).collect()),
+            peers: Mutex::new((0..settings.seed_count).collect()),
             network,
             checker,
             settings,
@@ -195,7 +208,10 @@ impl Cluster {
             return;
         }
         tracing::info!(index, "starting a node");
-        let corruption = self.settings.corruption.filter(|(node, _)| *node == index);
+        // The runbook says to replace the hardware of a suspect node.
+        let is_faulty =
+            |(node, _): &(NodeIndex, f64)| *node == index && !self.checker.has_suspect();
+        let corruption = self.settings.corruption.filter(is_faulty);
         let probability = corruption.map_or(0.0, |(_, probability)| probability);
         let engine =
             FakeEngine::new(self.checker.clone(), probability, self.random.lock().draw_seed());

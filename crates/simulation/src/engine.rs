@@ -5,10 +5,12 @@
 
 use crate::checker::Checker;
 use crate::random::Random;
+use hashfold_model::rules::compute_resolved_key;
 use hashfold_model::{
     Abort, Application, Argument, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind,
     Limit, Object, Operation, Outcome, Request, Thunk, Tree, TreeEntry, Usage, Value,
 };
+use hashfold_oracle::Charge;
 use parking_lot::Mutex;
 
 /// Returns a blob that depends on its inputs and its salt.
@@ -28,6 +30,8 @@ pub struct FakeEngine {
     /// The probability that a `COMBINE` returns random bytes, as faulty hardware would.
     corruption_probability: f64,
     random: Mutex<Random>,
+    /// The executions that completed, if they are recorded.
+    charges: Option<Mutex<Vec<Charge>>>,
 }
 
 pub fn generate_blob(seed: &[u8], size_bytes: usize) -> Object {
@@ -78,7 +82,17 @@ fn parse_argument(application: &Application, index: usize) -> u64 {
 
 impl FakeEngine {
     pub fn new(checker: Checker, corruption_probability: f64, seed: u64) -> Self {
-        Self { checker, corruption_probability, random: Mutex::new(Random::new(seed)) }
+        let random = Mutex::new(Random::new(seed));
+        Self { checker, corruption_probability, random, charges: None }
+    }
+
+    /// A correct engine that records what each execution must cost.
+    pub fn create_reference() -> Self {
+        Self { charges: Some(Mutex::default()), ..Self::new(Checker::default(), 0.0, 0) }
+    }
+
+    pub fn take_charges(&self) -> Vec<Charge> {
+        self.charges.iter().flat_map(|charges| std::mem::take(&mut *charges.lock())).collect()
     }
 
     fn read_input(
@@ -176,6 +190,12 @@ impl Engine for FakeEngine {
         } else {
             self.run_procedure(request, host)
         };
+        if let (Some(charges), Ok(_)) = (&self.charges, &result) {
+            let operation = Operation::Apply(request.application.clone());
+            let key = compute_resolved_key(&operation, request.arguments, &mut Vec::new());
+            // The formula of `docs/cli.md`, for a procedure that reports no bytes.
+            charges.lock().push(Charge { key, price: 1 + fuel / 1_000_000 });
+        }
         let Application { args, salt, .. } = request.application;
         tracing::debug!(procedure = args[0], salt, ?result, inputs = ?request.arguments, "executed");
         let usage = Usage { fuel: fuel.min(limit), ..Usage::default() };

@@ -4,9 +4,11 @@
 //! nodes is lost for good, at one instant. Then the survivors must finish every accepted job, and
 //! serve what was returned before. Equal options give an equal run. See `docs/simulation.md`.
 
+mod audit;
 mod checker;
 mod client;
 mod cluster;
+mod dataset;
 mod engine;
 mod faults;
 mod random;
@@ -16,11 +18,14 @@ mod workload;
 
 pub use checker::{Promise, Violation};
 pub use runner::{Report, run_seed, run_seeds};
+pub use scenario::Scenario;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// `None` lets the seed choose 5 to 9.
     pub node_count: Option<u32>,
+    /// `None` lets the seed choose.
+    pub scenario: Option<Scenario>,
     /// Breaks every disk's sync on purpose, to show that the checkers notice.
     pub ignores_syncs: bool,
 }

@@ -1,8 +1,9 @@
 //! Runs many seeds of the simulation, or one with its log.
 
 use clap::Parser;
-use hashfold_simulation::{Options, Report, run_seeds};
+use hashfold_simulation::{Options, Report, Scenario, run_seeds};
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 use tracing_subscriber::fmt::format::Writer;
@@ -23,6 +24,9 @@ struct Arguments {
     /// The initial number of nodes [default: 5 to 9, by seed]
     #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
     nodes: Option<u32>,
+    /// What clients and the operator mostly do [default: by seed]
+    #[arg(long)]
+    scenario: Option<Scenario>,
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
     /// Reports a seed as a livelock after this much real time
@@ -49,15 +53,22 @@ fn main() -> ExitCode {
         let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_timer(timer);
         tracing_subscriber::registry().with(filter).with(layer).init();
     }
-    let options = Options { node_count: arguments.nodes, ignores_syncs: arguments.ignore_syncs };
+    let options = Options {
+        node_count: arguments.nodes,
+        scenario: arguments.scenario,
+        ignores_syncs: arguments.ignore_syncs,
+    };
     let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
     let (mut totals, mut failure_count) = (Report::default(), 0);
     let seed_timeout = Duration::from_secs(arguments.seed_timeout);
     run_seeds(seeds, &options, arguments.threads.into(), seed_timeout, |report| {
-        if let Some(violation) = report.violations.first() {
+        let mut promises = BTreeSet::new();
+        for violation in report.violations.iter().filter(|first| promises.insert(first.promise)) {
             println!("seed {}: {:?}: {}", report.seed, violation.promise, violation.description);
-            failure_count += 1;
         }
+        failure_count += u64::from(!promises.is_empty());
+        totals.exact_bill_count += report.exact_bill_count;
+        totals.checked_read_count += report.checked_read_count;
         totals.virtual_time += report.virtual_time;
         totals.packet_count += report.packet_count;
         totals.reported_job_count += report.reported_job_count;
@@ -66,13 +77,15 @@ fn main() -> ExitCode {
     });
     println!(
         "{failure_count} of {} seeds failed: {:.0?} of virtual time, {} packets, {} jobs, {} results, \
-         {} determinism faults",
+         {} determinism faults, {} checked reads, {} exact bills",
         arguments.count,
         totals.virtual_time,
         totals.packet_count,
         totals.reported_job_count,
         totals.returned_result_count,
         totals.reported_fault_count,
+        totals.checked_read_count,
+        totals.exact_bill_count,
     );
     if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -25,6 +25,10 @@ pub struct Report {
     pub reported_job_count: usize,
     pub returned_result_count: usize,
     pub reported_fault_count: usize,
+    /// The reads that had to find their object, or had to miss it.
+    pub checked_read_count: usize,
+    /// The tenants whose bills were compared with one amount above 0.
+    pub exact_bill_count: usize,
     /// This and `timeout_count` cover only the processes that run at the end.
     pub relocation_count: usize,
     pub timeout_count: usize,
@@ -81,6 +85,8 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         reported_job_count: checker.list_jobs().iter().filter(|job| job.is_reported).count(),
         returned_result_count: checker.list_returned_results().len(),
         reported_fault_count: checker.count_reported_faults(),
+        checked_read_count: checker.count_checked_reads(),
+        exact_bill_count: checker.count_exact_bills(),
         relocation_count: loads.iter().map(|load| load.relocation_count as usize).sum(),
         timeout_count: loads.iter().map(|load| load.timeout_count as usize).sum(),
     }

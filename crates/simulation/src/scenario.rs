@@ -1,39 +1,73 @@
 //! The three phases of a run.
 
-use crate::checker::{Job, Promise};
-use crate::client::Client;
+use crate::audit::Audit;
+use crate::checker::Promise;
+use crate::client::{Client, Load};
 use crate::cluster::{Cluster, wait_until};
-use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
+use crate::dataset::generate_dataset;
+use crate::faults::{FaultInjector, RECOVERY_TIMEOUT, is_ready_voter};
 use crate::random::Random;
 use crate::workload::Workload;
 use hashfold_control::Command;
-use hashfold_model::{Handle, NodeIndex, REPLICA_COUNT, TenantId};
-use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
+use hashfold_model::TenantId;
+use hashfold_node::Node;
 use hashfold_transport::Tasks;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
+pub const TENANTS: [TenantId; 3] = [TenantId(0), TenantId(1), TenantId(2)];
 const CLIENT_COUNT: usize = 3;
-const OPERATIONS_PER_CLIENT: usize = 16;
 const MAX_FAULT_COUNT: usize = 16;
+/// Clients move on to new objects, because a failed upload leaves an object's state unknown.
+const DATASET_COUNT: usize = 3;
 /// How long a client retries one operation while faults are injected.
 const CLIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 
-const DETECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// What clients and the operator mostly do. Every checker applies in each scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Jobs of up to 100 steps
+    Jobs,
+    /// Uploads, deletions, releases and small jobs on a few shared objects
+    Retention,
+    /// An operator replaces disks one at a time
+    Runbook,
+    /// The seeds are a minority, and restart with empty disks
+    EmptiedSeeds,
+}
+
+impl Scenario {
+    pub(crate) fn draw(random: &mut Random) -> Self {
+        match random.draw_count(0..20) {
+            0..11 => Self::Jobs,
+            11..16 => Self::Retention,
+            16..18 => Self::Runbook,
+            _ => Self::EmptiedSeeds,
+        }
+    }
+}
 
 pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     let mut auditor = Client::new(cluster.clone(), random.draw_seed(), RECOVERY_TIMEOUT);
     if let Err(error) = form_cluster(&cluster, &mut auditor).await {
         return cluster.checker.report_violation(Promise::Completion, error);
     }
-    let max_step_count = 100.max(2 * u64::from(cluster.settings.founder_count));
+    tokio::spawn(monitor_nodes(cluster.clone()));
     let max_interval_ms = random.choose_value([50, 1000, 4000]);
     let length_factor = if random.draw_bool(0.05) { 4 } else { 1 };
-    let operation_count = OPERATIONS_PER_CLIENT * length_factor;
-    let clients =
-        start_clients(&cluster, operation_count, max_step_count, max_interval_ms, &mut random);
-    let mut injector = FaultInjector::new(cluster.clone(), Random::new(random.draw_seed()));
+    let load = Arc::new(draw_load(&cluster, max_interval_ms, length_factor, &mut random));
+    let clients = Tasks::simulated();
+    for _ in 0..CLIENT_COUNT {
+        let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
+        clients.spawn(client.run_load(load.clone()));
+    }
+    let dataset = load.datasets[0].clone();
+    let mut injector =
+        FaultInjector::new(cluster.clone(), dataset, Random::new(random.draw_seed()));
+    // Without faults, every upload and deletion must succeed.
+    sleep(random.draw_duration(2000)).await;
     for _ in 0..random.draw_count(0..MAX_FAULT_COUNT * length_factor) {
         sleep(random.draw_duration(max_interval_ms)).await;
         injector.inject_random_fault().await;
@@ -51,9 +85,9 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
         cluster.checker.update_job(entry.id, |job| job.is_accepted |= entry.coverage.is_some());
     }
     let loss = injector.lose_minority().await;
-    let audit = Audit { cluster, injector, loss };
-    let workload = Workload::generate(random.draw_seed(), max_step_count, &mut random);
-    if let Err((promise, description)) = audit.check_survivors(&mut auditor, workload).await {
+    let workload = Workload::generate(random.draw_seed(), load.max_step_count, &[], &mut random);
+    let mut audit = Audit { cluster, injector, loss, client: auditor, random };
+    if let Err((promise, description)) = audit.check_survivors(workload).await {
         audit.cluster.checker.report_violation(promise, description);
     }
 }
@@ -64,134 +98,65 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
         cluster.add_machine(index);
         cluster.start_node(index).await;
     }
-    let is_ready = |node: &Node| node.control().is_ready();
-    if !wait_until(RECOVERY_TIMEOUT, || cluster.list_running_nodes().iter().all(is_ready)).await {
-        return Err("the cluster does not form".into());
-    }
-    operator.propose(Command::CreateTenant { name: "second".into() }).await
-}
-
-fn start_clients(
-    cluster: &Arc<Cluster>,
-    operation_count: usize,
-    max_step_count: u64,
-    max_interval_ms: u64,
-    random: &mut Random,
-) -> Tasks {
-    let tasks = Tasks::simulated();
-    let shape_seeds = [(); 3].map(|()| random.draw_seed());
-    for _ in 0..CLIENT_COUNT {
-        let mut client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
-        let mut random = Random::new(random.draw_seed());
-        tasks.spawn(async move {
-            for _ in 0..operation_count {
-                if let Err(error) = client.perform_operation(&shape_seeds, max_step_count).await {
-                    tracing::info!(error, "an operation failed");
-                }
-                sleep(random.draw_duration(max_interval_ms)).await;
-            }
-        });
-    }
-    tasks
-}
-
-/// What must hold after the loss of a minority.
-struct Audit {
-    cluster: Arc<Cluster>,
-    injector: FaultInjector,
-    loss: Loss,
-}
-
-type AuditResult = Result<(), (Promise, String)>;
-
-impl Audit {
-    /// Whether at most two nodes failed, so that P1 covers the results returned before.
-    fn keeps_replicas(&self) -> bool {
-        self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
-    }
-
-    /// Whether every ready node has marked `nodes` down.
-    fn is_detected(&self, nodes: &[NodeIndex]) -> bool {
-        self.cluster.list_running_nodes().iter().all(|node| {
-            let view = node.control().subscribe_view().borrow().clone();
-            !node.control().is_ready() || !nodes.iter().any(|lost| view.is_up(*lost))
-        })
-    }
-
-    async fn check_survivors(&self, client: &mut Client, new_workload: Workload) -> AuditResult {
-        let checker = &self.cluster.checker;
-        // Before the jobs finish, since they could publish a lost result again.
-        for tenant in [TenantId(0), TenantId(1)] {
-            let results = checker.list_returned_results().into_iter();
-            let keys =
-                results.filter(|result| result.tenant == tenant).map(|result| result.computation);
-            let lookup = client.lookup_results(tenant, keys.collect()).await;
-            lookup.map_err(|error| {
-                (Promise::Completion, format!("no node answers a lookup: {error}"))
-            })?;
-        }
-        let is_checked = |job: &&Job| {
-            if job.is_reported { !self.keeps_replicas() } else { job.is_accepted }
-        };
-        for job in checker.list_jobs().iter().filter(is_checked) {
-            self.check_completion(client, job, false).await?;
-        }
-        let new_job = client.submit_job(TenantId(0), new_workload).await;
-        let new_job = new_job
-            .map_err(|error| (Promise::Completion, format!("a new job is refused: {error}")))?;
-        self.check_completion(client, &new_job, true).await?;
-        for result in checker.list_returned_results().iter().filter(|_| self.keeps_replicas()) {
-            check_download(client, result.tenant, result.handle).await?;
-        }
-        let nodes = &self.loss.unresponsive_nodes;
-        if !wait_until(RECOVERY_TIMEOUT, || self.is_detected(nodes)).await {
-            return Err((Promise::Completion, format!("not all of {nodes:?} are marked down")));
-        }
-        Ok(())
-    }
-
-    async fn check_completion(&self, client: &mut Client, job: &Job, is_new: bool) -> AuditResult {
-        let (tenant, id) = (job.tenant, job.id);
-        let create_violation = |error| (Promise::Completion, format!("accepted job {id}: {error}"));
-        let is_failure_recoverable =
-            !job.options.execute_twice && self.cluster.settings.corruption.is_none();
-        let (finished_at_ms, is_covered) = client
-            .call(|node| async move {
-                let status =
-                    node.get_job_status(tenant, id).await.map_err(|error| error.to_string())?;
-                let JobStatus { state, coordinator, waiting_for, .. } = status;
-                let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
-                let is_covered = entry.is_some_and(|entry| entry.coverage.is_some())
-                    && (state != JobState::Failed || is_failure_recoverable);
-                (status.finished_at_ms.map(|time| (time, is_covered)))
-                    .ok_or(format!("{state:?} on node {coordinator}, waiting for {waiting_for:?}"))
-            })
+    let wait_for_nodes = async |condition: fn(&Node) -> bool| {
+        let is_reached = || cluster.list_running_nodes().iter().all(condition);
+        wait_until(RECOVERY_TIMEOUT, is_reached)
             .await
-            .map_err(create_violation)?;
-        // Beyond two failures, a job that finished before the loss could be noticed is recovered from
-        // its packs, which nothing adapts to new disks or members.
-        let finished_at = self.cluster.convert_timestamp(finished_at_ms);
-        let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
-        if is_intact || is_covered && self.injector.has_original_disks() {
-            if !is_intact {
-                // Recovery starts once the lost nodes are marked down. A full disk may never be.
-                wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;
-            }
-            for answer in client.wait_for_report(job).await.map_err(create_violation)?.outputs {
-                if let AnswerStatus::Ok(handle) = answer.status {
-                    check_download(client, tenant, handle).await?;
-                }
-            }
-        } else {
-            client.retry_timeout = CLIENT_RETRY_TIMEOUT;
-            client.wait_for_report(job).await.ok();
-            client.retry_timeout = RECOVERY_TIMEOUT;
-        }
-        Ok(())
+            .then_some(())
+            .ok_or("the cluster does not form")
+    };
+    wait_for_nodes(is_ready_voter).await?;
+    for TenantId(id) in &TENANTS[1..] {
+        operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
+    }
+    Ok(wait_for_nodes(has_all_tenants).await?)
+}
+
+fn has_all_tenants(node: &Node) -> bool {
+    TENANTS.iter().all(|tenant| node.control().get_tenant(*tenant).is_some())
+}
+
+fn draw_load(
+    cluster: &Cluster,
+    max_interval_ms: u64,
+    length_factor: usize,
+    random: &mut Random,
+) -> Load {
+    let max_step_count = 100.max(2 * u64::from(cluster.settings.founder_count));
+    let (storage_share, operation_count, max_step_count, max_interval_ms) =
+        match cluster.settings.scenario {
+            Scenario::Retention => (0.75, 48, 4, max_interval_ms / 4),
+            Scenario::Runbook => (0.3, 20, max_step_count / 4, max_interval_ms),
+            Scenario::Jobs | Scenario::EmptiedSeeds => (0.0, 16, max_step_count, max_interval_ms),
+        };
+    Load {
+        operation_count: operation_count * length_factor,
+        max_interval_ms,
+        storage_share,
+        max_step_count,
+        shape_seeds: [(); 3].map(|()| random.draw_seed()).into(),
+        datasets: (0..DATASET_COUNT).map(|_| generate_dataset(random)).collect(),
     }
 }
 
-async fn check_download(client: &mut Client, tenant: TenantId, result: Handle) -> AuditResult {
-    let download = client.download_result(tenant, result).await;
-    download.map_err(|error| (Promise::Durability, format!("a returned result is lost: {error}")))
+/// Reports a second cluster, and tells the checker when the first one marks a node suspect.
+async fn monitor_nodes(cluster: Arc<Cluster>) {
+    loop {
+        let mut nodes = cluster.list_running_nodes();
+        nodes.retain(|node| node.control().is_ready());
+        if let Some(node) = nodes.iter().find(|node| !has_all_tenants(node)) {
+            let description =
+                format!("node {} serves a second cluster", node.transport().get_local_index());
+            return cluster.checker.report_violation(Promise::Isolation, description);
+        }
+        let is_suspect_on = |node: &Node| {
+            let view = node.control().subscribe_view().borrow().clone();
+            let member = cluster.settings.corruption.and_then(|(index, _)| view.find_member(index));
+            member.is_some_and(|member| member.is_suspect)
+        };
+        if !nodes.is_empty() && nodes.iter().all(is_suspect_on) {
+            cluster.checker.record_suspect();
+        }
+        sleep(MONITOR_INTERVAL).await;
+    }
 }

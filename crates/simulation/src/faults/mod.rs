@@ -5,15 +5,18 @@
 //! is rolled back only while all other nodes are reachable, since no protocol survives otherwise.
 
 mod loss;
+mod runbook;
 
 pub use loss::Loss;
 
 use crate::checker::Promise;
-use crate::client::Client;
+use crate::client::{Client, attempt_deletion};
 use crate::cluster::{Cluster, StopKind, wait_until};
+use crate::dataset::Upload;
 use crate::random::Random;
+use crate::scenario::Scenario;
 use hashfold_control::Command;
-use hashfold_model::{MemberRole, NodeIndex};
+use hashfold_model::{MemberRole, NodeIndex, TenantId};
 use hashfold_node::Node;
 use hashfold_store::DiskSnapshot;
 use hashfold_transport::simulated::Conditions;
@@ -47,8 +50,18 @@ pub enum Fault {
     RemoveNode,
     Heal,
     WaitForRepair,
+    InterruptDeletion,
+    ReplaceDisk,
 }
 
+impl Fault {
+    fn changes_disks(self) -> bool {
+        use Fault::*;
+        matches!(self, WipeDisk | RollBackDisk | DamageFiles | AddNode | RemoveNode | ReplaceDisk)
+    }
+}
+
+/// The faults of every scenario.
 const FAULTS: [Fault; 18] = {
     use Fault::*;
     [
@@ -87,6 +100,8 @@ enum Damage {
 pub struct FaultInjector {
     cluster: Arc<Cluster>,
     operator: Client,
+    /// The objects that the clients upload and delete first.
+    dataset: Vec<Upload>,
     random: Random,
     /// Each run enables a random subset, so that no kind of fault always hides another's effects.
     enabled_faults: Vec<Fault>,
@@ -100,12 +115,24 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(cluster: Arc<Cluster>, mut random: Random) -> Self {
+    pub fn new(cluster: Arc<Cluster>, dataset: Vec<Upload>, mut random: Random) -> Self {
         let share = random.choose_value([0.2, 0.5, 1.0]);
         let mut enabled_faults =
             Vec::from_iter(FAULTS.into_iter().filter(|_| random.draw_bool(share)));
         enabled_faults.extend([Fault::Heal, Fault::StartNode]);
+        let fault_count = enabled_faults.len();
+        match cluster.settings.scenario {
+            Scenario::Retention => {
+                enabled_faults.resize(fault_count * 4 / 3 + 1, Fault::InterruptDeletion)
+            }
+            Scenario::Runbook => {
+                enabled_faults.retain(|fault| !fault.changes_disks());
+                enabled_faults.resize(fault_count * 2, Fault::ReplaceDisk);
+            }
+            Scenario::Jobs | Scenario::EmptiedSeeds => {}
+        }
         Self {
+            dataset,
             operator: Client::new(cluster.clone(), random.draw_seed(), Duration::ZERO),
             next_index: cluster.settings.founder_count,
             cluster,
@@ -158,14 +185,8 @@ impl FaultInjector {
         let can_damage = self.damaged_nodes.contains_key(&target)
             || self.damaged_nodes.len() < MAX_DAMAGED_NODE_COUNT;
         tracing::info!(?fault, target, ?group, "injecting");
-        self.has_original_disks &= !matches!(
-            fault,
-            Fault::WipeDisk
-                | Fault::RollBackDisk
-                | Fault::DamageFiles
-                | Fault::AddNode
-                | Fault::RemoveNode
-        );
+        cluster.checker.record_first_fault();
+        self.has_original_disks &= !fault.changes_disks();
         match fault {
             Fault::StopNodes => cluster.stop_nodes(group, kind).await,
             Fault::StopAllNodes => {
@@ -206,7 +227,26 @@ impl FaultInjector {
             Fault::RemoveNode => self.remove_node(target).await,
             Fault::Heal => self.heal().await,
             Fault::WaitForRepair => self.wait_for_repair().await,
+            Fault::InterruptDeletion => self.interrupt_deletion(target, kind).await,
+            Fault::ReplaceDisk => self.replace_disk(target, kind).await,
         }
+    }
+
+    /// Stops a node while it deletes an object, and stores the object again afterwards.
+    async fn interrupt_deletion(&mut self, index: NodeIndex, kind: StopKind) {
+        let Some(node) = self.cluster.find_node(index) else { return };
+        let upload = self.random.choose_item(&self.dataset).expect("a dataset has objects");
+        let (uploads, tenant) = (std::slice::from_ref(&upload), TenantId(0));
+        self.operator.upload_objects(tenant, uploads).await.ok();
+        let (hashes, is_recursive) = (vec![upload.get_handle().hash], self.random.draw_bool(0.7));
+        let deletion =
+            attempt_deletion(self.cluster.checker.clone(), node, tenant, hashes, is_recursive);
+        tokio::spawn(deletion);
+        sleep(self.random.draw_duration(64)).await;
+        self.cluster.stop_nodes(&[index], kind).await;
+        self.cluster.start_node(index).await;
+        sleep(self.random.draw_duration(500)).await;
+        self.operator.upload_objects(tenant, uploads).await.ok();
     }
 
     async fn start_nodes(&self, indexes: &[NodeIndex]) {
@@ -323,7 +363,7 @@ impl FaultInjector {
     }
 
     /// Heals, and requires every node that is not leaving to become a ready voter.
-    async fn wait_for_members(&mut self) {
+    pub async fn wait_for_members(&mut self) {
         self.heal().await;
         let is_voter = |index: &NodeIndex| {
             self.cluster.find_node(*index).is_some_and(|node| is_ready_voter(&node))
@@ -380,7 +420,7 @@ impl FaultInjector {
 }
 
 /// By the node's own account.
-fn is_ready_voter(node: &Node) -> bool {
+pub fn is_ready_voter(node: &Node) -> bool {
     let (index, status) = (node.transport().get_local_index(), node.control().get_status());
     let view = node.control().subscribe_view().borrow().clone();
     status.is_ready

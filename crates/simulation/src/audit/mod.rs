@@ -1,0 +1,163 @@
+//! What must hold after the loss of a minority.
+
+mod bills;
+mod objects;
+mod steps;
+
+use crate::checker::{Job, Promise};
+use crate::client::Client;
+use crate::cluster::{Cluster, wait_until};
+use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
+use crate::random::Random;
+use crate::scenario::TENANTS;
+use crate::workload::Workload;
+use hashfold_model::{Graph, Handle, NodeIndex, REPLICA_COUNT, TenantId};
+use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
+use std::sync::Arc;
+use std::time::Duration;
+
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the audit waits for a report that no promise covers.
+const UNPROMISED_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Audit {
+    pub cluster: Arc<Cluster>,
+    pub injector: FaultInjector,
+    pub loss: Loss,
+    pub client: Client,
+    pub random: Random,
+}
+
+type AuditResult = Result<(), (Promise, String)>;
+
+impl Audit {
+    /// Whether at most two nodes failed, so that P1 covers the results returned before.
+    fn keeps_replicas(&self) -> bool {
+        self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
+    }
+
+    /// Whether every ready node has marked `nodes` down.
+    fn is_detected(&self, nodes: &[NodeIndex]) -> bool {
+        self.cluster.list_running_nodes().iter().all(|node| {
+            let view = node.control().subscribe_view().borrow().clone();
+            !node.control().is_ready() || !nodes.iter().any(|lost| view.is_up(*lost))
+        })
+    }
+
+    fn list_survivors(&self) -> Vec<Node> {
+        let mut nodes = self.cluster.list_running_nodes();
+        nodes.retain(|node| !self.loss.lost_nodes.contains(&node.transport().get_local_index()));
+        nodes
+    }
+
+    pub async fn check_survivors(&mut self, new_workload: Workload) -> AuditResult {
+        let checker = self.cluster.checker.clone();
+        if !self.keeps_replicas() {
+            checker.record_excess_failures();
+        }
+        // Before the jobs finish, since they could publish a lost result again.
+        for tenant in TENANTS {
+            let results = checker.list_returned_results().into_iter();
+            let keys =
+                results.filter(|result| result.tenant == tenant).map(|result| result.computation);
+            let lookup = self.client.lookup_results(tenant, keys.collect()).await;
+            lookup.map_err(|error| {
+                (Promise::Completion, format!("no node answers a lookup: {error}"))
+            })?;
+        }
+        for job in checker.list_jobs() {
+            let is_checked = if job.is_reported { !self.keeps_replicas() } else { job.is_accepted };
+            if is_checked {
+                self.check_completion(&job, false).await?;
+            }
+        }
+        let workload = Arc::new(new_workload);
+        let new_job = self.submit_workload(TenantId(0), &workload, workload.graph.clone()).await?;
+        self.check_completion(&new_job, true).await?;
+        self.check_new_deletion().await?;
+        if self.keeps_replicas() {
+            self.check_objects().await?;
+            self.check_reruns().await?;
+            self.check_suspect_results().await?;
+            self.check_bills().await?;
+            self.check_reclamation().await?;
+        }
+        let nodes = &self.loss.unresponsive_nodes;
+        if !wait_until(RECOVERY_TIMEOUT, || self.is_detected(nodes)).await {
+            return Err((Promise::Completion, format!("not all of {nodes:?} are marked down")));
+        }
+        if self.loss.is_replaced {
+            self.injector.wait_for_members().await;
+        }
+        Ok(())
+    }
+
+    async fn submit_workload(
+        &mut self,
+        tenant: TenantId,
+        workload: &Arc<Workload>,
+        graph: Graph,
+    ) -> Result<Job, (Promise, String)> {
+        let (client, workload) = (&mut self.client, workload.clone());
+        let submitting = async {
+            client.upload_objects(tenant, &workload.inputs).await?;
+            let options = client.draw_job_options();
+            client.submit_job(tenant, workload, graph, options).await
+        };
+        submitting
+            .await
+            .map_err(|error| (Promise::Completion, format!("a new job is refused: {error}")))
+    }
+
+    async fn check_download(&mut self, tenant: TenantId, result: Handle) -> AuditResult {
+        let download = self.client.download_closure(tenant, result.hash).await;
+        download
+            .map_err(|error| (Promise::Durability, format!("a returned result is lost: {error}")))
+    }
+
+    async fn check_completion(&mut self, job: &Job, is_new: bool) -> AuditResult {
+        let (tenant, id) = (job.tenant, job.id);
+        let create_violation = |error| (Promise::Completion, format!("accepted job {id}: {error}"));
+        let is_failure_recoverable =
+            !job.options.execute_twice && self.cluster.settings.corruption.is_none();
+        let (finished_at_ms, is_covered) = self
+            .client
+            .call(|node| async move {
+                let status =
+                    node.get_job_status(tenant, id).await.map_err(|error| error.to_string())?;
+                let JobStatus { state, coordinator, waiting_for, .. } = status;
+                let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
+                let is_covered = entry.is_some_and(|entry| entry.coverage.is_some())
+                    && (state != JobState::Failed || is_failure_recoverable);
+                (status.finished_at_ms.map(|time| (time, is_covered)))
+                    .ok_or(format!("{state:?} on node {coordinator}, waiting for {waiting_for:?}"))
+            })
+            .await
+            .map_err(create_violation)?;
+        // Beyond two failures, a job that finished before the loss could be noticed is recovered from
+        // its packs, which nothing adapts to new disks or members.
+        let finished_at = self.cluster.convert_timestamp(finished_at_ms);
+        let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
+        if is_intact || is_covered && self.injector.has_original_disks() {
+            if !is_intact {
+                // Recovery starts once the lost nodes are marked down. A full disk may never be.
+                wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;
+            }
+            for answer in self.client.wait_for_report(job).await.map_err(create_violation)?.outputs
+            {
+                let is_released = self
+                    .cluster
+                    .checker
+                    .update_retention(tenant, |oracle, time| oracle.may_be_released(id, time));
+                if let (AnswerStatus::Ok(handle), false) = (answer.status, is_released) {
+                    self.check_download(tenant, handle).await?;
+                }
+            }
+        } else {
+            self.client.retry_timeout = UNPROMISED_REPORT_TIMEOUT;
+            self.client.wait_for_report(job).await.ok();
+            self.client.retry_timeout = RECOVERY_TIMEOUT;
+        }
+        Ok(())
+    }
+}

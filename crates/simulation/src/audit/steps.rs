@@ -1,0 +1,64 @@
+//! Executes returned steps again, and looks for the results of a suspect node.
+
+use super::{Audit, AuditResult};
+use crate::checker::{Promise, QueryKind};
+use crate::faults::RECOVERY_TIMEOUT;
+use hashfold_node::AnswerStatus;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const VERIFIED_RESULT_COUNT: usize = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Audit {
+    pub(super) async fn check_reruns(&mut self) -> AuditResult {
+        let results = self.random.shuffle_items(self.cluster.checker.list_retained_results());
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        for result in results.into_iter().take(VERIFIED_RESULT_COUNT) {
+            // A verification fails if its node does, which a lost node may yet be chosen as.
+            loop {
+                let answer = self
+                    .client
+                    .query_step(result.tenant, result.computation, QueryKind::Verify)
+                    .await;
+                match answer.map(|answer| answer.status) {
+                    Ok(AnswerStatus::Ok(_) | AnswerStatus::DeterminismFault(_)) => break,
+                    Ok(AnswerStatus::Failed(_)) if Instant::now() < deadline => {
+                        sleep(RETRY_DELAY).await
+                    }
+                    reply => {
+                        let description = format!(
+                            "returned {} cannot be verified: {reply:?}",
+                            result.computation
+                        );
+                        return Err((Promise::Reproducibility, description));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the corrupting node is suspect, each wrong result must come to be reported as a fault.
+    pub(super) async fn check_suspect_results(&mut self) -> AuditResult {
+        let checker = self.cluster.checker.clone();
+        let mut results = checker.list_retained_results();
+        results.retain(|result| checker.has_suspect() && !checker.is_result_correct(result));
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while let Some(result) = results.last() {
+            let answers = self.client.lookup_results(result.tenant, vec![result.computation]).await;
+            match answers.map(|mut answers| answers.remove(0).status) {
+                Ok(AnswerStatus::DeterminismFault(_)) => _ = results.pop(),
+                _ if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+                reply => {
+                    let description = format!(
+                        "wrong result of {} is never faulted: {reply:?}",
+                        result.computation
+                    );
+                    return Err((Promise::Doubt, description));
+                }
+            }
+        }
+        Ok(())
+    }
+}

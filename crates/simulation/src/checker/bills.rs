@@ -1,0 +1,91 @@
+//! The rules for prices and counters.
+
+use super::{Checker, History, Job, Promise};
+use crate::workload::list_outputs;
+use hashfold_control::JobTotals;
+use hashfold_model::{Operation, StepIndex, TenantId};
+use hashfold_node::{JobReport, JobState};
+use hashfold_oracle::Bill;
+
+fn convert_totals(totals: JobTotals) -> Bill {
+    Bill { execution_count: totals.execution_count, price: totals.price }
+}
+
+impl Checker {
+    /// Whether the tenant has received an answer for each step of the job's workload.
+    pub fn is_workload_answered(&self, job: &Job) -> bool {
+        let history = &mut *self.0.lock();
+        let mut charges = job.workload.steps.iter().flat_map(|step| &step.charges);
+        charges.all(|charge| history.get_tenant(job.tenant).billing.is_answered(&charge.key))
+    }
+
+    /// `totals` is the sum over the tenant's jobs, of which none may be unfinished.
+    pub fn check_bills(&self, tenant: TenantId, totals: JobTotals) {
+        let history = &mut *self.0.lock();
+        // A corrupt value changes the executions of its descendants.
+        if !history.corrupt_outputs.is_empty() {
+            return;
+        }
+        let billing = &history.get_tenant(tenant).billing;
+        let (is_exact, verdict) = (billing.is_exact(), billing.check_total(convert_totals(totals)));
+        history.exact_bill_count += usize::from(is_exact && totals.price > 0);
+        if let Err(reason) = verdict {
+            history.report_violation(Promise::Billing, format!("{tenant:?}: {reason}"));
+        }
+    }
+
+    pub fn count_exact_bills(&self) -> usize {
+        self.0.lock().exact_bill_count
+    }
+}
+
+impl History {
+    pub(super) fn check_job_totals(&mut self, job: &Job, report: &JobReport) {
+        // A corrupt value changes the executions of its descendants.
+        if let Some(reason) =
+            self.find_wrong_total(job, report).filter(|_| self.corrupt_outputs.is_empty())
+        {
+            let description =
+                format!("job {} has {:?}, but {reason}", job.id, report.status.totals);
+            self.report_violation(Promise::Billing, description);
+        }
+    }
+
+    fn find_wrong_total(&self, job: &Job, report: &JobReport) -> Option<String> {
+        let (totals, workload) = (report.status.totals, &job.workload);
+        let demanded_steps = workload.list_ancestry(&list_outputs(&job.graph));
+        let maximum = Bill::from_charges(workload.list_charges(&demanded_steps));
+        if !convert_totals(totals).is_at_most(maximum) {
+            return Some(format!("all its steps cost {maximum:?}"));
+        }
+        if let Some(budget) = job.options.budget.filter(|budget| totals.price > *budget) {
+            return Some(format!("its budget is {budget}"));
+        }
+        if self.exceeds_fault_limit {
+            return None;
+        }
+        let itemized_price: u64 = report.usage.iter().map(|item| item.price).sum();
+        if itemized_price != totals.price {
+            return Some(format!("its items cost {itemized_price}"));
+        }
+        // Only the tenant's own other jobs can lower a job's price, or raise its memo hits.
+        let job_counts = &self.tenants[job.tenant.0 as usize].job_counts_by_charge;
+        let is_exclusive = |step: &StepIndex| {
+            let charges = &workload.get_step(*step).charges;
+            !charges.is_empty() && charges.iter().all(|charge| job_counts[&charge.key] == 1)
+        };
+        let outputs = list_outputs(&job.graph).into_iter();
+        let necessary_steps = outputs.flat_map(|output| workload.list_necessary_steps(output));
+        let exclusive_steps = necessary_steps.filter(is_exclusive).collect();
+        let minimum = Bill::from_charges(workload.list_charges(&exclusive_steps));
+        let is_application =
+            |step: &&StepIndex| matches!(job.graph.get_operation(**step), Operation::Apply(_));
+        let max_hit_count =
+            demanded_steps.difference(&exclusive_steps).filter(is_application).count();
+        let is_plausible = minimum.is_at_most(convert_totals(totals))
+            && totals.memo_hit_count <= max_hit_count as u64;
+        (report.status.state == JobState::Succeeded && !is_plausible).then(|| {
+            format!("steps of no other job of the tenant cost {minimum:?}, and leave {max_hit_count} memo hits")
+        })
+    }
+}

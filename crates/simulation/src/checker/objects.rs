@@ -1,0 +1,120 @@
+//! The rules for uploads, deletions and reads.
+
+use super::{Checker, History, Promise, TenantHistory};
+use crate::dataset::Upload;
+use crate::scenario::TENANTS;
+use hashfold_model::{Hash, Kind, TenantId, Tree};
+use hashfold_oracle::{Expectation, Interval, RequestId, RetentionOracle};
+use std::collections::BTreeSet;
+
+impl Checker {
+    /// Calls `update` with the tenant's oracle and the current time.
+    pub fn update_retention<T>(
+        &self,
+        tenant: TenantId,
+        update: impl FnOnce(&mut RetentionOracle, u64) -> T,
+    ) -> T {
+        let history = &mut *self.0.lock();
+        let time = history.advance_time();
+        update(&mut history.get_tenant(tenant).retention, time)
+    }
+
+    /// Must precede the first attempt to store `uploads`.
+    pub fn record_uploads(&self, tenant: TenantId, uploads: &[Upload]) {
+        let history = &mut *self.0.lock();
+        for object in uploads.iter().flat_map(|upload| &upload.0) {
+            let (records, handle) = (history.get_tenant(tenant), object.handle());
+            if records.sent_objects.insert(handle.hash) && handle.kind == Kind::Tree {
+                let tree = Tree::decode(object.bytes()).expect("the tree is valid");
+                let entries = tree.entries().iter().map(|entry| entry.handle.hash);
+                records.retention.define_tree(handle.hash, entries.collect());
+            }
+        }
+    }
+
+    pub fn end_request(&self, tenant: TenantId, request: RequestId) {
+        self.update_retention(tenant, |oracle, time| oracle.end_request(request, time));
+    }
+
+    /// Checks a request that began at `start`, and has just found `hash` or reported it absent.
+    pub fn check_read(
+        &self,
+        request: &str,
+        tenant: TenantId,
+        hash: Hash,
+        start: u64,
+        is_found: bool,
+    ) {
+        let expectation = self.update_retention(tenant, |oracle, end| {
+            oracle.get_expectation(hash, Interval { start, end })
+        });
+        let history = &mut *self.0.lock();
+        history.checked_read_count += usize::from(expectation != Expectation::Unknown);
+        let is_predictable = history.is_predictable(hash);
+        let promise = match (expectation, is_found) {
+            (Expectation::NeverStored, true) if is_predictable => Promise::Isolation,
+            _ if history.exceeds_fault_limit => return,
+            (Expectation::Readable, false) => Promise::Durability,
+            (Expectation::Deleted, true) => Promise::Deletion,
+            _ => return,
+        };
+        let outcome = if is_found { "finds" } else { "does not find" };
+        let description =
+            format!("{request} by {tenant:?} {outcome} an object that is {expectation:?}: {hash}");
+        history.report_violation(promise, description);
+    }
+
+    /// Checks a reply that shows that the tenant has or had `hash`.
+    pub fn check_ownership(&self, request: &str, tenant: TenantId, hash: Hash) {
+        let expectation = self.update_retention(tenant, |oracle, end| {
+            oracle.get_expectation(hash, Interval { start: 0, end })
+        });
+        if expectation == Expectation::NeverStored && self.0.lock().is_predictable(hash) {
+            let description =
+                format!("{request} by {tenant:?} reveals another tenant's object {hash}");
+            self.report_violation(Promise::Isolation, description);
+        }
+    }
+
+    /// No request for an object may fail because of another request.
+    pub fn check_refusal(&self, request: &str, error: &str) {
+        if !self.0.lock().has_faults {
+            self.report_violation(
+                Promise::Completion,
+                format!("without any fault, {request} fails: {error}"),
+            );
+        }
+    }
+
+    /// The objects that have `expectation` for a tenant, among those that any tenant has named.
+    pub fn list_objects(&self, expectation: Expectation) -> BTreeSet<(TenantId, Hash)> {
+        let (time, history) = (self.advance_time(), self.0.lock());
+        let hashes: BTreeSet<_> =
+            history.tenants.iter().flat_map(|records| records.retention.list_objects()).collect();
+        let pairs =
+            TENANTS.into_iter().flat_map(|tenant| hashes.iter().map(move |hash| (tenant, *hash)));
+        let is_selected = |(tenant, hash): &(TenantId, Hash)| {
+            let oracle = &history.tenants[tenant.0 as usize].retention;
+            oracle.get_expectation(*hash, Interval { start: time, end: time }) == expectation
+        };
+        pairs.filter(is_selected).collect()
+    }
+
+    pub fn list_readable_objects(&self) -> BTreeSet<(TenantId, Hash)> {
+        self.list_objects(Expectation::Readable)
+    }
+
+    pub fn count_checked_reads(&self) -> usize {
+        self.0.lock().checked_read_count
+    }
+}
+
+impl History {
+    /// Whether the checker knows each job that produces `hash`. It does not for a wrong result, or
+    /// for an entry of one.
+    fn is_predictable(&self, hash: Hash) -> bool {
+        let is_named = |records: &TenantHistory| records.retention.is_known(hash);
+        self.corrupt_outputs.is_empty()
+            || !self.wrong_results.contains(&hash) && self.tenants.iter().any(is_named)
+    }
+}

@@ -1,0 +1,143 @@
+//! Requests for jobs and their steps.
+
+use super::{Client, Result, describe_error};
+use crate::checker::{Job, QueryKind};
+use crate::workload::Workload;
+use bytes::Bytes;
+use hashfold_model::{Graph, Hash, JobId, TenantId};
+use hashfold_node::{Answer, JobError, JobOptions, JobReport};
+use std::sync::Arc;
+
+impl Client {
+    /// Starts a job on `graph`, which has the steps of `workload`.
+    pub async fn submit_job(
+        &mut self,
+        tenant: TenantId,
+        workload: Arc<Workload>,
+        graph: Graph,
+        options: JobOptions,
+    ) -> Result<Job> {
+        let id = [self.random.draw_seed(), self.random.draw_seed()].map(u64::to_le_bytes);
+        let id = JobId(id.as_flattened().try_into().expect("16 bytes"));
+        let (checker, description) = (self.cluster.checker.clone(), Bytes::from(graph.encode()));
+        let job = checker.record_job((id, tenant), workload, graph, options);
+        tracing::info!(%id, ?tenant, step_count = job.workload.steps.len(), ?job.options, job.is_limited, "submitting");
+        self.call(|node| {
+            let (checker, description, job) = (checker.clone(), description.clone(), job.clone());
+            async move {
+                let inputs =
+                    Vec::from_iter(job.workload.inputs.iter().map(|input| input.get_handle().hash));
+                let (write, start) = checker.update_retention(tenant, |oracle, time| {
+                    (oracle.start_write(&inputs, time), time)
+                });
+                let reply = match node.submit_job(tenant, id, description, job.options).await {
+                    Ok(()) => Ok(()),
+                    Err(JobError::UnknownObjects(hashes)) => {
+                        hashes.iter().for_each(|hash| {
+                            checker.check_read("a submission", tenant, *hash, start, false)
+                        });
+                        Err(format!("objects {hashes:?} are unknown"))
+                    }
+                    Err(error) => return Err(describe_error(error)),
+                };
+                checker.end_request(tenant, write);
+                Ok(reply)
+            }
+        })
+        .await??;
+        Ok(job)
+    }
+
+    pub async fn wait_until_accepted(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {
+        self.call(|node| async move {
+            node.wait_until_accepted(tenant, id).await.map_err(describe_error)
+        })
+        .await?;
+        tracing::info!(job = %id, "accepted");
+        self.cluster.checker.update_job(id, |job| job.is_accepted = true);
+        Ok(())
+    }
+
+    pub async fn wait_for_report(&mut self, &Job { id, tenant, .. }: &Job) -> Result<JobReport> {
+        let checker = self.cluster.checker.clone();
+        let (query, report) = self
+            .call(|node| {
+                let query = checker.start_query(tenant, QueryKind::Run(id));
+                async move {
+                    Ok((query, node.wait_for_report(tenant, id).await.map_err(describe_error)?))
+                }
+            })
+            .await?;
+        tracing::info!(job = %id, state = ?report.status.state, totals = ?report.status.totals, "reported");
+        checker.check_report(id, query, &report);
+        Ok(report)
+    }
+
+    pub async fn cancel_job(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {
+        tracing::info!(job = %id, "cancelling");
+        self.cluster.checker.update_job(id, |job| job.is_cancel_requested = true);
+        self.call(|node| async move { node.cancel_job(tenant, id).await.map_err(describe_error) })
+            .await
+    }
+
+    pub async fn lookup_results(
+        &mut self,
+        tenant: TenantId,
+        keys: Vec<Hash>,
+    ) -> Result<Vec<Answer>> {
+        let checker = self.cluster.checker.clone();
+        let (query, answers) = self
+            .call(|node| {
+                let (keys, query) = (keys.clone(), checker.start_query(tenant, QueryKind::Lookup));
+                async move {
+                    Ok((query, node.lookup_results(tenant, &keys).await.map_err(describe_error)?))
+                }
+            })
+            .await?;
+        answers.iter().for_each(|answer| checker.check_answer(query, answer));
+        Ok(answers)
+    }
+
+    /// `kind` is `Evaluate` or `Verify`.
+    pub async fn query_step(
+        &mut self,
+        tenant: TenantId,
+        computation: Hash,
+        kind: QueryKind,
+    ) -> Result<Answer> {
+        let (checker, covers_ancestry) = (self.cluster.checker.clone(), self.random.draw_bool(0.3));
+        tracing::info!(%computation, ?tenant, ?kind, covers_ancestry, "querying a step");
+        self.call(|node| {
+            let checker = checker.clone();
+            async move {
+                let query = checker.start_query(tenant, kind);
+                let write = checker.start_evaluation(query, computation);
+                let answer = match kind {
+                    QueryKind::Verify => {
+                        node.verify_step(tenant, computation, covers_ancestry).await
+                    }
+                    _ => node.evaluate_step(tenant, computation).await,
+                };
+                let answer = match answer {
+                    Err(JobError::UnknownObjects(hashes)) => {
+                        hashes.iter().for_each(|hash| {
+                            checker.check_read(
+                                "an evaluation",
+                                tenant,
+                                *hash,
+                                query.started_at,
+                                false,
+                            )
+                        });
+                        return Ok(Err(format!("objects {hashes:?} are unknown")));
+                    }
+                    answer => answer.map_err(describe_error)?,
+                };
+                checker.end_request(tenant, write);
+                checker.check_answer(query, &answer);
+                Ok(Ok(answer))
+            }
+        })
+        .await?
+    }
+}

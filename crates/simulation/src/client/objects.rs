@@ -1,0 +1,289 @@
+//! Uploads, deletions and reads, in the sequences of requests that the real client sends.
+
+use super::{Client, Result, describe_error};
+use crate::checker::Checker;
+use crate::dataset::Upload;
+use bytes::Bytes;
+use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, TenantId, Tree};
+use hashfold_node::Node;
+use hashfold_oracle::{Interval, RequestId};
+use hashfold_replication::{DeletionStatus, LocateError, StoreError, TransferMeter};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum UploadMode {
+    /// `hashfold put`: asks which objects are stored, then sends blobs, then trees.
+    Put,
+    /// `hashfold upload`: the same, but the node need not confirm the copies of stored objects.
+    Upload,
+    /// Sends each blob as a stream, then trees.
+    Stream,
+    /// Sends everything in one request.
+    Batch,
+}
+
+/// Ends a request when its task finishes, or when its node stops.
+struct RequestGuard(Checker, TenantId, RequestId);
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.0.end_request(self.1, self.2);
+    }
+}
+
+impl Client {
+    /// Sends one request of an upload. An attempt that fails may still store `hashes` at any time.
+    /// The inner error is a refusal that no retry can change.
+    async fn call_for_upload<
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    >(
+        &mut self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        request: impl Fn(Node) -> F,
+    ) -> Result<T> {
+        let checker = self.cluster.checker.clone();
+        self.call(|node| {
+            let (checker, hashes, request) = (checker.clone(), hashes.to_vec(), request(node));
+            async move {
+                let (write, start) = checker.update_retention(tenant, |oracle, time| {
+                    (oracle.start_write(&hashes, time), time)
+                });
+                match request.await {
+                    Ok(value) => {
+                        checker.end_request(tenant, write);
+                        Ok(Ok(value))
+                    }
+                    Err(error @ StoreError::UnknownEntry { entry, .. }) => {
+                        checker.check_read("an upload", tenant, entry.hash, start, false);
+                        Ok(Err(describe_error(error)))
+                    }
+                    Err(error) => {
+                        checker.check_refusal("an upload", &describe_error(&error));
+                        Err(describe_error(error))
+                    }
+                }
+            }
+        })
+        .await?
+    }
+
+    async fn send_batch(&mut self, tenant: TenantId, objects: Vec<Object>) -> Result<()> {
+        let hashes = list_hashes(&objects);
+        let objects: Vec<(Object, Position)> =
+            objects.into_iter().map(|object| (object, self.random.draw_seed())).collect();
+        if objects.is_empty() {
+            return Ok(());
+        }
+        self.call_for_upload(tenant, &hashes, |node| {
+            let objects = objects.clone();
+            async move { node.replication().store_placed_objects(tenant, objects).await }
+        })
+        .await
+    }
+
+    async fn stream_blob(&mut self, tenant: TenantId, blob: Object) -> Result<()> {
+        let (hash, position) = (blob.handle().hash, self.random.draw_seed());
+        self.call_for_upload(tenant, &[hash], |node| {
+            let body = futures::stream::iter([Ok(blob.bytes().clone())]);
+            async move {
+                node.replication().store_stream(tenant, position, Some(hash), body).await.map(drop)
+            }
+        })
+        .await
+    }
+
+    async fn find_stored_objects(
+        &mut self,
+        tenant: TenantId,
+        hashes: Vec<Hash>,
+        mode: UploadMode,
+    ) -> Result<Set<Hash>> {
+        self.call_for_upload(tenant, &hashes, |node| {
+            let hashes = hashes.clone();
+            async move {
+                Ok(node
+                    .replication()
+                    .find_stored_objects(tenant, &hashes, mode == UploadMode::Put)
+                    .await)
+            }
+        })
+        .await
+    }
+
+    pub async fn upload_objects(&mut self, tenant: TenantId, uploads: &[Upload]) -> Result<()> {
+        use UploadMode::*;
+        let mut hashes = Set::default();
+        let mut objects: Vec<_> = uploads.iter().flat_map(|upload| upload.0.clone()).collect();
+        objects.retain(|object| hashes.insert(object.handle().hash));
+        let mode = self.random.choose_value([
+            Put,
+            Put,
+            Upload,
+            Upload,
+            Batch,
+            if objects.len() < 8 { Stream } else { Batch },
+        ]);
+        let roots = Vec::from_iter(uploads.iter().map(|upload| upload.get_handle().hash));
+        let checker = self.cluster.checker.clone();
+        checker.record_uploads(tenant, uploads);
+        let start = checker.advance_time();
+        tracing::info!(?tenant, ?mode, ?roots, "uploading");
+        if matches!(mode, Put | Upload) {
+            let stored = self.find_stored_objects(tenant, list_hashes(&objects), mode).await?;
+            objects.retain(|object| !stored.contains(&object.handle().hash));
+        }
+        let is_sent_first = |object: &Object| mode == Batch || object.handle().kind == Kind::Blob;
+        let (blobs, trees): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_sent_first);
+        if mode == Stream {
+            for blob in blobs {
+                self.stream_blob(tenant, blob).await?;
+            }
+        } else {
+            self.send_batch(tenant, blobs).await?;
+        }
+        self.send_batch(tenant, trees).await?;
+        tracing::info!(?tenant, ?roots, "uploaded");
+        checker.update_retention(tenant, |oracle, end| {
+            oracle.confirm_upload(&roots, Interval { start, end })
+        });
+        Ok(())
+    }
+
+    /// Returns the objects that are kept.
+    pub async fn delete_objects(
+        &mut self,
+        tenant: TenantId,
+        hashes: Vec<Hash>,
+        is_recursive: bool,
+    ) -> Result<Vec<Hash>> {
+        let checker = self.cluster.checker.clone();
+        self.call(|node| {
+            attempt_deletion(checker.clone(), node, tenant, hashes.clone(), is_recursive)
+        })
+        .await
+    }
+
+    /// Returns `None` if the object is not found.
+    pub async fn read_object(
+        &mut self,
+        tenant: TenantId,
+        hash: Hash,
+    ) -> Result<Option<(Kind, Bytes)>> {
+        let checker = self.cluster.checker.clone();
+        let read = self.call(|node| {
+            let checker = checker.clone();
+            async move {
+                let start = checker.advance_time();
+                let location = node.locate_or_restore_objects(tenant, &[hash]).await.remove(0);
+                let object = match location {
+                    Err(LocateError::NotFound) => None,
+                    location => {
+                        let location = location.map_err(describe_error)?;
+                        let (handle, bytes) =
+                            (location.handle, download_object(&node, location).await?);
+                        checker.check_bytes(
+                            "a client",
+                            &Handle { hash, ..handle },
+                            handle.kind.hash_bytes(&bytes),
+                        );
+                        Some((handle.kind, bytes))
+                    }
+                };
+                checker.check_read("a read", tenant, hash, start, object.is_some());
+                Ok(object)
+            }
+        });
+        read.await.map_err(|error| format!("object {hash}: {error}"))
+    }
+
+    /// Downloads `root` with everything that it reaches, one authorized object at a time.
+    pub async fn download_closure(&mut self, tenant: TenantId, root: Hash) -> Result<()> {
+        let mut hashes = vec![root];
+        while let Some(hash) = hashes.pop() {
+            let object = self.read_object(tenant, hash).await?;
+            if let (Kind::Tree, bytes) = object.ok_or(format!("object {hash} is not found"))? {
+                let tree = Tree::decode(&bytes).map_err(describe_error)?;
+                hashes.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the locations of `hashes` until each is found or not found.
+    pub async fn locate_objects(&mut self, tenant: TenantId, hashes: Vec<Hash>) -> Result<()> {
+        let checker = self.cluster.checker.clone();
+        self.call(|node| {
+            let (checker, hashes) = (checker.clone(), hashes.clone());
+            async move {
+                let start = checker.advance_time();
+                let locations = node.locate_or_restore_objects(tenant, &hashes).await;
+                for (hash, location) in hashes.into_iter().zip(locations) {
+                    if let Err(error @ LocateError::Unavailable) = location {
+                        return Err(format!("object {hash}: {error}"));
+                    }
+                    checker.check_read("a read", tenant, hash, start, location.is_ok());
+                }
+                Ok(())
+            }
+        })
+        .await
+    }
+}
+
+fn list_hashes(objects: &[Object]) -> Vec<Hash> {
+    objects.iter().map(|object| object.handle().hash).collect()
+}
+
+/// Returns the objects that are kept. The deletion may take effect until it returns or `node` stops.
+pub async fn attempt_deletion(
+    checker: Checker,
+    node: Node,
+    tenant: TenantId,
+    hashes: Vec<Hash>,
+    is_recursive: bool,
+) -> Result<Vec<Hash>> {
+    let tasks = node.tasks().clone();
+    let deletion = tasks.spawn_with_result(async move {
+        node.control().is_ready().then_some(()).ok_or("the node is not ready")?;
+        tracing::info!(?tenant, ?hashes, is_recursive, "deleting");
+        let (request, start) = checker.update_retention(tenant, |oracle, time| {
+            (oracle.start_deletion(&hashes, is_recursive, time), time)
+        });
+        let _guard = RequestGuard(checker.clone(), tenant, request);
+        let plan = node.delete_uploads(tenant, hashes, is_recursive).await.map_err(describe_error);
+        let statuses =
+            plan.inspect_err(|error| checker.check_refusal("a deletion", error))?.statuses;
+        tracing::info!(?tenant, ?statuses, "deleted");
+        let mut kept_hashes = Vec::new();
+        for (hash, status) in statuses {
+            let is_absent = matches!(status, DeletionStatus::Deleted | DeletionStatus::NotFound);
+            if is_absent {
+                checker.check_read("a deletion", tenant, hash, start, false);
+                checker.update_retention(tenant, |oracle, end| {
+                    oracle.confirm_deletion(hash, Interval { start, end })
+                });
+            } else {
+                kept_hashes.push(hash);
+            }
+            if status != DeletionStatus::NotFound {
+                checker.check_ownership("a deletion", tenant, hash);
+            }
+        }
+        Ok(kept_hashes)
+    });
+    deletion.await.unwrap_or_else(|| Err("the node stopped".into()))
+}
+
+async fn download_object(node: &Node, location: Location) -> Result<Bytes> {
+    let (replication, meter) = (node.replication(), TransferMeter::default());
+    let bytes = match location.handle.kind {
+        Kind::Blob => replication.read_range(&location, 0, location.handle.size, &meter).await,
+        _ => {
+            let object =
+                replication.fetch_by_hash(location.handle.hash, location.holders, &meter).await;
+            object.map(|object| object.bytes().clone())
+        }
+    };
+    bytes.map_err(describe_error)
+}

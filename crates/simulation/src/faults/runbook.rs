@@ -1,0 +1,67 @@
+//! An operator who replaces disks one at a time, as soon as the runbook permits it.
+
+use super::{FaultInjector, RECOVERY_TIMEOUT};
+use crate::checker::Promise;
+use crate::client::Result;
+use crate::cluster::StopKind;
+use hashfold_model::{MemberRole, NodeIndex, REPLICA_COUNT};
+use hashfold_node::Node;
+use std::time::Duration;
+
+/// How long the operator asks before it ends the other faults.
+const INITIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What `cluster status` shows through `node`.
+async fn check_status(node: Node, _index: NodeIndex) -> Result<()> {
+    let (view, health) =
+        (node.control().subscribe_view().borrow().clone(), node.replication().get_health());
+    let is_clean =
+        view.members().iter().all(|member| member.is_up && member.role == MemberRole::Voter)
+            && health.under_replicated_object_count + health.under_replicated_record_segment_count
+                == 0
+            && health.pending_repair_count == 0;
+    is_clean.then_some(()).ok_or(format!("{health:?}"))
+}
+
+impl FaultInjector {
+    async fn wait_until_ok_to_stop(&mut self, index: NodeIndex, timeout: Duration) -> Result<()> {
+        self.operator.retry_timeout = timeout;
+        let reply = self.operator.call(|node| check_status(node, index)).await;
+        self.operator.retry_timeout = Duration::ZERO;
+        reply
+    }
+
+    pub(super) async fn replace_disk(&mut self, index: NodeIndex, kind: StopKind) {
+        let checker = self.cluster.checker.clone();
+        // The runbook's first condition, which the operator reads from the status too.
+        if !self.damaged_nodes.is_empty() {
+            self.wait_for_members().await;
+        }
+        let mut objects = checker.list_readable_objects();
+        if self.wait_until_ok_to_stop(index, INITIAL_TIMEOUT).await.is_err() {
+            self.heal().await;
+            if let Err(reason) = self.wait_until_ok_to_stop(index, RECOVERY_TIMEOUT).await {
+                let description =
+                    format!("in a healed cluster, node {index} may never stop: {reason}");
+                return checker.report_violation(Promise::Completion, description);
+            }
+        }
+        let still_readable = checker.list_readable_objects();
+        objects.retain(|object| still_readable.contains(object));
+        let nodes = self.cluster.list_running_nodes();
+        let stopped_count = self.cluster.list_machines().len() - nodes.len();
+        for (_, hash) in objects {
+            let copy_count = nodes.iter().filter(|node| node.store().is_durable(&hash)).count();
+            if copy_count + stopped_count < REPLICA_COUNT {
+                let description =
+                    format!("node {index} may stop, but {hash} has {copy_count} copies");
+                checker.report_violation(Promise::Durability, description);
+                break;
+            }
+        }
+        self.damaged_nodes.clear();
+        // A slow disk prolongs the repair.
+        self.cluster.get_disk(index).set_sync_latency(self.random.draw_duration(100));
+        self.wipe_disk(index, kind).await;
+    }
+}
