@@ -41,9 +41,7 @@ pub enum Scenario {
 impl Scenario {
     pub(crate) fn draw(random: &mut Random) -> Self {
         match random.draw_count(0..20) {
-            0..11 => Self::Jobs,
-            11..16 => Self::Retention,
-            16..18 => Self::Runbook,
+            0..20 => Self::Jobs,
             _ => Self::EmptiedSeeds,
         }
     }

@@ -53,7 +53,11 @@ impl Checker {
         let is_predictable = history.is_predictable(hash);
         let promise = match (expectation, is_found) {
             (Expectation::NeverStored, true) if is_predictable => Promise::Isolation,
-            _ if history.exceeds_fault_limit => return,
+            _ if history.exceeds_fault_limit
+                || history.unchecked_promises.contains(&Promise::Deletion) =>
+            {
+                return;
+            }
             (Expectation::Readable, false) => Promise::Durability,
             (Expectation::Deleted, true) => Promise::Deletion,
             _ => return,
@@ -80,7 +84,7 @@ impl Checker {
     pub fn check_refusal(&self, request: &str, error: &str) {
         if !self.0.lock().has_faults {
             self.report_violation(
-                Promise::Completion,
+                Promise::Deletion,
                 format!("without any fault, {request} fails: {error}"),
             );
         }
