@@ -43,7 +43,7 @@ pub fn generate_dataset(random: &mut Random) -> Vec<Upload> {
     let files: Vec<_> = files.collect();
     let subdirectory = Upload::from_entries(&files[3..]);
     let create_snapshot = |offset: usize| {
-        Upload::from_entries(&[&files[offset..][..2], &[subdirectory.clone()]].concat())
+        Upload::from_entries(&[&files[offset..][..2], std::slice::from_ref(&subdirectory)].concat())
     };
     let trees =
         [Upload::from_entries(&files[..4]), create_snapshot(0), create_snapshot(1), subdirectory];

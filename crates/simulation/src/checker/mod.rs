@@ -71,6 +71,9 @@ pub struct Job {
 #[derive(Clone, Default)]
 pub struct Checker(Arc<Mutex<History>>);
 
+/// The time of an answer with a result, and the jobs of which one keeps the result.
+type RetainingJobs = (u64, Vec<JobId>);
+
 #[derive(Default)]
 struct History {
     time: u64,
@@ -82,8 +85,7 @@ struct History {
     jobs: BTreeMap<JobId, Job>,
     first_results: Map<Hash, Handle>,
     returned_results: BTreeMap<(Hash, TenantId), ReturnedResult>,
-    /// For each answer with a result: its time, and the jobs of which one keeps the result.
-    retaining_jobs: Map<(Hash, TenantId), Vec<(u64, Vec<JobId>)>>,
+    retaining_jobs: Map<(Hash, TenantId), Vec<RetainingJobs>>,
     /// When each computation was first reported with a fault, of its own or of an ancestor.
     reported_faults: Map<Hash, u64>,
     /// When a lookup first reported each fault.
