@@ -1,7 +1,7 @@
 //! The process's exit statuses.
 
 use hashfold_client::ClientError;
-use hashfold_client::api::{Answer, AnswerStatus};
+use hashfold_client::api::{Answer, AnswerStatus, ErrorCode};
 
 /// Ordered by precedence: a command with several results exits with the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,8 +17,13 @@ pub enum ExitStatus {
 impl ExitStatus {
     /// The status attached to `error` as context, or else the one that its cause implies.
     pub fn from_error(error: &anyhow::Error) -> Self {
-        let is_retryable = error.downcast_ref().is_some_and(ClientError::is_retryable);
-        let default = if is_retryable { Self::Unavailable } else { Self::InvalidInput };
+        let default = match error.downcast_ref::<ClientError>() {
+            Some(cause) if cause.is_retryable() => Self::Unavailable,
+            Some(cause) if cause.get_code() == Some(ErrorCode::DeterminismFault) => {
+                Self::DeterminismFault
+            }
+            _ => Self::InvalidInput,
+        };
         error.downcast_ref().copied().unwrap_or(default)
     }
 

@@ -36,7 +36,19 @@ fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
         .write_file(&cluster.workspace, "second.jsonl");
     let second = run_command(&["run", "second.jsonl"]).expect_status(3);
     assert_eq!(second.find_record("dependent")["status"], "determinism_fault");
-    assert_eq!(second.find_record("published"), first.find_record("published"));
+    assert_eq!(second.find_record("published")["status"], "determinism_fault");
+    let published = first.find_record("published");
+    let computation = get_text(&published, "computation");
+    for command in ["lookup", "eval", "verify", "receipt"] {
+        run_command(&[command, computation]).expect_status(3);
+    }
+    run_command(&["export", computation, "-o", "published.bundle"]).expect_status(3);
+    run_command(&["wait", get_text(&first.get_last_record(), "job")]).expect_status(3);
+    run_command(&["get", get_text(&published, "result"), "-o", "published"]).expect_status(0);
+    // The first job leaves the default page of the tenant's jobs.
+    let mut filler = GraphText::new();
+    filler.add_step("empty", "spin 1", &[]).write_file(&cluster.workspace, "filler.jsonl");
+    (0..100).for_each(|_| drop(run_command(&["run", "filler.jsonl"]).expect_status(0)));
 
     let faults = run_command(&["faults"]).expect_status(0).parse_records();
     assert_eq!((faults.len(), get_text(&faults[0], "computation")), (1, source));

@@ -3,7 +3,7 @@
 mod version_1;
 
 use crate::wire::{self, DecodeError};
-use crate::{Hash, JobId, NodeIndex, Outcome, TenantId, Usage};
+use crate::{DiskId, Hash, JobId, NodeIndex, Outcome, TenantId, Usage, Witness};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -13,6 +13,8 @@ const FORMAT_VERSION: u8 = 2;
 /// A popular thunk has any number of parents, and its record must stay small. Once it has this
 /// many, writers put further ones in its overflow records, which may overflow in turn.
 const FULL_PARENT_COUNT: usize = 64;
+/// Enough for an execution, its check and an arbitration.
+const MAX_WITNESS_COUNT: usize = 3;
 const OVERFLOW_RECORD_COUNT: u8 = 64;
 const OVERFLOW_DOMAIN: &[u8; 32] = b"hashfold/parent-overflow/1......";
 
@@ -66,6 +68,8 @@ pub struct StepRecord {
     /// One entry for each distinct outcome. Two entries are a determinism fault.
     pub evidence: SmallVec<[Evidence; 1]>,
     pub latest_producer: Option<LatestProducer>,
+    /// The greatest witnesses, one for each executor and outcome. Format version 1 had none.
+    pub witnesses: SmallVec<[Witness; 1]>,
     /// Zero under the computation hash of a step whose resolved key differs, unless it is claimed.
     pub usage: Usage,
     /// The jobs that executed the step. Two are kept, since only a sole claimant pays.
@@ -104,6 +108,7 @@ impl StepRecord {
         self.claims.extend_from_slice(&other.claims);
         self.origins.extend_from_slice(&other.origins);
         self.parents.extend_from_slice(&other.parents);
+        self.witnesses.extend_from_slice(&other.witnesses);
         self.latest_producer = self.latest_producer.max(other.latest_producer);
         self.usage = self.usage.max(other.usage);
         if self.diagnostic < other.diagnostic {
@@ -124,6 +129,11 @@ impl StepRecord {
         self.origins.dedup_by_key(|origin| origin.tenant);
         self.parents.sort_unstable();
         self.parents.dedup();
+        let identify = |witness: &Witness| (witness.executor, witness.outcome_checksum);
+        self.witnesses.sort_unstable_by_key(|witness| (identify(witness), Reverse(*witness)));
+        self.witnesses.dedup_by_key(|witness| identify(witness));
+        self.witnesses.sort_unstable_by_key(|witness| Reverse(*witness));
+        self.witnesses.truncate(MAX_WITNESS_COUNT);
     }
 
     /// Makes the node of a new record's evidence replace earlier producers as the cache hint.
@@ -133,10 +143,25 @@ impl StepRecord {
         }
     }
 
-    /// The recorded outcome with its latest producer, unless there is none or executions disagree.
-    pub fn get_sole_evidence(&self) -> Option<Evidence> {
+    /// The outcome with its latest producer, if it counts as a memo hit: executions agree, and one
+    /// relied on none of `suspects`. Every reader of outcomes must use this test.
+    ///
+    /// Under a computation hash, the step's demands must be hits too once there is any suspect.
+    pub fn find_hit(&self, suspects: &[DiskId]) -> Option<Evidence> {
         let [Evidence { outcome, node }] = self.evidence[..] else { return None };
-        Some(Evidence { outcome, node: self.latest_producer.map_or(node, |latest| latest.node) })
+        let node = self.latest_producer.map_or(node, |latest| latest.node);
+        let is_trusted = suspects.is_empty() || self.find_trusted_witness(suspects).is_some();
+        is_trusted.then_some(Evidence { outcome, node })
+    }
+
+    /// The execution behind `evidence`, unless greater witnesses have displaced it.
+    pub fn find_witness(&self, evidence: &Evidence) -> Option<Witness> {
+        let expected = (evidence.node, evidence.outcome.compute_checksum());
+        self.witnesses.iter().copied().find(|w| (w.executor, w.outcome_checksum) == expected)
+    }
+
+    pub fn find_trusted_witness(&self, suspects: &[DiskId]) -> Option<Witness> {
+        self.witnesses.iter().copied().find(|witness| witness.is_trusted(suspects))
     }
 
     /// Whether further parents may be in the overflow records.

@@ -1,6 +1,6 @@
 //! Which nodes an outcome relies on, and whether the cluster has reason to doubt them.
 
-use crate::{DiskId, NodeIndex};
+use crate::{DiskId, Kind, NodeIndex, Outcome, wire};
 use serde::{Deserialize, Serialize};
 
 /// The compilation that produced a module's shared code.
@@ -20,8 +20,20 @@ pub struct Witness {
     /// False if the execution used the outcomes of run-time thunks, which any node may have produced.
     pub is_self_contained: bool,
     pub executor: NodeIndex,
-    /// `None` for a selection, and for code that is never shared.
+    /// `None` for a selection, for private code, and for tail calls among several modules.
     pub code: Option<CodeOrigin>,
+    /// Tells which outcome of a conflict the execution gave. One node may have given both.
+    pub outcome_checksum: u32,
+}
+
+impl Outcome {
+    pub fn compute_checksum(&self) -> u32 {
+        let hash = match self {
+            Self::Value(handle) => handle.hash,
+            Self::Failure(failure) => Kind::Blob.hash_bytes(&wire::encode(failure)),
+        };
+        hash.get_prefix() as u32
+    }
 }
 
 impl Witness {
@@ -47,7 +59,13 @@ mod tests {
     #[test]
     fn later_suspect_taints_what_it_executed_compiled_or_may_have_supplied() {
         let code = Some(CodeOrigin { compiler: Some(2), checksum: 0 });
-        let witness = Witness { suspect_count: 1, is_self_contained: true, executor: 1, code };
+        let witness = Witness {
+            suspect_count: 1,
+            is_self_contained: true,
+            executor: 1,
+            code,
+            outcome_checksum: 0,
+        };
         let awaiting = Witness { is_self_contained: false, ..witness };
         // The first suspect is an earlier disk of node 1.
         assert!(witness.is_trusted(&[(1, 0)]) && awaiting.is_trusted(&[(1, 0)]));

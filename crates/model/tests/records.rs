@@ -2,6 +2,7 @@
 
 use hashfold_model::{
     Evidence, Failure, Hash, JobId, LatestProducer, Origin, Outcome, StepRecord, TenantId, Usage,
+    Witness,
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -13,6 +14,7 @@ prop_compose! {
         (fuel, input_bytes) in (0..3u64, 0..3u64),
         claims in vec(0..4u8, 0..3),
         origins in vec((0..3u32, 0..3u32, 0..3u8), 0..4),
+        witnesses in vec((0..2u32, any::<bool>(), 0..3u32, 0..2u32), 0..5),
         parents in vec(0..5u8, 0..4),
         diagnostic in "[ab]{0,2}",
     ) -> StepRecord {
@@ -25,6 +27,9 @@ prop_compose! {
             precedence,
             job: JobId([job; 16]),
         };
+        let create_witness = |(suspect_count, is_self_contained, executor, outcome_checksum)| {
+            Witness { suspect_count, is_self_contained, executor, code: None, outcome_checksum }
+        };
         let record = StepRecord {
             evidence: evidence.into_iter().map(create_evidence).collect(),
             latest_producer: latest_producer
@@ -33,6 +38,7 @@ prop_compose! {
             claims: claims.into_iter().map(|job| JobId([job; 16])).collect(),
             origins: origins.into_iter().map(create_origin).collect(),
             parents: parents.into_iter().map(|parent| Hash([parent; 32])).collect(),
+            witnesses: witnesses.into_iter().map(create_witness).collect(),
             diagnostic,
         };
         StepRecord::decode(&encode_record(&record)).unwrap()
@@ -85,7 +91,7 @@ fn latest_producer_is_the_cache_hint() {
         let mut newer = StepRecord { evidence: [evidence].into(), ..StepRecord::default() };
         newer.set_recording_time(now_ms);
         record.merge(&newer);
-        assert_eq!(record.get_sole_evidence(), Some(evidence));
+        assert_eq!(record.find_hit(&[]), Some(evidence));
     }
 }
 
@@ -105,7 +111,8 @@ fn version_1_decodes() {
     ];
     let record = StepRecord::decode(&fields.concat()).unwrap();
     let outcome = Outcome::Failure(Failure::Exit(7));
-    assert_eq!(record.get_sole_evidence(), Some(Evidence { outcome, node: 3 }));
+    assert_eq!(record.find_hit(&[]), Some(Evidence { outcome, node: 3 }));
+    assert_eq!(record.find_hit(&[(0, 0)]), None, "any node may have compiled or supplied it");
     let usage = Usage { fuel: 10, input_bytes: 20, output_bytes: 30, memory_bytes: 40 };
     assert_eq!(record.usage, usage);
     assert_eq!(record.origins[..], [Origin::new(TenantId(2), JobId([5; 16]), false)]);

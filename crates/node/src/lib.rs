@@ -65,6 +65,8 @@ pub struct Services {
     worker: worker::Worker,
     runs: coordinator::RunRegistry,
     jobs: jobs::JobRegistry,
+    reviews: faults::Reviews,
+    samples: faults::RunningSamples,
 }
 
 impl Deref for Node {
@@ -123,6 +125,8 @@ impl Node {
             worker: worker::Worker::new(&options, index),
             runs: coordinator::RunRegistry::new(options.seed),
             jobs: jobs::JobRegistry::default(),
+            reviews: faults::Reviews::new(),
+            samples: faults::RunningSamples::default(),
             start_time: Instant::now(),
             options,
             index,
@@ -144,6 +148,9 @@ impl Node {
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.clone().commit_conflicts(conflicts));
         node.tasks.spawn(node.clone().complete_abandoned_faults());
+        node.tasks.spawn(node.clone().resume_abandoned_samples());
+        node.tasks.spawn(node.clone().sweep_jobs());
+        node.register(|node, _, request| node.serve_review(request));
         Ok(node)
     }
 

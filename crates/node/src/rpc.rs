@@ -1,7 +1,8 @@
 //! The calls between coordinators and workers.
 
-use crate::jobs::LiveStatus;
+use crate::jobs::{JobError, LiveStatus};
 use bytes::Bytes;
+use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, TenantId};
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Ticket,
@@ -118,3 +119,11 @@ pub struct Compile {
     pub code_key: Hash,
 }
 define_rpc!(Compile, 420, Option<Handle>);
+
+/// The reply lists the job's published steps that rely on a suspect and could not be executed again.
+#[derive(Serialize, Deserialize)]
+pub struct ReviewJob {
+    pub job: JobId,
+    pub doubts: Doubts,
+}
+define_rpc!(ReviewJob, 440, Result<Vec<Hash>, JobError>);

@@ -3,8 +3,8 @@
 use crate::{Charge, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
-    CodeVariant, Edge, Hash, JobId, Limits, Location, NodeIndex, NodeList, Operation, Outcome,
-    StepIndex, TenantId,
+    CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Hash, JobId, Limits, Location, NodeIndex,
+    NodeList, Operation, Outcome, StepIndex, TenantId, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,7 +23,14 @@ pub struct RunContext {
     pub tenant: TenantId,
     /// 0 for a job's description, and one more for each enclosing await.
     pub depth: u32,
+    /// Every thunk that the run evaluates is also checked.
     pub executes_twice: bool,
+    /// The run repeats earlier executions. It is not sampled, pays nothing and returns nothing.
+    pub is_check: bool,
+    /// An earlier run of the job may have executed the steps that this one finds recorded.
+    pub is_resumed: bool,
+    /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
+    pub suspects: Vec<DiskId>,
     /// An enclosing step found recorded values missing, so a hit counts only with its bytes.
     pub distrusts_records: bool,
     /// The number of thunks that one node may evaluate at run time for the job.
@@ -48,6 +55,9 @@ impl RunContext {
             tenant,
             depth: 0,
             executes_twice: false,
+            is_check: false,
+            is_resumed: false,
+            suspects: Vec::new(),
             distrusts_records: false,
             thunk_limit,
             thunk_holders: NodeList::new(),
@@ -56,6 +66,18 @@ impl RunContext {
             relocated_bytes: 0,
             timeout_count: 0,
         }
+    }
+
+    /// The witness of an execution in this run.
+    pub fn create_witness(
+        &self,
+        Evidence { outcome, node: executor }: Evidence,
+        is_self_contained: bool,
+        code: Option<CodeOrigin>,
+    ) -> Witness {
+        let (suspect_count, outcome_checksum) =
+            (self.suspects.len() as u32, outcome.compute_checksum());
+        Witness { suspect_count, is_self_contained, executor, code, outcome_checksum }
     }
 }
 
@@ -151,6 +173,8 @@ pub struct FinishedStep {
     /// The node that executed the step, which is not the reporter after a memo hit.
     pub executor: NodeIndex,
     pub was_executed: bool,
+    /// `None` after a memo hit of the step itself.
+    pub witness: Option<Witness>,
     /// The time in a slot of the last attempt, or 0 after a memo hit.
     pub duration_us: u64,
     /// Three nodes have synced the value.

@@ -30,6 +30,8 @@ pub enum ErrorCode {
     Lost,
     /// The route has only the methods in the `Allow` header.
     MethodNotAllowed,
+    /// The step, or one that it depends on, has a determinism fault.
+    DeterminismFault,
 }
 
 impl ErrorCode {
@@ -40,7 +42,7 @@ impl ErrorCode {
             Self::Forbidden | Self::QuotaExceeded => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::Conflict => 409,
+            Self::Conflict | Self::DeterminismFault => 409,
             Self::TooLarge => 413,
             Self::HashMismatch | Self::UnknownObjects => 422,
             Self::Overloaded => 429,

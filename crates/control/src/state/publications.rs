@@ -41,7 +41,11 @@ impl Faults {
 
     /// Whether a publication may descend from a faulted key or a suspect without being faulted.
     pub fn needs_review(&self) -> bool {
-        self.reviewed != self.get_doubts()
+        !self.is_reviewed_for(&self.get_doubts())
+    }
+
+    pub fn is_reviewed_for(&self, doubts: &Doubts) -> bool {
+        self.reviewed.includes(doubts)
     }
 
     /// Whether a publication may still rely on a suspect alone.

@@ -6,40 +6,55 @@ use crate::authentication::Caller;
 use crate::error::Result;
 use crate::extract::Query;
 use axum::{Json, extract::State};
+use futures::{StreamExt, stream};
 use hashfold_client::api::{AffectedOutput, EvidenceRecord, FaultRecord};
 use hashfold_control::Fault;
-use hashfold_model::{Graph, JobId, Map, Outcome, Set, StepIndex};
+use hashfold_model::{Graph, Hash, JobId, Map, Outcome, Set};
+use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+const PAGE_JOB_COUNT: usize = 1000;
+/// Each holds a decoded description in memory.
+const CONCURRENT_JOB_COUNT: usize = 4;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new().routes(routes!(list_faults))
 }
 
-/// Pairs of an index into `faults` and an output of `graph` that depends on that fault.
+/// For each faulted key, the indexes of the faults that list it.
+type FaultIndexes = Map<Hash, Vec<usize>>;
+
+fn index_faults(faults: &[Fault]) -> FaultIndexes {
+    let mut indexes = FaultIndexes::default();
+    for (index, fault) in faults.iter().enumerate() {
+        for key in fault.related_keys.iter().chain([&fault.key]) {
+            indexes.entry(*key).or_default().push(index);
+        }
+    }
+    indexes
+}
+
+/// Pairs of the index of a fault and an output of `graph` that depends on that fault.
 fn find_affected_outputs(
     job: JobId,
     graph: &Graph,
-    faults: &[Fault],
+    indexes: &FaultIndexes,
 ) -> Vec<(usize, AffectedOutput)> {
     let hashes = graph.compute_hashes();
-    let steps: Map<_, _> = hashes.iter().zip(0..).collect();
+    let mut causes: Vec<Vec<usize>> = Vec::with_capacity(hashes.len());
+    for (step, hash) in (0..).zip(&hashes) {
+        let inherited = graph.iterate_demands(step).flat_map(|demand| &causes[demand as usize]);
+        let mut faults: Vec<usize> =
+            indexes.get(hash).into_iter().flatten().chain(inherited).copied().collect();
+        faults.sort_unstable();
+        faults.dedup();
+        causes.push(faults);
+    }
     let mut outputs = Vec::new();
-    for (index, fault) in faults.iter().enumerate() {
-        let keys = std::iter::once(&fault.key).chain(&fault.related_keys);
-        let mut affected_steps: Set<StepIndex> =
-            keys.filter_map(|key| steps.get(key).copied()).collect();
-        let Some(&first_step) = affected_steps.iter().min() else { continue };
-        for step in first_step..graph.step_count() as StepIndex {
-            if graph.iterate_demands(step).any(|demand| affected_steps.contains(&demand)) {
-                affected_steps.insert(step);
-            }
-        }
-        let labels = graph.labels().iter();
-        let labels = labels.filter(|label| label.is_output && affected_steps.contains(&label.step));
-        outputs.extend(labels.map(|label| {
-            let (name, computation) = (label.name.clone(), hashes[label.step as usize]);
-            (index, AffectedOutput { job, name, computation })
-        }));
+    for label in graph.labels().iter().filter(|label| label.is_output) {
+        let (name, computation) = (label.name.clone(), hashes[label.step as usize]);
+        let output = AffectedOutput { job, name, computation };
+        outputs.extend(causes[label.step as usize].iter().map(|index| (*index, output.clone())));
     }
     outputs
 }
@@ -61,7 +76,7 @@ fn convert_fault(fault: &Fault) -> FaultRecord {
     }
 }
 
-/// List the tenant's determinism faults, with the affected outputs of one page of its jobs
+/// List the tenant's determinism faults, with the affected outputs of all its jobs, or of one page
 #[utoipa::path(
     get, path = "/v1/faults", params(PageParameters),
     responses((status = 200, body = Vec<FaultRecord>))
@@ -71,25 +86,42 @@ async fn list_faults(
     caller: Caller,
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Vec<FaultRecord>>> {
-    let entries = gateway.list_entries(caller.tenant, page).await?;
-    let faults = gateway.node.control().subscribe_faults().borrow().clone();
+    let control = gateway.node.control();
+    let is_paged = page.skip.is_some() || page.limit.is_some();
+    let mut entries = gateway.list_entries(caller.tenant, page).await?;
+    let faults = control.subscribe_faults().borrow().clone();
     let mut records: Vec<_> = faults.entries().iter().map(convert_fault).collect();
     if records.is_empty() {
         return Ok(Json(records));
     }
-    for job in entries.into_iter().map(|entry| entry.id) {
-        // A finished job's description may be lost with a minority, which must not hide the faults.
-        let Ok(graph) = gateway.node.load_description(caller.tenant, job).await else {
-            records.iter_mut().for_each(|record| record.unsearched_job_count += 1);
-            continue;
-        };
-        let faults = faults.clone();
-        let outputs =
-            gateway.run_blocking(move || find_affected_outputs(job, &graph, faults.entries()));
-        for (index, output) in outputs.await {
-            records[index].affected_outputs.push(output);
+    let indexes = Arc::new(index_faults(faults.entries()));
+    let search_job = |job: JobId| {
+        let (gateway, indexes) = (&gateway, indexes.clone());
+        async move {
+            let graph = gateway.node.load_description(caller.tenant, job).await.ok()?;
+            Some(gateway.run_blocking(move || find_affected_outputs(job, &graph, &indexes)).await)
         }
+    };
+    // A job that is submitted meanwhile shifts the pages.
+    let (mut searched_jobs, mut skip_count, mut unsearched_job_count) = (Set::default(), 0, 0);
+    while !entries.is_empty() {
+        skip_count += entries.len() as u64;
+        let jobs: Vec<JobId> =
+            entries.iter().map(|entry| entry.id).filter(|job| searched_jobs.insert(*job)).collect();
+        let mut searches = stream::iter(jobs).map(search_job).buffered(CONCURRENT_JOB_COUNT);
+        while let Some(outputs) = searches.next().await {
+            // A finished job's description may be lost with a minority, which must not hide the faults.
+            unsearched_job_count += u64::from(outputs.is_none());
+            for (index, output) in outputs.into_iter().flatten() {
+                records[index].affected_outputs.push(output);
+            }
+        }
+        entries = match is_paged {
+            true => Vec::new(),
+            false => control.list_jobs(caller.tenant, skip_count, PAGE_JOB_COUNT)?,
+        };
     }
+    records.iter_mut().for_each(|record| record.unsearched_job_count = unsearched_job_count);
     let visible_records = records.into_iter().zip(faults.entries()).filter(|(record, fault)| {
         caller.is_operator()
             || fault.tenants.contains(&caller.tenant)

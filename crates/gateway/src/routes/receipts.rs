@@ -6,7 +6,7 @@ use crate::extract::{Path, create_binary_response};
 use crate::{Gateway, GatewayState};
 use axum::{Json, extract::State, response::Response};
 use hashfold_audit::{Envelope, Receipt};
-use hashfold_client::api::ReceiptKey;
+use hashfold_client::api::{ErrorCode, ReceiptKey};
 use hashfold_model::{Graph, Handle, Hash, Limits, Map, StepIndex, TenantId};
 use hashfold_node::{AnswerStatus, extract_ancestry};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -73,16 +73,17 @@ async fn create_receipt(
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the receipt"))?;
     let mut values = Map::<Hash, Handle>::default();
     for answer in answers {
-        let reason = match answer.status {
+        let (code, reason) = match answer.status {
             AnswerStatus::Ok(value) => {
                 values.insert(answer.computation, value);
                 continue;
             }
-            AnswerStatus::Failed(reason) | AnswerStatus::DeterminismFault(reason) => reason,
-            AnswerStatus::NotFound => "it is not found".into(),
+            AnswerStatus::Failed(reason) => (ErrorCode::InvalidInput, reason),
+            AnswerStatus::DeterminismFault(reason) => (ErrorCode::DeterminismFault, reason),
+            AnswerStatus::NotFound => (ErrorCode::InvalidInput, "it is not found".into()),
         };
         let message = format!("step {} has no result: {reason}", answer.computation);
-        return Err(ApiError::from_invalid_input(message));
+        return Err(ApiError::new(code, message));
     }
     let receipt = Receipt::new(&thunk, |hash| values[hash], limits, gateway.node.read_clock_ms());
     Ok(Json(receipt.sign(&gateway.signer)))

@@ -21,6 +21,15 @@ impl From<StepRecordV1> for StepRecord {
         let StepRecordV1 { evidence, usage, claims, origins, parents, diagnostic } = record;
         let origins = origins.iter().map(|(tenant, job)| Origin::new(*tenant, *job, false));
         let origins = origins.collect();
-        Self { evidence, latest_producer: None, usage, claims, origins, parents, diagnostic }
+        Self {
+            evidence,
+            latest_producer: None,
+            witnesses: SmallVec::new(),
+            usage,
+            claims,
+            origins,
+            parents,
+            diagnostic,
+        }
     }
 }

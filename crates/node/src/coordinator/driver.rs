@@ -44,7 +44,7 @@ pub(crate) enum RunGoal {
     Arbitrate,
 }
 
-/// Dropping it ends the run on its workers.
+/// Dropping it ends the run on its workers, and starts its sampled checks.
 pub(crate) struct RunDriver {
     pub progress: Progress,
     pub(super) node: Node,
@@ -143,7 +143,7 @@ impl RunDriver {
 
     /// Compares the run with the faults that this node knows, and returns their count.
     pub fn apply_faults(&mut self) -> u64 {
-        let faults = self.node.control.subscribe_faults().borrow().clone();
+        let faults = self.node.get_faults();
         if faults.count() != self.fault_count && self.goal != RunGoal::Arbitrate {
             self.fault_count = faults.count();
             let step_count = self.progress.graph().step_count();
@@ -277,6 +277,9 @@ impl Drop for RunDriver {
         let workers: Vec<_> = self.progress.iterate_worker_totals().map(|(node, _)| node).collect();
         if !workers.is_empty() && !self.node.tasks.is_shut_down() {
             self.node.transport.multicast(&workers, EndRun(self.id));
+        }
+        if !self.node.tasks.is_shut_down() && !std::thread::panicking() {
+            self.node.start_sample(&self.progress);
         }
     }
 }

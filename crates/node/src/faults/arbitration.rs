@@ -3,15 +3,22 @@
 use super::RETRY_DELAY;
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
-use hashfold_control::{Command, Fault};
-use hashfold_model::{Evidence, Graph, Hash, StepIndex, StepRecord};
-use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
-use smallvec::smallvec;
-use std::{sync::Arc, time::Duration};
+use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
+use hashfold_model::{DiskId, Evidence, Hash, NodeIndex, Outcome, StepIndex, Witness};
+use hashfold_replication::Effort;
+use hashfold_scheduler::{CheckPurpose, Progress};
+use std::time::Duration;
 
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// One faulty node causes many faults, and each third execution would name the same node.
 const MAX_ARBITRATIONS_PER_RUN: usize = 4;
+
+/// A step with two outcomes under `key`.
+struct Dispute {
+    step: StepIndex,
+    key: Hash,
+    evidence: [Evidence; 2],
+}
 
 impl Node {
     /// Makes the run's faults visible to its tenant on every node, and starts third executions.
@@ -23,69 +30,124 @@ impl Node {
         while self.control.wait_for_read_barrier().await.is_err() {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        let known = self.control.subscribe_faults().borrow().clone();
-        let (tenant, mut additions, mut conflicts) = (progress.context().tenant, vec![], vec![]);
+        let known = self.get_faults();
+        let (tenant, mut additions, mut disputes) = (progress.context().tenant, vec![], vec![]);
         for step in steps {
             let computation = progress.hashes()[step as usize];
             let keys = progress.compute_resolved_key(step).into_iter().chain([computation]);
             let Some(fault) = keys.into_iter().find_map(|key| known.find(&key)) else { continue };
             if !fault.tenants.contains(&tenant) || !known.contains(&computation) {
                 let related_keys = Vec::from_iter(Some(computation).filter(|c| *c != fault.key));
-                additions.push(Fault { related_keys, tenants: vec![tenant], ..fault.clone() });
+                let (key, tenants) = (fault.key, vec![tenant]);
+                additions.push(Fault { key, related_keys, tenants, ..Fault::default() });
             }
             let is_own_key = [progress.compute_resolved_key(step), Some(computation)];
             if let [first, second] = fault.evidence[..]
                 && is_own_key.contains(&Some(fault.key))
-                && conflicts.len() < MAX_ARBITRATIONS_PER_RUN
+                && disputes.len() < MAX_ARBITRATIONS_PER_RUN
             {
-                conflicts.push((step, [first, second]));
+                disputes.push(Dispute { step, key: fault.key, evidence: [first, second] });
             }
         }
         self.commit_faults(additions).await;
         self.control.wait_for_fault_propagation().await;
 
-        let (node, graph) = (self.clone(), progress.graph().clone());
-        let (hashes, context) = (progress.hashes().clone(), progress.context().clone());
+        if disputes.is_empty() {
+            return;
+        }
+        let steps = disputes.iter().map(|dispute| dispute.step).collect();
+        let (node, inputs) = (self.clone(), progress.fork_for_checks(steps));
         self.tasks.spawn(async move {
-            for (step, evidence) in conflicts {
-                let arbitration = node.arbitrate_fault(&graph, &hashes, &context, step, evidence);
+            for dispute in disputes {
+                let arbitration = node.arbitrate_dispute(&inputs, dispute);
                 tokio::time::timeout(ARBITRATION_TIMEOUT, arbitration).await.ok();
             }
         });
     }
 
     /// Executes a faulted step on a third node. The result names a suspect, never a winner.
-    async fn arbitrate_fault(
-        &self,
-        graph: &Arc<Graph>,
-        hashes: &Arc<Vec<Hash>>,
-        context: &RunContext,
-        step: StepIndex,
-        evidence: [Evidence; 2],
-    ) {
-        let (view, nodes) = (self.get_view(), evidence.map(|evidence| evidence.node));
-        if nodes.iter().any(|node| view.find_member(*node).is_none_or(|member| member.is_suspect)) {
-            return;
-        }
-        let context = RunContext { executes_twice: false, ..context.clone() };
-        let mut progress = self.create_progress(graph.clone(), hashes.clone(), vec![step], context);
-        self.load_records(&mut progress, |_| true).await;
-        let record = StepRecord { evidence: smallvec![evidence[0]], ..StepRecord::default() };
-        progress.apply_record(step, &record, false);
-        progress.request_check(step, CheckPurpose::Requested, &nodes);
-        let mut driver = RunDriver::new(self, progress, RunGoal::Arbitrate);
-        driver.drive(|_| false).await;
-        let Some((third_node, outcome)) = driver.progress.find_check_outcome(step) else { return };
-        let mut mismatches = evidence.iter().filter(|evidence| evidence.outcome != outcome);
-        if let (Some(mismatch), None) = (mismatches.next(), mismatches.next())
-            && !nodes.contains(&third_node)
-            // A cluster without executing nodes would finish no accepted job.
-            && self.get_view().members().iter().filter(|m| m.is_suspect).count() + 1
-                < view.members().len().div_ceil(2)
+    async fn arbitrate_dispute(&self, inputs: &Progress, dispute: Dispute) -> Option<()> {
+        let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
+        let record = self.replication.read_step_records(&[dispute.key], Effort::Thorough).await;
+        let record = record.into_iter().flatten().next().unwrap_or_default();
+        let faults = self.get_faults();
+        if nodes.iter().any(|node| view.find_member(*node).is_none_or(|member| member.is_suspect))
+            || record
+                .witnesses
+                .iter()
+                .any(|w| w.is_self_contained && !w.is_trusted(faults.suspects()))
         {
-            tracing::error!(node = mismatch.node, "two nodes contradict the node; it is suspect");
-            let command = Command::MarkSuspect { node: mismatch.node, is_suspect: true };
-            self.control.propose(command).await.ok();
+            return None;
         }
+        let (third, expected) =
+            self.execute_dispute(inputs, &dispute, CheckPurpose::Requested, &nodes).await?;
+        let mut mismatches = dispute.evidence.iter().filter(|known| known.outcome != expected);
+        let (Some(mismatch), None) = (mismatches.next(), mismatches.next()) else { return None };
+        if nodes.contains(&third.executor) {
+            return None;
+        }
+        let witness = record.find_witness(mismatch);
+        let node = self.find_culprit(inputs, &dispute, expected, mismatch.node, witness).await?;
+        // A cluster without executing nodes would finish no accepted job.
+        let suspect_count = self.get_view().members().iter().filter(|m| m.is_suspect).count();
+        if suspect_count + 1 >= view.members().len().div_ceil(2) {
+            return None;
+        }
+        tracing::error!(node, "two nodes contradict the node; it is suspect");
+        self.add_suspect((node, view.find_member(node)?.incarnation)).await.ok()
+    }
+
+    pub(super) async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
+        self.control.propose(Command::Review(ReviewCommand::AddSuspect(suspect))).await.map(drop)
+    }
+
+    /// Tells whether `executor`, which did not give `expected`, or the compiler of its code is at
+    /// fault. Returns `None` if neither is proven.
+    async fn find_culprit(
+        &self,
+        inputs: &Progress,
+        dispute: &Dispute,
+        expected: Outcome,
+        executor: NodeIndex,
+        witness: Option<Witness>,
+    ) -> Option<NodeIndex> {
+        let execute_on_node = async |node: NodeIndex, purpose| {
+            let view = self.get_view();
+            view.find_member(node).filter(|member| member.can_execute())?;
+            let others = view.members().iter().map(|member| member.index).filter(|n| *n != node);
+            let others: Vec<NodeIndex> = others.collect();
+            let result = self.execute_dispute(inputs, dispute, purpose, &others).await;
+            result.filter(|(witness, _)| witness.executor == node)
+        };
+        // Any other witness does not name all the code that the step executed.
+        if let Some(witness) = witness.filter(|w| w.is_self_contained || w.code.is_some()) {
+            let Some(compiler) = witness.find_remote_compiler() else { return Some(executor) };
+            let get_checksum = |witness: Witness| witness.code.map(|code| code.checksum);
+            match execute_on_node(compiler, CheckPurpose::Reproduction).await {
+                Some((own, _)) if own.find_remote_compiler().is_some() => {}
+                Some((_, outcome)) if outcome != expected => return Some(compiler),
+                Some((own, _)) if get_checksum(own) == get_checksum(witness) => {
+                    return Some(executor);
+                }
+                _ => {}
+            }
+        }
+        let (_, outcome) = execute_on_node(executor, CheckPurpose::Requested).await?;
+        (outcome != expected).then_some(executor)
+    }
+
+    async fn execute_dispute(
+        &self,
+        inputs: &Progress,
+        dispute: &Dispute,
+        purpose: CheckPurpose,
+        excluded: &[NodeIndex],
+    ) -> Option<(Witness, Outcome)> {
+        let mut progress = inputs.fork_for_checks(vec![dispute.step]);
+        progress.apply_publication(dispute.step, dispute.evidence[0].outcome);
+        let mut driver = RunDriver::new(self, progress, RunGoal::Arbitrate);
+        driver.progress.request_check(dispute.step, purpose, excluded);
+        driver.drive(|progress| progress.has_lost_run_time_input()).await;
+        driver.progress.find_check_outcome(dispute.step)
     }
 }

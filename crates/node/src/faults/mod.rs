@@ -1,6 +1,13 @@
-//! Commits the conflicts that records reveal as determinism faults.
+//! Commits the conflicts that records reveal as determinism faults. The submodules look for
+//! conflicts, find their cause, and pass doubts on to published results.
 
 mod arbitration;
+mod doubts;
+mod review;
+mod sampling;
+
+pub(crate) use review::Reviews;
+pub(crate) use sampling::RunningSamples;
 
 use crate::Node;
 use futures::future::{BoxFuture, join_all};
@@ -46,7 +53,7 @@ impl Node {
     pub(crate) async fn commit_conflicts(self, mut receiver: mpsc::Receiver<Conflict>) {
         let mut conflicts = Vec::new();
         while receiver.recv_many(&mut conflicts, MAX_QUEUED_CONFLICT_COUNT).await > 0 {
-            let known = self.control.subscribe_faults().borrow().clone();
+            let known = self.get_faults();
             let is_new = |conflict: &&Conflict| {
                 known.find(&conflict.key).is_none_or(|fault| {
                     !conflict.record.parents.iter().all(|parent| known.contains(parent))
@@ -79,6 +86,25 @@ impl Node {
             tracing::warn!(%error, "cannot commit a determinism fault; retrying");
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Faults the keys that precede a faulted one in `chain`, where each key has the outcome of
+    /// the next. Returns whether one is faulted.
+    pub(crate) async fn fault_callers(&self, chain: impl Iterator<Item = Hash>) -> bool {
+        let known = self.get_faults();
+        if known.count() == 0 {
+            return false;
+        }
+        let mut related_keys: Vec<Hash> = chain.collect();
+        let mut indexed_keys = related_keys.iter().enumerate().rev();
+        let found = indexed_keys.find_map(|(index, key)| Some((index, known.find(key)?.key)));
+        let Some((index, key)) = found else { return false };
+        related_keys.truncate(index);
+        related_keys.retain(|caller| !known.contains(caller));
+        if !related_keys.is_empty() {
+            self.commit_faults(vec![Fault { key, related_keys, ..Fault::default() }]).await;
+        }
+        true
     }
 
     /// Adds the keys that share the conflicting outcome or awaited it, and their tenants.
@@ -116,7 +142,7 @@ impl Node {
                 self.describe_fault(key, record.unwrap_or_default(), Effort::Thorough)
             };
             let mut faults = join_all(keys.into_iter().zip(records).map(describe)).await;
-            let known = self.control.subscribe_faults().borrow().clone();
+            let known = self.get_faults();
             faults.retain_mut(|fault| {
                 fault.related_keys.retain(|key| !known.contains(key));
                 !fault.related_keys.is_empty()
@@ -135,7 +161,7 @@ impl Node {
             if self.control.get_status().leader != Some(self.index) {
                 continue;
             }
-            let known = self.control.subscribe_faults().borrow().clone();
+            let known = self.get_faults();
             let is_changed = |fault: &&Fault| {
                 let count = fault.related_keys.len();
                 related_key_counts.insert(fault.key, count) != Some(count)

@@ -17,7 +17,7 @@ const DELEGATE_BYTES_PER_US: u64 = 8;
 
 /// A decoded description with its steps' computation hashes.
 #[derive(Clone)]
-pub(super) struct Description {
+pub(crate) struct Description {
     pub graph: Arc<Graph>,
     pub hashes: Arc<Vec<Hash>>,
 }
@@ -106,7 +106,7 @@ impl Node {
         Description { graph, hashes }
     }
 
-    pub(super) async fn load_job_description(
+    pub(crate) async fn load_job_description(
         &self,
         entry: &JobEntry,
     ) -> Result<Description, JobError> {

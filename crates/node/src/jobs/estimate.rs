@@ -27,7 +27,8 @@ impl Node {
         for (index, record) in records.iter().enumerate().rev() {
             // Another tenant's outcome is free too, but showing it would reveal their work.
             answered[index] |= record.as_ref().is_some_and(|record| {
-                record.get_sole_evidence().is_some() && record.find_origin(tenant).is_some()
+                record.find_hit(self.get_faults().suspects()).is_some()
+                    && record.find_origin(tenant).is_some()
             });
             if answered[index] {
                 continue;

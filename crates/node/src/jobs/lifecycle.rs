@@ -9,39 +9,40 @@ use crate::Node;
 use crate::coordinator::RunDriver;
 use hashfold_control::{Command, EndState, JobEnd, JobEntry, JobTotals};
 use hashfold_model::{Hash, Outcome, wire};
-use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
+use hashfold_scheduler::{Progress, RunContext, StepResolution};
 use std::time::Duration;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Sampled checks that find no idle slot within this time are dropped.
-const SAMPLED_CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Node {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
-        let mut driver = None;
-        live.run_while_current(self.run_job(&entry, live, &mut driver)).await;
+        let running = async {
+            // A run may have settled a new suspect's outcomes, so it starts again from the records.
+            loop {
+                let suspect_count = self.get_faults().suspects().len();
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_new_suspect(suspect_count) => {}
+                    () = self.run_job(&entry, live) => return,
+                }
+            }
+        };
+        live.run_while_current(running).await;
         tracing::debug!(job = %entry.id, "ended");
-        let end = self.control.get_job(entry.id).ok().flatten().and_then(|entry| entry.end);
-        if let Some(driver) = driver
-            && end.is_some_and(|end| end.state == EndState::Succeeded)
-        {
-            tokio::time::timeout(SAMPLED_CHECK_TIMEOUT, self.check_sample(driver)).await.ok();
-        }
     }
 
-    /// Leaves the driver in `slot`, because applying `Finish` cancels this future.
-    async fn run_job(&self, entry: &JobEntry, live: &LiveJob, slot: &mut Option<RunDriver>) {
+    async fn run_job(&self, entry: &JobEntry, live: &LiveJob) {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live);
-        let Some(PreparedJob { driver, start_time }) =
+        let Some(PreparedJob { mut driver, start_time }) =
             live.cancel_requested.run_until_cancelled(preparing).await
         else {
-            return self.finish_cancelled_job(entry, live, StoredReport::default()).await;
+            return self.finish_cancelled_job(entry, live, StoredReport::default(), None).await;
         };
         tracing::debug!(job = %entry.id, "started");
-        let driver = slot.insert(driver);
+        let driver = &mut driver;
         let graph = driver.progress.graph().clone();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
         let running = async {
@@ -59,7 +60,8 @@ impl Node {
                 observer.publish_status(&mut driver.progress);
                 let report = build_report(&mut driver.progress, live, &options);
                 let report = StoredReport { outputs: Vec::new(), ..report };
-                return self.finish_cancelled_job(entry, live, report).await;
+                let sample = self.create_sample_command(&driver.progress);
+                return self.finish_cancelled_job(entry, live, report, sample).await;
             }
             while let Err(error) = self.finish_job(entry, live, driver, &mut observer).await {
                 tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
@@ -84,12 +86,14 @@ impl Node {
         // A concurrent submission with the same ID, which the log rejects, may have left its plan.
         if let Some((spec, prepared)) = self.jobs.prepared.lock().remove(&entry.id)
             && spec == entry.spec
+            && self.knows_all_suspects(&prepared.driver.progress)
         {
             return prepared;
         }
         let start_time = Instant::now();
         loop {
             let context = self.create_context(entry.spec.tenant, entry.id, options);
+            let context = RunContext { is_resumed: true, ..context };
             let preparing =
                 async { self.prepare_job(self.load_job_graph(entry).await?, context, false).await };
             match preparing.await {
@@ -105,6 +109,10 @@ impl Node {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    fn knows_all_suspects(&self, progress: &Progress) -> bool {
+        progress.context().suspects == self.get_faults().suspects()
     }
 
     async fn drive_job(
@@ -133,6 +141,9 @@ impl Node {
         driver.flush_records().await;
         loop {
             let last_fault_count = driver.apply_faults();
+            if !self.knows_all_suspects(&driver.progress) {
+                return Err(JobError::Unavailable("a node has become suspect".into()));
+            }
             self.announce_faults(&mut driver.progress).await;
             if driver.apply_faults() != last_fault_count {
                 continue;
@@ -155,7 +166,8 @@ impl Node {
             tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
             // A fault that this run has not seen stops the batch, and the loop applies it.
-            match self.control.propose(Command::Batch(vec![publish, finish])).await {
+            let commands = [publish].into_iter().chain(self.create_sample_command(progress));
+            match self.control.propose(Command::Batch(commands.chain([finish]).collect())).await {
                 Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
                 Ok(_) => {}
                 Err(_) if driver.apply_faults() != last_fault_count => {}
@@ -177,32 +189,25 @@ impl Node {
         Ok(Command::Finish { job: entry.id, end })
     }
 
-    async fn finish_cancelled_job(&self, entry: &JobEntry, live: &LiveJob, report: StoredReport) {
+    async fn finish_cancelled_job(
+        &self,
+        entry: &JobEntry,
+        live: &LiveJob,
+        report: StoredReport,
+        sample: Option<Command>,
+    ) {
         let totals = live.status.lock().totals;
         loop {
             let command =
                 self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
             if let Ok(command) = command
-                && self.control.propose(command).await.is_ok()
+                && let commands = sample.iter().cloned().chain([command]).collect()
+                && self.control.propose(Command::Batch(commands)).await.is_ok()
             {
                 return;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-    }
-
-    /// Repeats a share of the job's executions on other nodes. A difference becomes a fault.
-    async fn check_sample(&self, mut driver: RunDriver) {
-        let steps = driver.progress.sample_executed_steps(self.options.check_rate);
-        if steps.is_empty() || self.get_view().members().len() < 2 {
-            return;
-        }
-        for step in steps {
-            driver.progress.request_check(step, CheckPurpose::Sampled, &[]);
-        }
-        driver.drive(|_| false).await;
-        driver.apply_faults();
-        self.announce_faults(&mut driver.progress).await;
     }
 }
 

@@ -17,8 +17,11 @@ mod submission;
 mod supervisor;
 mod types;
 
+pub(crate) use attachments::Description;
+pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
 pub use steps::extract_ancestry;
+pub(crate) use submission::list_outputs;
 pub(crate) use supervisor::{JobRegistry, LiveStatus};
 pub use types::{
     Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,

@@ -11,6 +11,8 @@ use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId, wire};
 use hashfold_replication::Effort;
 use std::{sync::Arc, time::Duration};
 
+/// The review continues, and the client's retry joins it.
+const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A new coordinator has not heard the earlier requests.
 const ACCEPTANCE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -126,18 +128,7 @@ impl Node {
             stored = self.recover_report(&entry, stored).await;
         }
         let StoredReport { usage, timeline, mut outputs } = stored?;
-        let faults = self.control.subscribe_faults().borrow().clone();
-        let is_newly_faulted = |answer: &&mut Answer| {
-            !matches!(answer.status, AnswerStatus::DeterminismFault(_))
-                && faults.contains(&answer.computation)
-        };
-        let newly_faulted: Vec<_> = outputs.iter_mut().filter(is_newly_faulted).collect();
-        if !newly_faulted.is_empty() {
-            self.control.wait_for_fault_propagation().await;
-        }
-        for answer in newly_faulted {
-            answer.status = AnswerStatus::DeterminismFault(FAULT_MESSAGE.into());
-        }
+        self.apply_doubts(tenant, Some(job), &mut outputs).await;
         Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
     }
 
@@ -201,6 +192,11 @@ impl Node {
             };
             Answer { name: None, computation: *computation, status }
         };
-        Ok(keys.iter().zip(lookups).map(create_answer).collect())
+        let mut answers: Vec<Answer> = keys.iter().zip(lookups).map(create_answer).collect();
+        let reviewing = self.apply_doubts(tenant, None, &mut answers);
+        tokio::time::timeout(REVIEW_TIMEOUT, reviewing).await.map_err(|_| {
+            JobError::Unavailable("the results are being reviewed after a determinism fault".into())
+        })?;
+        Ok(answers)
     }
 }

@@ -37,7 +37,7 @@ pub(crate) fn describe_budget_stop(budget: Option<u64>) -> String {
     format!("the job stopped at its budget of {} credits", budget.unwrap_or_default())
 }
 
-pub(super) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
+pub(crate) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
 
 /// Copies a run's progress to its `LiveJob` at intervals, and enforces the budget.
 pub(super) struct ProgressObserver<'a> {

@@ -9,7 +9,7 @@ use hashfold_control::Lookup;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
-use hashfold_scheduler::{CheckPurpose, Progress, StepResolution, mark_ancestors};
+use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Node {
@@ -103,17 +103,18 @@ impl Node {
 
         let Description { graph, hashes } = self.hash_description(graph).await;
         let step = graph.step_count() as StepIndex - 1;
-        let options = JobOptions { execute_twice: covers_ancestry, ..JobOptions::default() };
-        let context = self.create_context(tenant, job, &options);
+        // The thunks that the step creates are checked with it.
+        let options = JobOptions { execute_twice: true, ..JobOptions::default() };
+        let context = RunContext { is_check: true, ..self.create_context(tenant, job, &options) };
         let mut progress = self.create_progress(graph, hashes, vec![step], context);
         progress.apply_publication(step, outcome);
         self.load_records(&mut progress, |_| true).await;
-        if covers_ancestry {
-            progress.request_all_checks();
-        } else {
-            progress.request_check(step, CheckPurpose::Requested, &[]);
-        }
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        if covers_ancestry {
+            driver.progress.request_all_checks();
+        } else {
+            driver.progress.request_check(step, CheckPurpose::Requested, &[]);
+        }
         while driver.drive(|_| false).await
             && covers_ancestry
             && driver.progress.request_all_checks()

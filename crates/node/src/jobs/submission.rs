@@ -34,7 +34,7 @@ pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, H
     list_needed_objects(graph, &vec![true; graph.step_count()]).into_iter()
 }
 
-pub(super) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
+pub(crate) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
     graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
 }
 
@@ -170,7 +170,7 @@ impl Node {
         }
     }
 
-    pub(super) fn create_context(
+    pub(crate) fn create_context(
         &self,
         tenant: TenantId,
         job: JobId,
@@ -180,6 +180,7 @@ impl Node {
             executes_twice: options.execute_twice,
             thunk_holders: [self.index][..].into(),
             budget: options.budget,
+            suspects: self.get_faults().suspects().to_vec(),
             ..RunContext::new(job, tenant, THUNK_LIMIT)
         }
     }
@@ -197,7 +198,7 @@ impl Node {
         tracing::debug!(%job, "hashed the steps");
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
-        let publications = self.control.read_local_publications(tenant, &keys)?;
+        let publications = self.read_trusted_publications(tenant, &keys)?;
 
         // A step that only published outputs use was authorized and recorded by an earlier job.
         let mut is_needed = vec![context.executes_twice; graph.step_count()];

@@ -11,7 +11,7 @@ use super::host::LocalHost;
 use crate::Node;
 use crate::rpc::Compile;
 use hashfold_model::{
-    Abort, CodeVariant, Handle, Hash, Location, Map, NodeIndex, Object, TenantId,
+    Abort, CodeOrigin, CodeVariant, Handle, Hash, Location, Map, NodeIndex, Object, TenantId,
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::ExecutionMode;
@@ -57,12 +57,19 @@ impl Node {
         self.tasks.run_blocking(move || node.engine.prepare(&module, &mut LocalHost(&node))).await
     }
 
-    /// The code with which `task` executes `module`.
-    pub(super) fn select_code(&self, task: &Task) -> CodeVariant {
+    /// The code with which `task` executes `module`. It is never a suspect's.
+    pub(super) fn select_code(&self, task: &Task, module: Option<Handle>) -> CodeVariant {
+        let find_compiler = || self.find_code_origin(module?)?.compiler;
+        let mut suspects = task.run.context.suspects.iter();
         match task.mode {
-            ExecutionMode::Check { code, .. } => code,
+            ExecutionMode::Check { code, .. } if code != CodeVariant::Shared => code,
+            _ if suspects.any(|(node, _)| find_compiler() == Some(*node)) => CodeVariant::Private,
             _ => CodeVariant::Shared,
         }
+    }
+
+    pub(super) fn find_code_origin(&self, module: Handle) -> Option<CodeOrigin> {
+        self.engine.get_code_cache()?.find_code_origin(&module)
     }
 
     /// Whether an execution with `code` would first compile `module`, outside the queue's limits.
@@ -101,9 +108,11 @@ impl Node {
             return;
         }
         let Code::Missing(code_key) = self.find_code(handle).await else { return };
-        let view = self.get_view();
+        let (view, faults) = (self.get_view(), self.get_faults());
         let candidates = view.select_nodes(handle.hash.get_prefix(), CANDIDATE_COUNT, |member| {
-            member.can_execute() && self.is_reachable(&view, member.index)
+            member.can_execute()
+                && self.is_reachable(&view, member.index)
+                && faults.suspects().iter().all(|(node, _)| *node != member.index)
         });
         for peer in candidates.into_iter().take_while(|peer| *peer != self.index) {
             let request = Compile { tenant, module: module.clone(), code_key };

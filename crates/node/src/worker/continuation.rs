@@ -97,6 +97,7 @@ impl Node {
             context: RunContext {
                 depth: run.context.depth + 1,
                 thunk_holders,
+                suspects: run.context.suspects.clone(),
                 distrusts_records,
                 payer: run.context.payer.or(Some(task.ticket)),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
@@ -149,7 +150,7 @@ impl Node {
             Ok(Resumption::Known(outcome, holders)) => {
                 let executor = holders.first().copied().unwrap_or(self.index);
                 let completed = CompletedStep::from_known_outcome(
-                    &task,
+                    (&task, self.index),
                     continuation,
                     outcome,
                     (executor, holders),
@@ -159,8 +160,12 @@ impl Node {
             Ok(Resumption::FailedArgument(failure)) => {
                 let (outcome, source) =
                     (Outcome::Failure(Failure::FailedArgument), (self.index, NodeList::new()));
-                let completed =
-                    CompletedStep::from_known_outcome(&task, continuation, outcome, source);
+                let completed = CompletedStep::from_known_outcome(
+                    (&task, self.index),
+                    continuation,
+                    outcome,
+                    source,
+                );
                 state.complete_step(completed.with_diagnostic(failure.to_string()), false);
             }
             Err(stop) => state.stop_step(&task, continuation, stop),

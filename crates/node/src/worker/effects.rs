@@ -41,7 +41,7 @@ impl Node {
         task: &Task,
         record: Option<StepRecord>,
     ) -> Option<Evidence> {
-        let evidence = record?.get_sole_evidence()?;
+        let evidence = record?.find_hit(&task.run.context.suspects)?;
         let Outcome::Value(handle) = evidence.outcome else { return Some(evidence) };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         if task.run.context.distrusts_records {
@@ -65,8 +65,12 @@ impl Node {
                 match hit {
                     Some(Evidence { outcome, node }) => {
                         let source = (node, [node][..].into());
-                        let completed =
-                            CompletedStep::from_known_outcome(task, continuation, outcome, source);
+                        let completed = CompletedStep::from_known_outcome(
+                            (task, self.index),
+                            continuation,
+                            outcome,
+                            source,
+                        );
                         state.complete_step(completed, false);
                     }
                     None => state.queue.handle_lookup_miss(task.ticket),

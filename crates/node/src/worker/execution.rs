@@ -7,8 +7,9 @@ use super::{State, Task};
 use crate::Node;
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
-    Abort, Argument, Completion, FUEL_PER_CREDIT, Handle, Hash, Kind, Limit, Limits, Location, Map,
-    NodeList, Operation, Outcome, Selector, Thunk, Usage, Value, rules,
+    Abort, Argument, CodeOrigin, CodeVariant, Completion, FUEL_PER_CREDIT, Handle, Hash, Kind,
+    Limit, Limits, Location, Map, NodeList, Operation, Outcome, Selector, Thunk, Usage, Value,
+    rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Speculation, Spending, StepResult};
 use smallvec::SmallVec;
@@ -33,6 +34,8 @@ pub(crate) struct Continuation {
     /// The resolved key of `operation` on `values`.
     pub(super) key: Hash,
     pub(super) usage: Usage,
+    /// The shared code of the latest application.
+    code: Option<CodeOrigin>,
     pub(super) is_speculative: bool,
     pub(super) awaited: Map<Hash, Outcome>,
     /// Objects that the step learned of at run time.
@@ -88,6 +91,7 @@ impl Continuation {
             operation: task.operation.clone(),
             values: task.values.clone(),
             usage: Usage::default(),
+            code: None,
             is_speculative: task.speculation.is_some(),
             awaited: Map::default(),
             locations: Map::default(),
@@ -113,6 +117,14 @@ impl Continuation {
 
     pub(super) fn find_procedure(&self) -> Option<Hash> {
         self.find_module().map(|module| module.hash)
+    }
+
+    /// The shared code of all the step's applications, if they had the same.
+    pub(super) fn find_sole_code(&self) -> Option<CodeOrigin> {
+        let mut procedures =
+            self.tail_calls.iter().map(|call| call.procedure).chain(self.find_procedure());
+        let first = procedures.next();
+        self.code.filter(|_| procedures.all(|procedure| Some(procedure) == first))
     }
 
     pub(super) fn record_handles(&mut self, handles: &[Handle]) {
@@ -221,7 +233,8 @@ impl Node {
         }
         let (operation, values) =
             (host.continuation.operation.clone(), host.continuation.values.clone());
-        let (module, code) = (host.continuation.find_module(), self.select_code(task));
+        let module = host.continuation.find_module();
+        let code = self.select_code(task, module);
         if let Some(module) = module.filter(|module| self.needs_private_compilation(module, code))
             && host.continuation.compiled_module.replace(module.hash) != Some(module.hash)
         {
@@ -247,6 +260,10 @@ impl Node {
         let interruption = host.interruption.take();
         let continuation = &mut *host.continuation;
         continuation.usage = execution.usage;
+        if let Some(module) = module {
+            let is_shared = code == CodeVariant::Shared;
+            continuation.code = is_shared.then(|| self.find_code_origin(module)).flatten();
+        }
         Some(match (execution.result, interruption) {
             (Ok(Completion::Outcome(outcome)), _) => {
                 Ending::Outcome { outcome, diagnostic: execution.diagnostic }

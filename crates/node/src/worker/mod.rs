@@ -19,7 +19,7 @@ use crate::rpc::{Assign, Compile, Deliver, EndRun};
 use crate::{Node, NodeOptions};
 use execution::Continuation;
 pub(crate) use execution::Stop;
-use hashfold_model::{Hash, JobId, Map, NodeIndex, Object, Outcome};
+use hashfold_model::{DiskId, Hash, JobId, Map, NodeIndex, Object, Outcome};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{KnownValue, Queue, QueueOptions, RunContext, RunId, WorkerStatus};
 use hashfold_store::PinGuard;
@@ -67,7 +67,8 @@ struct State {
     queue: Queue<Arc<WorkerRun>, Continuation>,
     /// Steps to record and then report.
     completed: Vec<CompletedStep>,
-    jobs: Map<JobId, Weak<WorkerJob>>,
+    /// Checks have their own entry, so that they count toward no limit of the job.
+    jobs: Map<(JobId, bool), Weak<WorkerJob>>,
     executions: timeouts::RunningExecutions,
     busy_slot_count: u32,
     /// Threads whose execution has given up its slot.
@@ -260,13 +261,20 @@ impl Node {
         if self.options.slot_count == 0 || self.store.is_cache_failing() {
             return None;
         }
+        // The coordinator of a nested run may not have applied the suspicion yet.
+        let is_local = |(node, incarnation): &DiskId| {
+            *node == self.index && *incarnation == self.control.get_status().incarnation
+        };
+        if context.suspects.iter().any(is_local) {
+            return None;
+        }
         self.cache_inline_values(&mut assignment.values);
         let has_relays = self.transport.has_relays();
         self.update_worker(|state| {
             let State { queue, jobs, .. } = state;
             queue.allow_extended_speculation(has_relays);
             queue.handle_assignment(run, &context, assignment, || {
-                let weak_job = jobs.entry(context.job).or_default();
+                let weak_job = jobs.entry((context.job, context.is_check)).or_default();
                 let job = weak_job.upgrade().unwrap_or_default();
                 *weak_job = Arc::downgrade(&job);
                 Arc::new(WorkerRun {

@@ -49,7 +49,16 @@ impl CompletedStep {
         duration: Duration,
     ) -> Self {
         let usage = Some(continuation.usage);
-        let mut completed = Self::from_known_outcome(task, continuation, outcome, source);
+        let is_self_contained =
+            continuation.tail_calls.is_empty() && continuation.awaited.is_empty();
+        let witness = task.run.context.create_witness(
+            Evidence { outcome, node: source.0 },
+            is_self_contained,
+            continuation.find_sole_code(),
+        );
+        let mut completed =
+            Self::from_known_outcome((task, source.0), continuation, outcome, source);
+        completed.finished.witness = Some(witness);
         (completed.usage, completed.finished.was_executed) = (usage, true);
         completed.finished.diagnostic = diagnostic;
         completed.finished.duration_us = duration.as_micros() as u64 + 1;
@@ -57,7 +66,7 @@ impl CompletedStep {
     }
 
     pub fn from_known_outcome(
-        task: &Task,
+        (task, local_node): (&Task, NodeIndex),
         continuation: Continuation,
         outcome: Outcome,
         (executor, holders): (NodeIndex, NodeList),
@@ -85,6 +94,9 @@ impl CompletedStep {
                 // arrive once the step is to be checked, and must not count as the check.
                 was_executed: !continuation.tail_calls.is_empty()
                     && task.mode != ExecutionMode::First,
+                witness: (!continuation.tail_calls.is_empty()).then(|| {
+                    context.create_witness(Evidence { outcome, node: local_node }, false, None)
+                }),
                 is_durable: false,
                 duration_us: 0,
                 charges: continuation.charges.into(),
@@ -102,9 +114,11 @@ impl CompletedStep {
     /// The record of the `position`-th reduction's resolved key, without a claim.
     fn create_outcome_record(&self, position: usize) -> StepRecord {
         let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;
+        let is_executed = position < self.tail_calls.len() || self.usage.is_some();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
         StepRecord {
             evidence: smallvec![Evidence { outcome, node: executor }],
+            witnesses: self.finished.witness.filter(|_| is_executed).into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
             parents: parent.or(self.computation).into_iter().collect(),
             diagnostic: diagnostic.clone(),
@@ -275,6 +289,13 @@ impl Node {
         let records = self.write_records(|| callers.iter().map(create_record).collect()).await;
         for ((index, _), record) in callers.iter().zip(records) {
             conflicts[*index] |= record.has_conflict();
+        }
+
+        // A reduction may have been a hit on a key that is faulted without a conflict of its own.
+        for (index, step) in steps.iter().enumerate().filter(|(_, s)| !s.tail_calls.is_empty()) {
+            let callers = step.tail_calls.iter().map(|call| call.key);
+            let chain = step.computation.into_iter().chain(callers).chain([step.key]);
+            conflicts[index] |= self.fault_callers(chain).await;
         }
 
         let create_report = |(step, has_conflict): (CompletedStep, bool)| {

@@ -178,6 +178,12 @@ impl Cluster {
         json!({"name": name, "hash": object.handle().hash})
     }
 
+    /// Uploads every earlier object for `tenant` too.
+    pub async fn grant_objects(&self, tenant: TenantId) {
+        let replication = self.get_gateway().replication();
+        replication.store_objects(tenant, 0, self.objects.clone()).await.unwrap();
+    }
+
     pub async fn upload_module(&mut self, name: &str) -> Value {
         let path = format!("{}/../../procedures/modules/{name}.wasm", env!("CARGO_MANIFEST_DIR"));
         self.upload_blob(name, std::fs::read(path).unwrap(), 0).await

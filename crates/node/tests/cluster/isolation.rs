@@ -116,7 +116,7 @@ async fn rejected_job_leaves_no_origin_or_grant() {
     let (replication, hashes) = (gateway.replication(), graph.compute_hashes());
     let record = replication.read_step_records(&hashes, Effort::Thorough).await.remove(0).unwrap();
     assert_eq!(record.find_origin(TENANT), None);
-    let value = record.get_sole_evidence().unwrap().outcome.get_value().unwrap();
+    let value = record.find_hit(&[]).unwrap().outcome.get_value().unwrap();
     let locations = replication.locate_objects(Some(TENANT), &[value.hash]).await;
     assert!(matches!(locations[..], [Err(LocateError::NotFound)]), "{locations:?}");
 

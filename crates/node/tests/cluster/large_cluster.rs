@@ -29,7 +29,7 @@ fn count_method_bytes(node: &Node, method: u16) -> u64 {
 async fn assert_recorded(node: &Node, keys: &[Hash]) {
     let records = node.replication().read_step_records(keys, Effort::Thorough).await;
     let is_recorded = |record: &Option<StepRecord>| {
-        record.as_ref().is_some_and(|record| record.get_sole_evidence().is_some())
+        record.as_ref().is_some_and(|record| record.find_hit(&[]).is_some())
     };
     assert_eq!(records.iter().filter(|record| is_recorded(record)).count(), keys.len());
 }

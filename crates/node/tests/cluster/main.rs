@@ -3,8 +3,10 @@
 mod compilation;
 mod compiler_failures;
 mod deletion;
+mod doubts;
 mod dynamic_graphs;
 mod failures;
+mod faulty_engine;
 mod harness;
 mod isolation;
 mod large_cluster;

@@ -125,6 +125,7 @@ impl Model {
                 holders: [node][..].into(),
                 executor: node,
                 was_executed: true,
+                witness: None,
                 duration_us,
                 is_durable: true,
                 charges: [Charge { key_prefix, procedure_prefix: u64::MAX, usage }].into(),

@@ -1,7 +1,7 @@
 //! Executes settled steps again on other nodes.
 
 use super::Progress;
-use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, Operation, Outcome, StepIndex};
+use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, Outcome, StepIndex, Witness};
 
 /// One in this many sampled checks uses the second compiler back end.
 const ALTERNATE_BACKEND_DIVISOR: u64 = 4;
@@ -41,7 +41,10 @@ impl Progress {
         if !state.is_settled || state.cause.is_some() {
             return false;
         }
-        let nodes = excluded.iter().copied().chain(state.executor);
+        // A check never uses shared code, so the compiler is avoided only if other nodes remain.
+        let compiler = (state.witness.and_then(|witness| witness.find_remote_compiler()))
+            .filter(|_| self.capacities.len() > excluded.len() + 2);
+        let nodes = excluded.iter().copied().chain(state.executor).chain(compiler);
         self.exclusions.insert(step, nodes.collect());
         if state.check.replace(purpose).is_none() {
             self.pending_check_count += 1;
@@ -72,7 +75,7 @@ impl Progress {
                 && state.is_settled
                 && state.get_outcome() == Some(*outcome)
             {
-                self.check_outcomes.entry(*step).or_insert((self.local_node, *outcome));
+                self.check_outcomes.entry(*step).or_insert((None, *outcome));
             }
         }
     }
@@ -85,16 +88,16 @@ impl Progress {
         })
     }
 
-    /// The applications that this run paid for, each chosen with probability `rate`.
-    pub fn sample_executed_steps(&self, rate: f64) -> Vec<StepIndex> {
-        let threshold = (rate * u64::MAX as f64) as u64;
-        let is_chosen = |step: &StepIndex| {
-            let draw = self.hashes[*step as usize].get_prefix() ^ self.seed;
-            self.is_charged(*step)
-                && matches!(self.graph.get_operation(*step), Operation::Apply(_))
-                && draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < threshold
-        };
-        self.topology.order().iter().copied().filter(is_chosen).collect()
+    /// The execution and outcome of the step's latest check in this run.
+    pub fn find_check_outcome(&self, step: StepIndex) -> Option<(Witness, Outcome)> {
+        let (witness, outcome) = *self.check_outcomes.get(&step)?;
+        Some((witness?, outcome))
+    }
+
+    /// Whether a nested run lacks an object that only the step that awaited it could replace.
+    pub fn has_lost_run_time_input(&self) -> bool {
+        self.context.depth > 0
+            && (self.find_irreplaceable_object().is_some() || !self.unlocated_objects.is_empty())
     }
 
     pub(super) fn end_check(&mut self, step: StepIndex) {

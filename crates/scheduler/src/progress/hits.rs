@@ -11,7 +11,7 @@ impl Progress {
     /// Uses the record under the step's computation hash. Call it in ascending step order.
     ///
     /// With `requires_ancestors`, a hit counts only if its demands are hits too, so that every
-    /// key that it depends on can be compared with the faults.
+    /// key that it depends on is compared with the faults and the suspects.
     pub fn apply_record(&mut self, step: StepIndex, record: &StepRecord, requires_ancestors: bool) {
         if !record.evidence.is_empty() {
             self.lift_limits(step);
@@ -19,7 +19,9 @@ impl Progress {
         let state = &mut self.steps[step as usize];
         state.has_origin |= (record.find_origin(self.context.tenant))
             .is_some_and(|origin| origin.is_settled() || record.evidence.is_empty());
-        let Some(Evidence { outcome, node }) = record.get_sole_evidence() else { return };
+        let Some(Evidence { outcome, node }) = record.find_hit(&self.context.suspects) else {
+            return;
+        };
         if !state.is_settled && requires_ancestors && state.unsettled_input_count > 0 {
             return;
         }
@@ -32,6 +34,8 @@ impl Progress {
         let state = &mut self.steps[step as usize];
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
+            state.witness = record.find_trusted_witness(&self.context.suspects);
+            state.is_sampling_candidate = self.context.is_resumed;
             state.is_unconfirmed = !state.is_published;
             self.set_outcome(step, outcome, smallvec![node]);
             self.settle_step(step, false);
@@ -70,6 +74,11 @@ impl Progress {
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.is_unconfirmed |= !state.is_settled;
             state.executor.get_or_insert(self.local_node);
+            state.witness.get_or_insert(self.context.create_witness(
+                Evidence { outcome, node: self.local_node },
+                true,
+                None,
+            ));
             self.set_outcome(step, outcome, location.holders);
             self.settle_step(step, false);
         }
@@ -150,6 +159,7 @@ mod tests {
                     holders: smallvec![0],
                     executor: 0,
                     was_executed: true,
+                    witness: None,
                     charges: smallvec![charge],
                     diagnostic: String::new(),
                 };

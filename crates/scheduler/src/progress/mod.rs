@@ -19,6 +19,7 @@ mod records;
 mod replanning;
 mod reports;
 mod restoration;
+mod sampling;
 mod shipping;
 mod stealing;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use bytes::Bytes;
 pub use checks::CheckPurpose;
 use hashfold_model::{
     Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex, Usage,
+    Witness,
 };
 pub use records::ComputationRecord;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -63,6 +65,7 @@ struct StepState {
     failure: Option<Failure>,
     key_prefix: u64,
     executor: Option<NodeIndex>,
+    witness: Option<Witness>,
     worker: Option<NodeIndex>,
     anchor: Option<ValueId>,
     /// The planner's estimate, which exists before the inputs do. Constant while `worker` is set.
@@ -102,6 +105,8 @@ struct StepState {
     has_lifted_limits: bool,
     /// The outcome came from one replica, whose record may never have been acknowledged.
     is_unconfirmed: bool,
+    /// This run executed the step, or an earlier run of the job may have.
+    is_sampling_candidate: bool,
     check: Option<CheckPurpose>,
 }
 
@@ -165,7 +170,7 @@ pub struct Progress {
     compiler_failures: Map<StepIndex, BTreeSet<NodeIndex>>,
     /// A step, and the node for its first assignment.
     preferred_worker: Option<(StepIndex, NodeIndex)>,
-    check_outcomes: BTreeMap<StepIndex, (NodeIndex, Outcome)>,
+    check_outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
 
     capacities: Vec<WorkerCapacity>,
     assigned_count: u32,
@@ -315,10 +320,11 @@ impl Progress {
 
     pub fn get_resolution(&self, step: StepIndex) -> StepResolution<'_> {
         let state = &self.steps[step as usize];
-        // A published output outlives an error of an ancestor, unless that must be checked too.
+        // A published output outlives an abort of an ancestor, unless that must be checked too.
         let is_valid_alone = state.is_published && !state.is_lost && !self.context.executes_twice;
+        let is_fault = |cause| self.errors[&cause] == StepError::DeterminismFault;
         match (state.cause, state.get_outcome()) {
-            (Some(cause), _) if cause == step || !is_valid_alone => {
+            (Some(cause), _) if cause == step || !is_valid_alone || is_fault(cause) => {
                 StepResolution::Error { cause, error: &self.errors[&cause] }
             }
             (_, Some(outcome)) if state.is_settled => StepResolution::Settled(outcome),
@@ -340,11 +346,6 @@ impl Progress {
 
     pub fn is_charged(&self, step: StepIndex) -> bool {
         self.steps[step as usize].is_charged
-    }
-
-    /// The node and outcome of the step's latest check.
-    pub fn find_check_outcome(&self, step: StepIndex) -> Option<(NodeIndex, Outcome)> {
-        self.check_outcomes.get(&step).copied()
     }
 
     /// Whether the output has an error, a settled failure, or a settled value that is ready.

@@ -2,7 +2,9 @@
 
 use super::Progress;
 use crate::RunContext;
-use hashfold_model::{Evidence, Hash, Location, Origin, Outcome, StepIndex, StepRecord, Usage};
+use hashfold_model::{
+    Evidence, Hash, Location, Origin, Outcome, StepIndex, StepRecord, Usage, Witness,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
@@ -11,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 pub struct ComputationRecord {
     key: Hash,
     evidence: SmallVec<[Evidence; 1]>,
+    witness: Option<Witness>,
     /// Set if the job claims the execution.
     usage: Option<Usage>,
     diagnostic: String,
@@ -22,6 +25,7 @@ impl ComputationRecord {
         let origin = Origin::new(context.tenant, context.job, self.is_settled);
         let record = StepRecord {
             evidence: self.evidence.clone(),
+            witnesses: self.witness.into_iter().collect(),
             usage: self.usage.unwrap_or_default(),
             claims: self.usage.map(|_| context.job).into_iter().collect(),
             origins: (context.depth == 0).then_some(origin).into_iter().collect(),
@@ -40,6 +44,7 @@ impl Progress {
         let record = ComputationRecord {
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
+            witness: state.witness,
             usage: self.usages.remove(&step),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,

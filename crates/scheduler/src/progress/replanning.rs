@@ -183,7 +183,7 @@ impl Progress {
                 _ => Demand::None,
             };
             let demand = own_demand.max(demands[step as usize]);
-            // A published output stays valid after a fault of an ancestor, but cannot be recomputed.
+            // A published output stays valid after an abort of an ancestor, but cannot be recomputed.
             if state.cause.is_some() || demand == Demand::None && state.check.is_none() {
                 continue;
             }

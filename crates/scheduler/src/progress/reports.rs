@@ -83,7 +83,7 @@ impl Progress {
             self.unassign_step(step, Some(node));
             let expected_prefix = self.compute_resolved_key(step).map(|key| key.get_prefix());
             if finished.was_executed && expected_prefix == Some(key_prefix) {
-                self.check_outcomes.insert(step, (node, outcome));
+                self.check_outcomes.insert(step, (finished.witness, outcome));
                 self.end_check(step);
                 // The record under the resolved key may have been lost since the first execution.
                 self.record_disagreement_of_outcome(step, Evidence { outcome, node });
@@ -114,6 +114,10 @@ impl Progress {
             None => {
                 (state.key_prefix, state.executor) = (key_prefix, Some(executor));
                 state.is_persisted = finished.is_durable;
+                state.is_sampling_candidate = finished.witness.is_some() || self.context.is_resumed;
+                let hit_witness =
+                    self.context.create_witness(Evidence { outcome, node: executor }, false, None);
+                state.witness = finished.witness.or(Some(hit_witness));
                 let own_charge = finished.charges.iter().find(|c| c.key_prefix == key_prefix);
                 let has_demands = self.graph.iterate_demands(step).next().is_some();
                 if let Some(charge) = own_charge.filter(|_| has_demands) {

@@ -324,7 +324,10 @@ impl AssignmentBuilder {
             computation: has_demands.then(|| progress.hashes[step as usize]),
             consumers,
             pushes_bytes,
-            is_returned: progress.context.depth == 0 && state.is_output && !state.is_settled,
+            is_returned: progress.context.depth == 0
+                && !progress.context.is_check
+                && state.is_output
+                && !state.is_settled,
             timeout_count: state.timeout_count,
             mode: progress.choose_mode(step),
         });

@@ -58,6 +58,7 @@ fn report_step(progress: &mut Progress, node: NodeIndex, step: StepIndex) {
         holders: [node][..].into(),
         executor: node,
         was_executed: true,
+        witness: None,
         duration_us: STEP_US,
         is_durable: false,
         charges: Default::default(),

@@ -97,6 +97,7 @@ impl Progress {
             holders: [node][..].into(),
             executor: node,
             was_executed: true,
+            witness: None,
             duration_us: 1000 * duration_ms,
             is_durable: false,
             charges: Default::default(),

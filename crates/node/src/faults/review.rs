@@ -1,0 +1,210 @@
+//! Reviews one job after a fault or a suspicion: executes again what its published steps owe to a
+//! suspect, and faults the descendants of faulted steps.
+//!
+//! Static edges exist only in descriptions, so a job is the unit. One node reviews each job, and
+//! remembers that until the whole cluster is reviewed. Repeating a review is harmless.
+
+use crate::Node;
+use crate::coordinator::{RunDriver, RunGoal};
+use crate::jobs::{Description, JobError, JobOptions};
+use crate::rpc::ReviewJob;
+use hashfold_control::{Command, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand};
+use hashfold_model::{Evidence, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord};
+use hashfold_scheduler::{RunContext, StepResolution, mark_ancestors};
+use parking_lot::Mutex;
+use smallvec::smallvec;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{sync::Semaphore, time::Instant};
+
+/// The transport fails a call to a stopped or paused peer much sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The least time between two attempts at steps that could not be executed again.
+const REPETITION_INTERVAL: Duration = Duration::from_secs(30);
+/// Keeps an entry of the control log as small as one of publications.
+const MAX_KEYS_PER_COMMAND: usize = 3000;
+/// Each holds a decoded description in memory.
+const MAX_LOADING_JOB_COUNT: usize = 4;
+
+struct Review {
+    doubts: Doubts,
+    /// Published steps that rely on a suspect, and that could not be executed again.
+    unconfirmed_keys: Vec<Hash>,
+    finished_at: Instant,
+}
+
+/// The latest review of each job. Its lock is held during the next one.
+pub(crate) struct Reviews {
+    jobs: Mutex<Map<JobId, Arc<tokio::sync::Mutex<Option<Review>>>>>,
+    loading_permits: Semaphore,
+}
+
+impl Reviews {
+    pub fn new() -> Self {
+        Self { jobs: Mutex::default(), loading_permits: Semaphore::new(MAX_LOADING_JOB_COUNT) }
+    }
+
+    pub(super) fn clear(&self) {
+        *self.jobs.lock() = Map::default();
+    }
+}
+
+impl Node {
+    /// Returns the job's unconfirmed keys, once it is reviewed for at least `doubts`.
+    pub(super) async fn request_review(
+        &self,
+        job: JobId,
+        doubts: Doubts,
+    ) -> Result<Vec<Hash>, JobError> {
+        let view = self.get_view();
+        let is_reviewer = |member: &Member| {
+            member.can_hold_replicas()
+                && !member.is_suspect
+                && self.is_reachable(&view, member.index)
+        };
+        let position = u64::from_le_bytes(*job.0.first_chunk().expect("16 bytes"));
+        let reviewer = view.select_nodes(position, 1, is_reviewer).pop().unwrap_or(self.index);
+        let reply = self.transport.call(reviewer, ReviewJob { job, doubts }, CALL_TIMEOUT).await;
+        reply.map_err(|error| JobError::Unavailable(format!("node {reviewer}: {error}")))?
+    }
+
+    /// The review continues if the caller stops waiting.
+    pub(crate) async fn serve_review(self, request: ReviewJob) -> Result<Vec<Hash>, JobError> {
+        let (node, ReviewJob { job, doubts }) = (self.clone(), request);
+        let reviewing = self.tasks.spawn_with_result(async move {
+            let slot = node.reviews.jobs.lock().entry(job).or_default().clone();
+            let mut latest = slot.lock().await;
+            let usable = latest.as_ref().filter(|review| {
+                review.unconfirmed_keys.is_empty()
+                    || review.finished_at.elapsed() < REPETITION_INTERVAL
+            });
+            if let Some(review) = usable.filter(|review| review.doubts.includes(&doubts)) {
+                return Ok(review.unconfirmed_keys.clone());
+            }
+            let review = node.review_job(job, usable).await?;
+            Ok(latest.insert(review).unconfirmed_keys.clone())
+        });
+        reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
+    }
+
+    pub(super) async fn load_reviewed_job(
+        &self,
+        job: JobId,
+    ) -> Result<(JobEntry, Description), JobError> {
+        let _permit = self.reviews.loading_permits.acquire().await;
+        let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
+        let description = self.load_job_description(&entry).await?;
+        Ok((entry, description))
+    }
+
+    async fn review_job(&self, job: JobId, previous: Option<&Review>) -> Result<Review, JobError> {
+        self.control.wait_for_read_barrier().await?;
+        let (entry, description) = self.load_reviewed_job(job).await?;
+        let tenant = entry.spec.tenant;
+        // A later publication was checked against these faults and suspects.
+        let mut faults = self.get_faults();
+        let read = || self.control.read_local_publications(tenant, &description.hashes);
+        let publications = self.run_in_place(description.hashes.len(), read)?;
+        let suspect_count = faults.get_doubts().suspect_count;
+        let mut unconfirmed_keys = match previous {
+            Some(review) if review.doubts.suspect_count == suspect_count => {
+                review.unconfirmed_keys.clone()
+            }
+            _ if faults.has_unreviewed_suspects() => {
+                self.confirm_publications(&entry, &description, &publications).await
+            }
+            _ => Vec::new(),
+        };
+        let mut publications = publications;
+        if faults.has_unreviewed_suspects() {
+            self.control.wait_for_read_barrier().await?;
+            faults = self.get_faults();
+            publications = self.run_in_place(description.hashes.len(), read)?;
+        }
+        let find = || find_descendants(&description, &publications, &faults);
+        for (key, descendants) in self.run_in_place(description.hashes.len(), find) {
+            for keys in descendants.chunks(MAX_KEYS_PER_COMMAND) {
+                let (related_keys, tenants) = (keys.to_vec(), vec![tenant]);
+                let fault = Fault { key, related_keys, tenants, ..Fault::default() };
+                self.control.propose(Command::Review(ReviewCommand::AddDescendants(fault))).await?;
+            }
+        }
+        let latest_faults = self.get_faults();
+        unconfirmed_keys.retain(|key| !latest_faults.contains(key));
+        let doubts = Doubts { suspect_count, ..faults.get_doubts() };
+        Ok(Review { doubts, unconfirmed_keys, finished_at: Instant::now() })
+    }
+
+    /// Evaluates the published steps without their publications, so that whatever only a suspect
+    /// produced is executed again and compared. Returns the keys that remain without an outcome.
+    async fn confirm_publications(
+        &self,
+        entry: &JobEntry,
+        Description { graph, hashes }: &Description,
+        publications: &[Lookup],
+    ) -> Vec<Hash> {
+        let find_outcome = |(step, lookup): (StepIndex, &Lookup)| match lookup {
+            Lookup::Found(outcome) => Some((step, *outcome)),
+            Lookup::Faulted | Lookup::NotFound => None,
+        };
+        let published: Vec<(StepIndex, Outcome)> =
+            (0..).zip(publications).filter_map(find_outcome).collect();
+        let outputs: Vec<StepIndex> = published.iter().map(|(step, _)| *step).collect();
+        let mut is_needed = vec![false; graph.step_count()];
+        outputs.iter().for_each(|step| is_needed[*step as usize] = true);
+        mark_ancestors(graph, &mut is_needed);
+        let context = self.create_context(entry.spec.tenant, entry.id, &JobOptions::default());
+        let context = RunContext { is_check: true, ..context };
+        let mut progress = self.create_progress(graph.clone(), hashes.clone(), outputs, context);
+        published.iter().for_each(|(step, _)| progress.lift_limits(*step));
+        self.load_records(&mut progress, |step| is_needed[step as usize]).await;
+        let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        driver.drive(|_| false).await;
+        driver.apply_faults();
+        self.announce_faults(&mut driver.progress).await;
+
+        let (mut unconfirmed_keys, mut conflicts) = (Vec::new(), Vec::new());
+        for (step, expected) in published {
+            let key = hashes[step as usize];
+            match driver.progress.get_resolution(step) {
+                StepResolution::Settled(outcome) if outcome == expected => {}
+                // The record of the published outcome was lost.
+                StepResolution::Settled(outcome) => {
+                    let evidence = smallvec![
+                        Evidence { outcome: expected, node: entry.coordinator },
+                        Evidence { outcome, node: self.index }
+                    ];
+                    conflicts.push((key, StepRecord { evidence, ..StepRecord::default() }));
+                }
+                StepResolution::Error { .. } | StepResolution::Pending => {
+                    unconfirmed_keys.push(key)
+                }
+            }
+        }
+        self.write_records(|| conflicts.clone()).await;
+        unconfirmed_keys
+    }
+}
+
+/// The outputs and published steps that are not faulted but demand a faulted step, by the key of
+/// its fault. A step that awaited or tail-called one is already faulted through the records.
+fn find_descendants(
+    Description { graph, hashes }: &Description,
+    publications: &[Lookup],
+    faults: &Faults,
+) -> BTreeMap<Hash, Vec<Hash>> {
+    let mut is_returned: Vec<bool> = publications.iter().map(|p| *p != Lookup::NotFound).collect();
+    for label in graph.labels().iter().filter(|label| label.is_output) {
+        is_returned[label.step as usize] = true;
+    }
+    let mut causes: Vec<Option<&Fault>> = Vec::with_capacity(hashes.len());
+    let mut descendants: BTreeMap<Hash, Vec<Hash>> = BTreeMap::new();
+    for (step, hash) in (0..).zip(hashes.iter()) {
+        let own = faults.find(hash);
+        let cause = own.or_else(|| graph.iterate_demands(step).find_map(|d| causes[d as usize]));
+        if let Some(fault) = cause.filter(|_| own.is_none() && is_returned[step as usize]) {
+            descendants.entry(fault.key).or_default().push(*hash);
+        }
+        causes.push(cause);
+    }
+    descendants
+}

@@ -1,0 +1,106 @@
+//! An engine for one node, which gives wrong results on request.
+
+use crate::harness::{Cluster, ENGINE};
+use bytes::Bytes;
+use hashfold_model::{
+    Abort, CodeCache, CodeOrigin, CodeVariant, Completion, Engine, Execution, Handle, Hash, Host,
+    Kind, NodeIndex, Object, Outcome, Request,
+};
+use hashfold_node::NodeOptions;
+use std::sync::{Arc, Mutex};
+
+/// The node whose shared code every [`FaultyEngine`] claims to use.
+pub const COMPILER: NodeIndex = 3;
+
+/// No node can execute a step with this argument, so its job never finishes.
+pub const ENDLESS_COMMAND: &str = "endless";
+
+pub struct FaultyEngine {
+    node: NodeIndex,
+    /// Selects the executions whose blob is replaced by a number that no test expects.
+    pub is_corrupted: Mutex<fn(&Request<'_>) -> bool>,
+}
+
+/// Five nodes, none of which is faulty yet.
+pub async fn start_faulty_cluster(
+    configure: fn(&mut NodeOptions),
+) -> (Cluster, Vec<Arc<FaultyEngine>>) {
+    let create_engine = |node| Arc::new(FaultyEngine { node, is_corrupted: Mutex::new(|_| false) });
+    let engines: Vec<_> = (0..5).map(create_engine).collect();
+    let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
+    (Cluster::start_nodes(node_engines, configure).await, engines)
+}
+
+pub fn set_corruption(engines: &[Arc<FaultyEngine>], is_corrupted: fn(&Request<'_>) -> bool) {
+    engines.iter().for_each(|engine| *engine.is_corrupted.lock().unwrap() = is_corrupted);
+}
+
+impl Engine for FaultyEngine {
+    fn is_prepared(&self, module: &Hash) -> bool {
+        ENGINE.is_prepared(module)
+    }
+
+    fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
+        ENGINE.prepare(module, host)
+    }
+
+    fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        let mut execution =
+            ENGINE.execute(&Request { code: CodeVariant::Shared, ..*request }, host);
+        if request.application.args == [ENDLESS_COMMAND] {
+            execution.result = Err(Abort::Transient(ENDLESS_COMMAND.into()));
+        }
+        if let Ok(Completion::Outcome(Outcome::Value(value))) = &mut execution.result
+            && value.kind == Kind::Blob
+            && self.is_corrupted.lock().unwrap()(request)
+        {
+            let object = Object::from_blob("999999999");
+            *value = object.handle();
+            host.store_object(object).unwrap();
+        }
+        execution
+    }
+
+    fn cancel(&self, _: u64) {}
+
+    fn get_description(&self) -> String {
+        ENGINE.get_description()
+    }
+
+    fn get_code_cache(&self) -> Option<&dyn CodeCache> {
+        Some(self)
+    }
+}
+
+impl CodeCache for FaultyEngine {
+    fn compute_code_key(&self, _: &Handle) -> Option<Hash> {
+        None
+    }
+
+    fn contains_code(&self, _: &Hash) -> bool {
+        false
+    }
+
+    fn load_code(&self, _: &Hash) -> Option<Bytes> {
+        None
+    }
+
+    unsafe fn store_code(&self, _: &Hash, _: &[u8], _: NodeIndex) {}
+
+    fn find_code_origin(&self, _: &Handle) -> Option<CodeOrigin> {
+        Some(CodeOrigin { compiler: (self.node != COMPILER).then_some(COMPILER), checksum: 1 })
+    }
+
+    fn is_variant_prepared(&self, module: &Hash, _: CodeVariant) -> bool {
+        self.is_prepared(module)
+    }
+
+    fn prepare_variant(
+        &self,
+        module: &Handle,
+        _: CodeVariant,
+        host: &mut dyn Host,
+    ) -> Result<(), Abort> {
+        self.prepare(module, host)
+    }
+}

@@ -1,0 +1,50 @@
+//! Chooses the executions to check, and starts a run of checks from what another run has settled.
+
+use super::Progress;
+use crate::RunContext;
+use hashfold_model::{Operation, StepIndex};
+
+impl Progress {
+    /// The settled applications that the job executed, each chosen with probability `rate`.
+    pub fn sample_executed_steps(&self, rate: f64) -> Vec<StepIndex> {
+        let threshold = (rate * u64::MAX as f64) as u64;
+        let is_chosen = |step: &StepIndex| {
+            let (state, hash) = (&self.steps[*step as usize], &self.hashes[*step as usize]);
+            (hash.get_prefix() ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) < threshold
+                && state.is_sampling_candidate
+                && state.is_settled
+                && state.cause.is_none()
+                && matches!(self.graph.get_operation(*step), Operation::Apply(_))
+        };
+        match self.context.is_check {
+            true => Vec::new(),
+            false => self.topology.order().iter().copied().filter(is_chosen).collect(),
+        }
+    }
+
+    /// A run with `outputs` that knows this one's objects and settled outcomes, and has none of its
+    /// unfinished work, budget or payer.
+    pub fn fork_for_checks(&self, outputs: Vec<StepIndex>) -> Self {
+        let context = RunContext {
+            is_check: true,
+            executes_twice: false,
+            budget: None,
+            payer: None,
+            ..self.context.clone()
+        };
+        let planning = (self.local_node, self.policy, self.seed.wrapping_add(1));
+        let mut fork =
+            Self::new(self.graph.clone(), self.hashes.clone(), outputs, context, planning);
+        (fork.objects, fork.literals) = (self.objects.clone(), self.literals.clone());
+        for step in fork.topology.clone().order().iter().copied() {
+            let (source, state) = (&self.steps[step as usize], &mut fork.steps[step as usize]);
+            if source.is_settled && source.cause.is_none() {
+                (state.value, state.failure) = (source.value.clone(), source.failure);
+                (state.executor, state.witness) = (source.executor, source.witness);
+                fork.lift_limits(step);
+                fork.settle_step(step, false);
+            }
+        }
+        fork
+    }
+}
