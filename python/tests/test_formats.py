@@ -139,12 +139,6 @@ def test_raw_chunk_of_another_size_is_an_error(tmp_path: Path) -> None:
         hashfold.open_dataset(tmp_path).field.compute()
 
 
-def test_textual_missing_value_is_an_error(tmp_path: Path) -> None:
-    write_zarr(tmp_path, 3, create_field()).attrs["missing_value"] = "-9999"
-    with pytest.raises(hashfold.UnsupportedFormatError, match=r"'field'.*-9999 is text"):
-        hashfold.open_dataset(tmp_path)
-
-
 def test_chunk_deleted_after_opening_is_an_error(tmp_path: Path) -> None:
     """https://github.com/pangeo-data/pangeo/issues/691"""
     write_zarr(tmp_path, 2, create_field())

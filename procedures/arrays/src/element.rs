@@ -72,11 +72,11 @@ impl ElementType {
         })
     }
 
-    /// Fails on a 64-bit integer that `f64` may not hold exactly, unless it is `fill_value`.
-    pub fn check_decoded(self, values: &[f64], fill_value: f64) -> Result<()> {
+    /// Fails on a 64-bit integer that `f64` may not hold exactly, unless it `is_marker`.
+    pub fn check_decoded(self, values: &[f64], is_marker: impl Fn(f64) -> bool) -> Result<()> {
         match self {
             Self::Int64 | Self::Uint64 => {
-                check_integers(values.iter().filter(|value| **value != fill_value))
+                check_integers(values.iter().filter(|value| !is_marker(**value)))
             }
             _ => Ok(()),
         }

@@ -21,6 +21,8 @@ struct Evaluator<'a> {
     instructions: &'a [Instruction],
     slots: Vec<Slot<'a>>,
     row_number: u64,
+    /// Registers that wait for their operands. Recursion would overflow on a long chain of them.
+    pending_registers: Vec<Register>,
 }
 
 pub fn evaluate_expression(
@@ -122,13 +124,46 @@ impl<'a> Evaluator<'a> {
             Ok(Slot { values: vec![initial_value; MAX_ROW_LENGTH], row_number: None, reader })
         };
         let slots = instructions.iter().map(create_slot).collect::<Result<_>>()?;
-        Ok(Self { instructions, slots, row_number: 0 })
+        Ok(Self { instructions, slots, row_number: 0, pending_registers: Vec::new() })
     }
 
     fn compute_register(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
-        if self.slots[register].row_number.replace(self.row_number) == Some(self.row_number) {
-            return Ok(());
+        self.pending_registers.push(register);
+        while let Some(&register) = self.pending_registers.last() {
+            let pending_count = self.pending_registers.len();
+            if self.slots[register].row_number != Some(self.row_number) {
+                self.push_operands(register, row);
+                if self.pending_registers.len() > pending_count {
+                    continue;
+                }
+                self.execute_instruction(register, row)?;
+            }
+            self.pending_registers.pop();
         }
+        Ok(())
+    }
+
+    /// Makes pending the operands that `register` needs and that are not computed for this row.
+    fn push_operands(&mut self, register: Register, row: &Row<'_>) {
+        let is_stale =
+            |operand: &Register| self.slots[*operand].row_number != Some(self.row_number);
+        let pending = &mut self.pending_registers;
+        match &self.instructions[register] {
+            Instruction::Scalar(_) | Instruction::Read(_) => {}
+            Instruction::Cast(_, operand) => pending.extend(Some(*operand).filter(is_stale)),
+            Instruction::Apply(_, operands) => {
+                pending.extend(operands.iter().copied().filter(is_stale));
+            }
+            Instruction::Choose(selector, _) if is_stale(selector) => pending.push(*selector),
+            Instruction::Choose(selector, choices) => {
+                let runs = self.slots[*selector].values[..row.length].chunk_by(|x, y| x == y);
+                pending.extend(runs.map(|run| choices[run[0] as usize]).filter(is_stale));
+            }
+        }
+    }
+
+    fn execute_instruction(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
+        self.slots[register].row_number = Some(self.row_number);
         let mut buffer = std::mem::take(&mut self.slots[register].values);
         let values = &mut buffer[..row.length];
         match &self.instructions[register] {
@@ -138,7 +173,6 @@ impl<'a> Evaluator<'a> {
                 reader.read_row(row, values)?;
             }
             Instruction::Cast(element_type, operand) => {
-                self.compute_register(*operand, row)?;
                 element_type.cast_values(&self.slots[*operand].values[..row.length], values)?;
             }
             Instruction::Apply(operator, operands) => {
@@ -149,21 +183,18 @@ impl<'a> Evaluator<'a> {
                     "{operator:?} has {} operands",
                     operands.len()
                 );
-                operands.iter().try_for_each(|&operand| self.compute_register(operand, row))?;
                 for (operand_row, &operand) in rows.iter_mut().zip(operands) {
                     *operand_row = &self.slots[operand].values[..padded_length];
                 }
                 operator.apply_to_row(&rows[..operands.len()], &mut buffer[..padded_length])?;
             }
             Instruction::Choose(selector, choices) => {
-                self.compute_register(*selector, row)?;
                 let mut start = 0;
                 while start < row.length {
                     let selections = &self.slots[*selector].values[start..row.length];
                     let end = start
                         + selections.iter().take_while(|x| **x == selections[0]).count().max(1);
                     let choice = choices[selections[0] as usize];
-                    self.compute_register(choice, row)?;
                     values[start..end].copy_from_slice(&self.slots[choice].values[start..end]);
                     start = end;
                 }

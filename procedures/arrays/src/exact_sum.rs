@@ -14,6 +14,7 @@ const FRACTION_BITS: u64 = f64::MANTISSA_DIGITS as u64 - 1;
 const LANE_COUNT: usize = 4;
 
 /// Invariant: sum `i` is exactly `highs[i] + lows[i] + excesses[i]`, unless it is in `non_finite`.
+#[derive(Clone)]
 pub struct ExactSums {
     highs: Vec<f64>,
     lows: Vec<f64>,
@@ -108,6 +109,13 @@ impl ExactSums {
             *sum = special;
         }
         sums
+    }
+
+    /// Each exact sum minus its rounded value, itself rounded. NaN if that value is not finite.
+    pub fn compute_errors(mut self) -> Vec<f64> {
+        let negated_sums: Vec<f64> = self.clone().round_sums().iter().map(|sum| -sum).collect();
+        self.add_elementwise(0, &negated_sums);
+        self.round_sums()
     }
 
     pub fn encode_partial(&self, bytes: &mut Vec<u8>) {

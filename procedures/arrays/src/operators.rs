@@ -42,6 +42,8 @@ pub enum Operator {
     Maximum,
     Minimum,
     Multiply,
+    /// The exact product minus the rounded one. NumPy has no such operator.
+    MultiplyError,
     Negative,
     NotEqual,
     Power,
@@ -102,6 +104,18 @@ fn divide_with_remainder(dividend: f64, divisor: f64) -> (f64, f64) {
     } else {
         (quotient.round(), remainder.copysign(divisor))
     }
+}
+
+/// Dekker's algorithm, since WebAssembly has no deterministic fused multiply-add.
+#[inline(always)]
+fn compute_product_error(left: f64, right: f64) -> f64 {
+    const SPLITTER: f64 = ((1 << 27) + 1) as f64;
+    let split_significand = |value: f64| {
+        let high = SPLITTER * value - (SPLITTER * value - value);
+        (high, value - high)
+    };
+    let ((a, b), (c, d)) = (split_significand(left), split_significand(right));
+    (a * c - left * right) + a * d + b * c + b * d
 }
 
 fn apply_where(operands: [&[f64]; 3], values: &mut [f64]) {
@@ -186,6 +200,7 @@ impl Operator {
                 map_binary(values, operands, |x, y| if x <= y || x.is_nan() { x } else { y })
             }
             Self::Multiply => map_binary(values, operands, |x, y| x * y),
+            Self::MultiplyError => map_binary(values, operands, compute_product_error),
             Self::Power => map_binary(values, operands, f64::powf),
             Self::Remainder => map_binary(values, operands, |x, y| divide_with_remainder(x, y).1),
             Self::Subtract => map_binary(values, operands, |x, y| x - y),

@@ -60,6 +60,8 @@ pub enum Reducer {
     Sum {
         skips_nan: bool,
     },
+    /// What rounding takes from a sum that skips no NaN: the exact sum minus the rounded one.
+    SumError,
     Mean {
         skips_nan: bool,
     },
@@ -103,6 +105,11 @@ pub struct Array {
     pub codecs: Vec<Codec>,
     /// The value of every element of an absent chunk.
     pub fill_value: Number,
+    /// Markers of missing data, which are exempt from the limit on 64-bit integers.
+    #[serde(default)]
+    pub missing_values: Vec<Number>,
+    /// Marks an element that was never written, in an array whose type has no NaN. It is an error.
+    pub unwritten_value: Option<Number>,
     pub axes: Vec<Axis>,
     /// In C order.
     pub chunks: Vec<Option<Chunk>>,

@@ -1,7 +1,7 @@
 //! Reads rows of a chunked array, decoding each chunk when a row first needs it.
 
 use crate::codecs::decode_chunk;
-use crate::program::{Array, Axis, Chunk};
+use crate::program::{Array, Axis, Chunk, Number};
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
@@ -104,7 +104,18 @@ impl<'a> Reader<'a> {
             (Some(indexer), None) if indexer.table.is_none() => self.read_runs(row, values)?,
             _ => self.read_scattered(row, values)?,
         }
-        self.array.dtype.check_decoded(values, self.array.fill_value.0)
+        let Array { dtype, fill_value, missing_values, unwritten_value, .. } = self.array;
+        if let Some(Number(marker)) = unwritten_value {
+            ensure!(
+                !values.contains(marker),
+                "an integer variable without _FillValue contains NetCDF's default fill value \
+                 {marker}, which marks unwritten data; open it with mask_and_scale=False, and \
+                 mask that value with .where()"
+            );
+        }
+        dtype.check_decoded(values, |value| {
+            value == fill_value.0 || missing_values.iter().any(|marker| marker.0 == value)
+        })
     }
 
     /// At most one axis varies along the row, linearly, so each chunk holds one evenly spaced run.

@@ -32,6 +32,7 @@ pub enum Accumulator {
         /// Present for a mean.
         counts: Option<Vec<f64>>,
         skips_nan: bool,
+        returns_error: bool,
         terms: Vec<f64>,
     },
     /// Holds the minima of `sign * value`.
@@ -57,10 +58,14 @@ impl Accumulator {
     pub fn new(reducer: &Reducer, length: usize, sample_count: usize) -> Self {
         match reducer {
             Reducer::Copy => Self::Copy(vec![0.0; length]),
-            Reducer::Sum { skips_nan } | Reducer::Mean { skips_nan } => Self::Sum {
+            Reducer::Sum { .. } | Reducer::SumError | Reducer::Mean { .. } => Self::Sum {
                 sums: ExactSums::new(length),
                 counts: matches!(reducer, Reducer::Mean { .. }).then(|| vec![0.0; length]),
-                skips_nan: *skips_nan,
+                skips_nan: matches!(
+                    reducer,
+                    Reducer::Sum { skips_nan: true } | Reducer::Mean { skips_nan: true }
+                ),
+                returns_error: matches!(reducer, Reducer::SumError),
                 terms: Vec::new(),
             },
             Reducer::Minimum => Self::Extremum { minima: vec![f64::NAN; length], sign: 1.0 },
@@ -78,7 +83,7 @@ impl Accumulator {
     pub fn add_row(&mut self, destination: Destination, sample: Destination, row: &[f64]) {
         match self {
             Self::Copy(values) => destination.update_elements(values, row, |_, value| value),
-            Self::Sum { sums, counts, skips_nan, terms } => {
+            Self::Sum { sums, counts, skips_nan, terms, .. } => {
                 let skips_nan = *skips_nan;
                 let is_skipped = |value: f64| skips_nan & value.is_nan();
                 if let Some(counts) = counts {
@@ -153,6 +158,7 @@ impl Accumulator {
     pub fn compute_results(self) -> Vec<f64> {
         match self {
             Self::Copy(values) => values,
+            Self::Sum { sums, returns_error: true, .. } => sums.compute_errors(),
             Self::Sum { sums, counts, .. } => {
                 let mut results = sums.round_sums();
                 let counts = counts.unwrap_or_default();
@@ -179,13 +185,16 @@ impl Accumulator {
     }
 }
 
-/// NumPy's `linear` method, including its choice of the nearer end to interpolate from.
+/// NumPy's `linear` method, including its choice of the nearer end to interpolate from. Unlike
+/// NumPy's, it is not NaN merely because a neighbor of the result is infinite.
 fn interpolate_quantile(sorted: &[f64], probability: f64) -> f64 {
     let Some(last_index) = sorted.len().checked_sub(1) else { return f64::NAN };
     let position = last_index as f64 * probability;
     let index = (position as usize).min(last_index);
     let (lower, upper) = (sorted[index], sorted[last_index.min(index + 1)]);
     match position - index as f64 {
+        0.0 => lower,
+        fraction if !(upper - lower).is_finite() => lower * (1.0 - fraction) + upper * fraction,
         fraction if fraction < 0.5 => lower + (upper - lower) * fraction,
         fraction => upper - (upper - lower) * (1.0 - fraction),
     }

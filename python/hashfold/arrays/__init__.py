@@ -1,8 +1,9 @@
 """Lazy arrays for xarray, from the outside in:
 
 - `dataset` opens files, which `netcdf` and `zarr_store` index as chunk byte ranges;
+- `decoding` applies the CF `conventions` to each file, and `combining` joins the files;
 - `array` and `functions` record NumPy calls as the `expressions` of an array;
 - `planner` cuts each reduction into `blocks`, and adds one step for each to a graph;
 - `lowering` writes a step's program for the kernels in `procedures/arrays`;
-- `manager` lets xarray compute the arrays.
+- `manager` lets xarray compute the arrays, and `xarray_hooks` keeps them from other libraries.
 """

@@ -15,6 +15,16 @@ from hashfold.arrays.planner import Plan
 from hashfold.client import Client, get_default_client
 from hashfold.errors import UnsupportedOperationError
 
+# The attributes of xarray objects whose purpose is to return values in memory.
+EXPLICIT_CONVERSIONS = (
+    "to_dataframe",
+    "to_dict",
+    "to_masked_array",
+    "to_pandas",
+    "to_series",
+    "values",
+)
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 # The implementations of NumPy's functions and ufuncs, which `functions` and `reductions` register.
@@ -29,7 +39,7 @@ def refuse_operation(description: str, advice: str = "") -> NoReturn:
 
 
 def is_explicit_conversion() -> bool:
-    """Whether `__array__` was reached from user code that reads xarray's `values` property.
+    """Whether `__array__` was reached from user code that uses one of `EXPLICIT_CONVERSIONS`.
 
     xarray and other libraries also convert implicitly, which would move the work to the client.
     """
@@ -37,11 +47,16 @@ def is_explicit_conversion() -> bool:
     function_name = None
     while frame is not None and frame.f_globals.get("__name__", "").startswith("xarray."):
         frame, function_name = frame.f_back, frame.f_code.co_name
-    return function_name == "values"
+    return function_name in EXPLICIT_CONVERSIONS
 
 
 def delegate_to(function: Callable[..., Any]) -> Callable[..., Any]:
     return lambda self, *arguments, **options: function(self, *arguments, **options)
+
+
+def assign_result(ufunc: np.ufunc) -> Callable[..., Any]:
+    """An augmented assignment, which returns a new array of the old dtype."""
+    return lambda self, other: ufunc(self, other).astype(self.dtype, casting="same_kind")
 
 
 class LazyArray(NDArrayOperatorsMixin):
@@ -110,20 +125,16 @@ class LazyArray(NDArrayOperatorsMixin):
             refuse_operation(f"{function.__module__}.{function.__name__}")
         return IMPLEMENTATIONS[function](*arguments, **options)
 
-    def _update_in_place(self, ufunc: np.ufunc, other: Any) -> Any:
-        return ufunc(self, other).astype(self.dtype, casting="same_kind")
-
-    def __iadd__(self, other: Any) -> Any:
-        return self._update_in_place(np.add, other)
-
-    def __isub__(self, other: Any) -> Any:
-        return self._update_in_place(np.subtract, other)
-
-    def __imul__(self, other: Any) -> Any:
-        return self._update_in_place(np.multiply, other)
-
-    def __itruediv__(self, other: Any) -> Any:
-        return self._update_in_place(np.divide, other)
+    __iadd__ = assign_result(np.add)
+    __iand__ = assign_result(np.bitwise_and)
+    __ifloordiv__ = assign_result(np.floor_divide)
+    __imod__ = assign_result(np.remainder)
+    __imul__ = assign_result(np.multiply)
+    __ior__ = assign_result(np.bitwise_or)
+    __ipow__ = assign_result(np.power)
+    __isub__ = assign_result(np.subtract)
+    __itruediv__ = assign_result(np.divide)
+    __ixor__ = assign_result(np.bitwise_xor)
 
     def __getitem__(self, key: Any) -> "LazyArray":
         key = key if isinstance(key, tuple) else (key,)

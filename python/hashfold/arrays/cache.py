@@ -12,7 +12,7 @@ from pathlib import Path
 
 from hashfold.arrays.storage import StoredFile
 
-FILE_NAME = "files-1.sqlite"
+FILE_NAME = "files-2.sqlite"
 MAX_ENTRY_BYTES = 256 << 10
 MAX_TOTAL_BYTES = 1 << 30
 
@@ -26,24 +26,27 @@ def get_location(file: StoredFile) -> str:
 
 
 class FileCache:
-    """Holds one value for each file and topic, which is valid until the file's version changes."""
+    """Holds one value for each file and topic, valid until the file's fingerprint changes."""
 
     def __init__(self, database: sqlite3.Connection, topic: str) -> None:
         self._database = database
         self._topic = topic
 
+    def select_subtopic(self, name: str) -> "FileCache":
+        return FileCache(self._database, f"{self._topic}/{name}")
+
     def find_value(self, file: StoredFile) -> bytes | None:
         query = "SELECT value FROM entries WHERE topic = ? AND location = ? AND version = ?"
         with contextlib.suppress(sqlite3.Error):
             for (value,) in self._database.execute(
-                query, (self._topic, get_location(file), file.version)
+                query, (self._topic, get_location(file), file.fingerprint)
             ):
                 return bytes(value)
         return None
 
     def store_value(self, file: StoredFile, value: bytes) -> None:
-        if len(value) <= MAX_ENTRY_BYTES:
-            row = (self._topic, get_location(file), file.version, value)
+        if file.fingerprint is not None and len(value) <= MAX_ENTRY_BYTES:
+            row = (self._topic, get_location(file), file.fingerprint, value)
             with contextlib.suppress(sqlite3.Error):
                 self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
 

@@ -1,9 +1,4 @@
-"""Opens NetCDF and Zarr files as lazy xarray datasets.
-
-xarray's own backends read the metadata and coordinates, so names, attributes, calendars and decoded
-dtypes are xarray's. Each numeric data variable is then replaced by an expression over the file's
-byte ranges.
-"""
+"""Opens NetCDF and Zarr files as lazy xarray datasets."""
 
 import contextlib
 import functools
@@ -11,165 +6,50 @@ import importlib.metadata
 import io
 import os
 import pickle
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from glob import has_magic
 from pathlib import Path
 from typing import Any, cast
 
 import fsspec
-import h5netcdf
-import h5py
-import numpy as np
+import pandas as pd
 import xarray as xr
-import zarr
 from fsspec import AbstractFileSystem
-from fsspec.implementations.local import LocalFileSystem
 
 from hashfold import _native
-from hashfold.arrays.array import LazyArray, convert_to_lazy
+from hashfold.arrays import kernels, xarray_hooks
 from hashfold.arrays.cache import FileCache, open_cache
-from hashfold.arrays.expressions import Source, is_supported_dtype
+from hashfold.arrays.combining import Combiner, Part
+from hashfold.arrays.comparison import Comparer
+from hashfold.arrays.decoding import decode_dataset
 from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
-from hashfold.arrays.netcdf import ClassicHeader, find_hdf5_dataset, index_hdf5_variable
-from hashfold.arrays.remote import describe_file
-from hashfold.arrays.storage import StoredArray, StoredFile
-from hashfold.arrays.zarr_store import index_zarr_array
-from hashfold.errors import UnsupportedFormatError
+from hashfold.arrays.netcdf import open_netcdf
+from hashfold.arrays.remote import add_fingerprint, describe_file, get_content_hash, hash_file
+from hashfold.arrays.storage import StoredFile
+from hashfold.arrays.zarr_store import open_zarr
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 from hashfold.graph import StrPath
 
-HDF5_SIGNATURE = b"\x89HDF"
-CLASSIC_SIGNATURES = (b"CDF\x01", b"CDF\x02")
-# xarray would pass lazy arrays to these libraries, which accept only NumPy and Dask arrays.
-DISABLED_OPTIONS = ("use_bottleneck", "use_flox", "use_numbagg", "use_opt_einsum")
-
-# Returns a variable's stored values, or `None` if xarray is to read them.
-VariableReader = Callable[[str, xr.Variable], LazyArray | None]
-
-
-def read_stored_array(stored: StoredArray, variable: xr.Variable) -> LazyArray:
-    """Applies the `_Unsigned` attribute, with which NetCDF-3 files mark unsigned integers."""
-    dtype = stored.encoding.dtype
-    kind = {"true": "u", "false": "i"}.get(variable.encoding.get("_Unsigned", ""))
-    if kind is not None and dtype.kind in "iu":
-        return LazyArray(Source(stored)).astype(f"{kind}{dtype.itemsize}")
-    return LazyArray(Source(stored))
-
-
-def unwrap_scalar(attribute: Any) -> Any:
-    """A Python float stays one, because NumPy rounds it to the data's dtype before an operation."""
-    return np.asarray(attribute).item() if np.ndim(attribute) > 0 else attribute
-
-
-def decode_values(raw: LazyArray, variable: xr.Variable) -> LazyArray:
-    """Masks and unpacks as xarray does, with the same roundings."""
-    encoding = variable.encoding
-    values = raw.astype(variable.dtype)
-    markers = [
-        item for key in ("missing_value", "_FillValue") for item in np.ravel(encoding.get(key, []))
-    ]
-    if text := next((item for item in markers if isinstance(item, str | bytes)), None):
-        raise UnsupportedFormatError(f"the missing value {text!s} is text, expected a number")
-    for marker in dict.fromkeys(
-        item for item in markers if item is not None and not np.isnan(item)
-    ):
-        marker = marker.astype(raw.dtype) if "_Unsigned" in encoding else marker
-        # As a float, since a 64-bit fill value is outside the kernels' integer range.
-        values = np.where(values == np.float64(marker), np.nan, values)  # type: ignore[assignment]
-    if "scale_factor" in encoding:
-        values *= unwrap_scalar(encoding["scale_factor"])
-    if "add_offset" in encoding:
-        values += unwrap_scalar(encoding["add_offset"])
-    return values
-
-
-@contextlib.contextmanager
-def open_netcdf(
-    file_system: AbstractFileSystem, file: StoredFile, options: dict[str, Any]
-) -> Iterator[tuple[xr.Dataset, VariableReader]]:
-    path = file.path
-    if "group" in options:
-        raise UnsupportedFormatError(f"{path}: the option group is supported only for Zarr")
-    with file_system.open(path) as stream:
-        signature = stream.read(4)
-        stream.seek(0)
-        # A path lets the libraries read a local file directly.
-        source = path if file.file_system is None else stream
-        if signature in CLASSIC_SIGNATURES:
-            header = ClassicHeader(stream, file.size)
-            stream.seek(0)
-            with xr.open_dataset(source, engine="scipy", **options) as dataset:
-                yield (
-                    dataset,
-                    lambda name, item: read_stored_array(
-                        header.index_variable(file, name, item.shape), item
-                    ),
-                )
-        elif signature == HDF5_SIGNATURE:
-            with h5py.File(source) as hdf5:
-
-                def read_variable(name: str, variable: xr.Variable) -> LazyArray | None:
-                    stored = index_hdf5_variable(
-                        file, find_hdf5_dataset(hdf5, name), variable.shape
-                    )
-                    return None if stored is None else read_stored_array(stored, variable)
-
-                netcdf = h5netcdf.File(hdf5, "r", decode_vlen_strings=True, phony_dims="access")
-                yield xr.open_dataset(xr.backends.H5NetCDFStore(netcdf), **options), read_variable
-        else:
-            raise UnsupportedFormatError(
-                f"{path} starts with {signature!r}, so it is not a classic, 64-bit offset or "
-                "NetCDF-4 file"
-            )
-
-
-@contextlib.contextmanager
-def open_zarr(
-    file_system: AbstractFileSystem, path: str, options: dict[str, Any]
-) -> Iterator[tuple[xr.Dataset, VariableReader]]:
-    options = dict(options)
-    if group_path := (options.pop("group", None) or "").strip("/"):
-        path = f"{path}/{group_path}"
-    url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
-    store = (
-        path
-        if "local" in file_system.protocol
-        else zarr.storage.FsspecStore.from_url(url, storage_options, read_only=True)
-    )
-    # Consolidated metadata is stale after an append that did not update it.
-    group = zarr.open_group(store, mode="r", use_consolidated=False)
-
-    def read_variable(name: str, variable: xr.Variable) -> LazyArray:
-        stored, order = index_zarr_array(file_system, f"{path}/{name}", group[name])
-        return read_stored_array(stored, variable).transpose(np.argsort(order))
-
-    with xr.open_dataset(store, engine="zarr", consolidated=False, **options) as dataset:  # type: ignore[arg-type]
-        yield dataset, read_variable
-
-
-def convert_dataset(
-    path: str, opened: AbstractContextManager[tuple[xr.Dataset, VariableReader]]
-) -> xr.Dataset:
-    with opened as (dataset, read_variable):
-        variables = {}
-        for name, variable in dataset.variables.items():
-            if name in dataset.coords or not is_supported_dtype(variable.dtype):
-                variables[name] = variable.load()
-                continue
-            try:
-                raw = read_variable(str(name), variable)
-                values = (
-                    convert_to_lazy(variable.values)
-                    if raw is None
-                    else decode_values(raw, variable)
-                )
-            except UnsupportedFormatError as error:
-                raise UnsupportedFormatError(
-                    f"{path}, variable {name!r}: {error}; drop_variables skips it"
-                ) from None
-            variables[name] = xr.Variable(variable.dims, values, variable.attrs)
-        coordinates = {name: variables.pop(name) for name in dataset.coords}
-        return xr.Dataset(variables, coordinates, dataset.attrs)
+# The other parameters of `xarray.open_mfdataset`, by what uses them.
+DECODER_SWITCHES = (
+    "concat_characters",
+    "decode_coords",
+    "decode_timedelta",
+    "decode_times",
+    "mask_and_scale",
+)
+DECODING_OPTIONS = (*DECODER_SWITCHES, "drop_variables", "use_cftime")
+ZARR_OPTIONS = ("group", "use_zarr_fill_value_as_mask", "zarr_format")
+COMBINING_OPTIONS = ("combine_attrs", "compat", "coords", "data_vars", "join")
+# These only choose how xarray reads.
+IGNORED_OPTIONS = ("cache", "consolidated", "engine", "inline_array", "lock", "parallel")
+OPTION_CHOICES = {
+    "combine": ("by_coords", "nested"),
+    "compat": ("broadcast_equals", "equals", "no_conflicts", "override"),
+    "coords": ("all", "different", "minimal"),
+    "data_vars": ("all", "different", "minimal"),
+    "join": ("exact", "inner", "left", "outer", "override", "right"),
+}
 
 
 class DatasetPickler(pickle.Pickler):
@@ -188,32 +68,108 @@ class DatasetUnpickler(pickle.Unpickler):
         return self._file
 
 
-def open_file(
-    file_system: AbstractFileSystem, path: str, options: dict[str, Any], cache: FileCache
-) -> xr.Dataset:
+def select_options(options: Mapping[str, Any], names: Iterable[str]) -> dict[str, Any]:
+    return {name: options[name] for name in names if options.get(name) is not None}
+
+
+def normalize_options(options: dict[str, Any]) -> dict[str, Any]:
+    options = (options.pop("backend_kwargs", None) or {}) | options
+    if options.pop("decode_cf", None) is False:
+        options |= dict.fromkeys(DECODER_SWITCHES, False)
+    known_names = {
+        *DECODING_OPTIONS,
+        *ZARR_OPTIONS,
+        *COMBINING_OPTIONS,
+        *IGNORED_OPTIONS,
+        "combine",
+    }
+    if unknown_names := sorted(options.keys() - known_names):
+        raise InvalidInputError(f"open_dataset does not support the options {unknown_names}")
+    for name, choices in OPTION_CHOICES.items():
+        if isinstance(options.get(name), str) and options[name] not in choices:
+            raise InvalidInputError(f"{name}={options[name]!r} is not one of {choices}")
+    return options
+
+
+def normalize_concat_dim(concat_dim: Any) -> Any:
+    if isinstance(concat_dim, list | tuple):
+        if len(concat_dim) != 1:
+            raise InvalidInputError(f"concat_dim has {len(concat_dim)} dimensions, expected 1")
+        [concat_dim] = concat_dim
+    if isinstance(concat_dim, pd.Index) and concat_dim.name is None:
+        return concat_dim.rename("concat_dim")
+    return concat_dim
+
+
+@contextlib.contextmanager
+def name_file(path: str) -> Iterator[None]:
+    """The libraries' errors do not say which of many files they are about."""
+    try:
+        yield
+    except Exception as error:
+        error.add_note(f"while opening {path}")
+        raise
+
+
+def open_file(file: StoredFile, options: Mapping[str, Any], cache: FileCache) -> xr.Dataset:
     """Opening a NetCDF-4 file takes about 15 ms, and loading its cached dataset about 0.5 ms."""
-    if file_system.isdir(path):
-        return convert_dataset(path, open_zarr(file_system, path, options))
-    file = describe_file(file_system, path)
     if contents := cache.find_value(file):
         return cast(xr.Dataset, DatasetUnpickler(contents, file).load())
-    dataset = convert_dataset(path, open_netcdf(file_system, file, options))
+    if options.get("group", "").strip("/"):
+        raise UnsupportedFormatError(f"{file.path}: the option group is supported only for Zarr")
+    with open_netcdf(file) as container:
+        dataset = decode_dataset(container, select_options(options, DECODING_OPTIONS))
+    if (content_hash := get_content_hash(file)) and content_hash != hash_file(file.path):
+        raise InvalidInputError(f"{file.path} changed while it was opened; open it again")
     stream = io.BytesIO()
     DatasetPickler(stream).dump(dataset)
     cache.store_value(file, stream.getvalue())
     return dataset
 
 
-def cache_files(paths: Iterable[str], options: dict[str, Any], topic: str) -> None:
+def cache_files(
+    files: Iterable[StoredFile], options: dict[str, Any], topic: str, kernels_hash: str
+) -> None:
     """The work of one process of `index_files`."""
+    kernels.pin_kernels(kernels_hash)
     with open_cache(topic) as cache:
-        for path in paths:
-            open_file(LocalFileSystem(), path, options, cache)
+        for file in files:
+            open_file(file, options, cache)
 
 
-def is_uncached_local_file(file_system: AbstractFileSystem, path: str, cache: FileCache) -> bool:
-    is_local_file = isinstance(file_system, LocalFileSystem) and os.path.isfile(path)
-    return is_local_file and cache.find_value(describe_file(file_system, path)) is None
+def open_parts(
+    matches: list[tuple[AbstractFileSystem, str]], options: dict[str, Any]
+) -> Iterator[Part]:
+    options_hash = _native.hash_blob(pickle.dumps(options))
+    topic = f"{describe_libraries()} {kernels.get_pinned_hash()} {options_hash}"
+    with open_cache(topic) as cache:
+        files = [
+            None if system.isdir(path) else add_fingerprint(describe_file(system, path), cache)
+            for system, path in matches
+        ]
+        uncached_files = [
+            file
+            for file in files
+            if file and file.file_system is None and file.fingerprint and not cache.find_value(file)
+        ]
+        # The first file shows whether the cache takes entries of this kind.
+        if len(uncached_files) > MIN_PARALLEL_FILE_COUNT:
+            with name_file(uncached_files[0].path):
+                open_file(uncached_files[0], options, cache)
+            if cache.find_value(uncached_files[0]):
+                index_files(uncached_files[1:], options, topic)
+        for (file_system, path), file in zip(matches, files, strict=True):
+            with name_file(path):
+                if file is not None:
+                    dataset = open_file(file, options, cache)
+                else:
+                    with open_zarr(
+                        file_system, path, select_options(options, ZARR_OPTIONS)
+                    ) as store:
+                        dataset = decode_dataset(store, select_options(options, DECODING_OPTIONS))
+            is_local = "local" in file_system.protocol
+            dataset.encoding["source"] = path if is_local else file_system.unstrip_protocol(path)
+            yield Part(path, dataset)
 
 
 @functools.cache
@@ -242,69 +198,40 @@ def expand_paths(
 def open_dataset(
     paths: StrPath | Iterable[StrPath],
     *,
-    chunks: Mapping[Any, Any] | None = None,
-    concat_dim: Hashable | None = None,
+    chunks: Mapping[Any, Any] | int | str | None = None,
+    concat_dim: Any = None,
     preprocess: Callable[[xr.Dataset], xr.Dataset] | None = None,
     storage_options: Mapping[str, Any] | None = None,
-    **decoding_options: Any,
+    **options: Any,
 ) -> xr.Dataset:
     """Opens NetCDF-3, NetCDF-4, Zarr v2 or Zarr v3 data, given as paths, URLs or glob patterns.
 
-    It reads metadata and coordinates, and contacts no cluster. Each file is decoded by its own CF
-    attributes and passed to `preprocess`. Files are then combined by their coordinates, or stacked
-    in order along `concat_dim`; variables without the combined dimension come from the first file.
+    It contacts no cluster. Each file is decoded by its own CF attributes and passed to
+    `preprocess`. Files are then combined by their coordinates, or stacked in order along
+    `concat_dim`. A variable without the combined dimension gains it if it differs between files.
 
     `chunks` overrides the block that one step handles. `storage_options` go to fsspec, and
-    `decoding_options`, such as `drop_variables` and `decode_times`, to `xarray.open_dataset`.
+    `options`, such as `drop_variables` and `decode_times`, are those of `xarray.open_mfdataset`.
     """
-    xr.set_options(**dict.fromkeys(DISABLED_OPTIONS, False))
+    options = normalize_options(options)
+    concat_dim = normalize_concat_dim(concat_dim)
     patterns = [paths] if isinstance(paths, str | os.PathLike) else paths
-    datasets = []
-    topic = f"{describe_libraries()} {_native.hash_blob(pickle.dumps(decoding_options))}"
     matches = list(expand_paths(patterns, storage_options or {}))
-    with open_cache(topic) as cache:
-        uncached_paths = [
-            path for system, path in matches if is_uncached_local_file(system, path, cache)
-        ]
-        # The first file shows whether the cache takes entries of this kind.
-        if len(uncached_paths) > MIN_PARALLEL_FILE_COUNT:
-            file_system, path = LocalFileSystem(), uncached_paths.pop(0)
-            open_file(file_system, path, decoding_options, cache)
-            if not is_uncached_local_file(file_system, path, cache):
-                index_files(uncached_paths, decoding_options, topic)
-        for file_system, path in matches:
-            try:
-                dataset = open_file(file_system, path, decoding_options, cache)
-            except Exception as error:
-                # The libraries' errors do not say which of many files they are about.
-                error.add_note(f"while opening {path}")
-                raise
-            dataset = rechunk_dataset(dataset, chunks) if chunks else dataset
-            datasets.append(preprocess(dataset) if preprocess else dataset)
-    if not datasets:
+    if not matches:
         raise FileNotFoundError("paths is empty")
-    options: dict[str, Any] = {
-        "coords": "minimal",
-        "compat": "override",
-        "join": "exact",
-        "combine_attrs": "override",
-    }
-    if concat_dim is not None:
-        data_vars: Any = "minimal" if concat_dim in datasets[0].dims else "all"
-        return xr.concat(datasets, concat_dim, data_vars=data_vars, **options)
-    if len(datasets) == 1:
-        return datasets[0]
-    return xr.combine_by_coords(datasets, data_vars="minimal", **options)  # type: ignore[return-value]
-
-
-def rechunk_dataset(dataset: xr.Dataset, chunks: Mapping[Hashable, Any]) -> xr.Dataset:
-    """Unlike `Dataset.chunk`, leaves the variables that are in memory as they are."""
-    lazy_variables = {
-        name: variable.chunk(
-            {dim: chunks[dim] for dim in variable.dims if dim in chunks},
-            chunked_array_type="hashfold",
+    file_options = select_options(options, (*DECODING_OPTIONS, *ZARR_OPTIONS))
+    parts = []
+    for path, dataset in open_parts(matches, file_options):
+        if chunks and xarray_hooks.is_lazy(dataset):
+            requests = (
+                chunks if isinstance(chunks, Mapping) else dict.fromkeys(dataset.dims, chunks)
+            )
+            dataset = dataset.chunk({dim: requests[dim] for dim in dataset.dims if dim in requests})
+        with name_file(path):
+            result: Any = preprocess(dataset) if preprocess else dataset
+        parts.append(
+            Part(path, result.to_dataset() if isinstance(result, xr.DataArray) else result)
         )
-        for name, variable in dataset.variables.items()
-        if isinstance(variable._data, LazyArray)
-    }
-    return dataset.assign(lazy_variables)
+    with open_cache("chunks") as cache:
+        combiner = Combiner(Comparer(cache), **select_options(options, COMBINING_OPTIONS))
+        return combiner.combine_parts(parts, concat_dim, options.get("combine") == "nested")

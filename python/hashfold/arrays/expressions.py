@@ -20,6 +20,9 @@ from hashfold.errors import UnsupportedOperationError
 # A variant of `Reducer` in `procedures/arrays/src/program.rs`.
 Reducer: TypeAlias = str | dict[str, Any]
 
+# The kernels compute in `float64`, which holds every integer of a smaller magnitude.
+MAX_EXACT_INTEGER = 1 << 53
+
 
 def is_supported_dtype(dtype: np.dtype[Any]) -> bool:
     return dtype.kind in "biu" or (dtype.kind == "f" and dtype.itemsize in (4, 8))
@@ -41,12 +44,17 @@ class Expression:
         is_origin: bool = False,
     ) -> None:
         if not is_supported_dtype(dtype):
-            raise UnsupportedOperationError(f"lazy arrays do not support dtype {dtype}")
+            advice = "; convert 8-bit operands with .astype('float32')" * (dtype == np.float16)
+            raise UnsupportedOperationError(f"lazy arrays do not support dtype {dtype}{advice}")
         self.boundaries = boundaries
         self.shape = tuple(int(axis[-1]) for axis in boundaries)
         self.dtype = dtype.newbyteorder("=")
         self.operands = tuple(operands)
         self.reads_files: bool = any(operand.reads_files for operand in operands)
+        # Such an integer may be compared or selected, as the padding of a rolling maximum is.
+        self.has_inexact_integers: bool = dtype.kind in "iu" and any(
+            operand.has_inexact_integers for operand in operands
+        )
         self.origins: frozenset[object] = (
             frozenset([object()])
             if is_origin
@@ -61,6 +69,9 @@ class Constant(Expression):
         super().__init__(tuple(np.array([0, length]) for length in values.shape), values.dtype)
         key = tuple(slice(0, 1) if stride == 0 else slice(None) for stride in values.strides)
         self.values = np.array(values[key], self.dtype)
+        if self.dtype.kind in "iu" and self.values.size > 0:
+            magnitude = max(-int(self.values.min()), int(self.values.max()))
+            self.has_inexact_integers = magnitude >= MAX_EXACT_INTEGER
 
 
 class Source(Expression):
@@ -170,7 +181,7 @@ class Reduction(Expression):
         if isinstance(reducer, dict) and "quantiles" in reducer:
             boundaries[-1] = np.array([0, len(reducer["quantiles"])])
         super().__init__(tuple(boundaries), dtype, [operand], is_origin=True)
-        self.reads_files = False
+        self.reads_files = self.has_inexact_integers = False
 
 
 def plan_blocks(operand: Expression, reduced_axes: Sequence[int]) -> Boundaries:

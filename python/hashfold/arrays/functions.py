@@ -17,7 +17,9 @@ from hashfold.arrays.array import (
     refuse_operation,
     register_function,
 )
-from hashfold.arrays.expressions import Elementwise
+from hashfold.arrays.expressions import Elementwise, Expression
+from hashfold.arrays.kernels import is_first_revision
+from hashfold.errors import UnsupportedOperationError
 
 FLOAT64 = np.dtype(np.float64)
 # `isin` makes one comparison for each.
@@ -41,9 +43,21 @@ def get_operand_type(value: Any) -> Any:
     return value.dtype if isinstance(value, LazyArray) else np.asarray(value).dtype
 
 
+def check_exactness(operation: str, operands: Sequence[Expression], allowed_count: int = 0) -> None:
+    if sum(operand.has_inexact_integers for operand in operands) > allowed_count:
+        raise UnsupportedOperationError(
+            f"an integer operand of {operation} is too large: magnitudes must be below 2**53"
+        )
+
+
 def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
     *dtypes, result_dtype = ufunc.resolve_dtypes((*map(get_operand_type, operands), None))
+    if result_dtype.kind == "b":
+        # NumPy compares integers with a Python integer of any size.
+        pairs = zip(operands, dtypes, strict=True)
+        dtypes = [FLOAT64 if type(item) is int and t.kind in "iu" else t for item, t in pairs]
     expressions = [convert_to_lazy(*pair).expression for pair in zip(operands, dtypes, strict=True)]
+    check_exactness(ufunc.__name__, expressions, int(ufunc.__name__ in EXACT_OPERATORS))
     # Rounding an f64 result of + - * / or sqrt to f32 gives exactly the f32 operation's result.
     dtype = result_dtype if ufunc.__name__ in EXACT_OPERATORS else FLOAT64
     return LazyArray(Elementwise(ufunc.__name__, expressions, dtype)).astype(result_dtype)
@@ -55,6 +69,18 @@ def apply_bitwise(logical_ufunc: np.ufunc, *operands: Any) -> LazyArray:
     return apply_ufunc(logical_ufunc, *operands)
 
 
+def convert_to_float(array: LazyArray) -> LazyArray:
+    """To the dtype in which NumPy evaluates a function of real numbers."""
+    if is_first_revision():
+        return array
+    return array.astype(np.result_type(array.dtype, np.float16))
+
+
+def square_elements(array: LazyArray) -> LazyArray:
+    array = array.astype(np.square.resolve_dtypes((array.dtype, None))[0])
+    return apply_ufunc(np.multiply, array, array)
+
+
 for _name in EXACT_OPERATORS + ROUNDED_OPERATORS:
     IMPLEMENTATIONS[getattr(np, _name)] = functools.partial(apply_ufunc, getattr(np, _name))
 
@@ -64,12 +90,12 @@ IMPLEMENTATIONS.update(
         np.bitwise_or: functools.partial(apply_bitwise, np.logical_or),
         np.bitwise_xor: functools.partial(apply_bitwise, np.logical_xor),
         np.invert: functools.partial(apply_bitwise, np.logical_not),
-        np.fabs: np.absolute,
+        np.fabs: lambda array: np.absolute(convert_to_float(array)),
         np.positive: convert_to_lazy,
-        np.square: lambda array: array * array,
-        np.deg2rad: lambda array: array * (math.pi / 180),
+        np.square: square_elements,
+        np.deg2rad: lambda array: convert_to_float(array) * (math.pi / 180),
         np.radians: np.deg2rad,
-        np.rad2deg: lambda array: array * (180 / math.pi),
+        np.rad2deg: lambda array: convert_to_float(array) * (180 / math.pi),
         np.degrees: np.rad2deg,
         np.shape: lambda array: array.shape,
         np.ndim: lambda array: array.ndim,
@@ -85,10 +111,28 @@ IMPLEMENTATIONS.update(
 @register_function(np.power)
 def raise_to_power(base: Any, exponent: Any) -> LazyArray:
     result = apply_ufunc(np.power, base, exponent)
+    if (
+        result.dtype.kind == "i"
+        and not isinstance(exponent, LazyArray)
+        and np.any(np.less(exponent, 0))
+    ):
+        raise ValueError(f"integers cannot be raised to the negative integer power {exponent}")
     if is_weak_scalar(exponent) and exponent in (2, 0.5):
         base = base.astype(result.dtype)
         return apply_ufunc(np.multiply, base, base) if exponent == 2 else apply_ufunc(np.sqrt, base)
     return result
+
+
+@register_function(np.floor_divide)
+def divide_and_floor(dividend: Any, divisor: Any) -> LazyArray:
+    """NumPy defines an integer divided by zero as zero."""
+    result = apply_ufunc(np.floor_divide, dividend, divisor)
+    is_nonzero = not isinstance(divisor, LazyArray) and np.all(divisor)
+    if result.dtype.kind == "f" or is_nonzero or is_first_revision():
+        return result
+    divisor = convert_to_lazy(divisor, result.dtype)
+    quotient = apply_ufunc(np.floor_divide, dividend, choose_elements(divisor, divisor, 1))
+    return choose_elements(divisor, quotient, 0)
 
 
 @register_function(np.result_type)
@@ -118,6 +162,10 @@ def match_elements(array: Any, candidates: Any) -> Any:
 
 @register_function(np.clip)
 def clip_elements(array: Any, min: Any = None, max: Any = None) -> Any:
+    if isinstance(array, LazyArray) and array.dtype.kind in "iu":
+        limits = np.iinfo(array.dtype)
+        min = None if type(min) is int and min < limits.min else min
+        max = None if type(max) is int and max > limits.max else max
     array = array if min is None else np.maximum(array, min)
     return array if max is None else np.minimum(array, max)
 

@@ -14,6 +14,9 @@ import tempfile
 from collections.abc import Sequence
 from typing import Any
 
+from hashfold.arrays.kernels import get_pinned_hash
+from hashfold.arrays.storage import StoredFile
+
 # A process imports its libraries in the time that about this many files take.
 MIN_FILES_PER_PROCESS = 32
 MIN_PARALLEL_FILE_COUNT = 4 * MIN_FILES_PER_PROCESS
@@ -31,15 +34,15 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0)) if has_affinity else os.cpu_count() or 1
 
 
-def index_files(paths: Sequence[str], options: dict[str, Any], topic: str) -> None:
-    process_count = min(len(paths) // MIN_FILES_PER_PROCESS, count_cores(), MAX_PROCESS_COUNT)
+def index_files(files: Sequence[StoredFile], options: dict[str, Any], topic: str) -> None:
+    process_count = min(len(files) // MIN_FILES_PER_PROCESS, count_cores(), MAX_PROCESS_COUNT)
     # A frozen application's `sys.executable` is the application itself.
     if process_count < 2 or not sys.executable or getattr(sys, "frozen", False):
         return
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         processes = []
         for index in range(process_count):
-            request = pickle.dumps((paths[index::process_count], options, topic))
+            request = pickle.dumps((files[index::process_count], options, topic, get_pinned_hash()))
             with tempfile.TemporaryFile() as stream:
                 pickle.dump((sys.path, request), stream)
                 stream.seek(0)

@@ -4,7 +4,9 @@ from hashfold import _native
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259"
+KERNELS_HASH = "87962dce86092779aa0b41edb0eaa83809dcf0e2f5553be8800f948126c09ad3"
+# While these are pinned, the package writes the programs that it wrote when they were current.
+FIRST_KERNELS_HASH = "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259"
 
 _pinned_hash = KERNELS_HASH
 
@@ -13,10 +15,19 @@ def pin_kernels(hash: str) -> None:
     """Makes all later array computations run the module `hash`, a former `KERNELS_HASH`.
 
     After a package upgrade, the cluster's stored copy of that module is used. If the cluster lacks
-    it, or it does not understand the programs, computing fails instead of using other kernels.
+    it, or it does not understand the programs, computing fails instead of using other kernels. Call
+    it before `open_dataset`, since each release's kernels come with its rules for decoding.
     """
     global _pinned_hash
     _pinned_hash = hash.lower()
+
+
+def get_pinned_hash() -> str:
+    return _pinned_hash
+
+
+def is_first_revision() -> bool:
+    return _pinned_hash == FIRST_KERNELS_HASH
 
 
 def add_kernels(graph: Graph) -> Node:

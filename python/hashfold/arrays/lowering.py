@@ -9,7 +9,7 @@ does not depend on where the block lies in the dataset.
 import functools
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -26,18 +26,21 @@ from hashfold.arrays.expressions import (
     Source,
     View,
 )
-from hashfold.arrays.storage import Blob, Chunk, ChunkFinder, Coordinates, Encoding
-from hashfold.errors import UnsupportedOperationError
+from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.storage import Blob, Chunk, ChunkFinder, Coordinates, Encoding, StoredFile
 from hashfold.graph import Node
 
 # Chunks this close together are selected as one byte range.
 MAX_GAP_BYTES = 32 << 10
 # Selecting costs a step, so a blob is mounted whole if it is this small or mostly needed.
 MAX_UNSELECTED_BYTES = 64 << 10
-MAX_EXACT_INTEGER = 1 << 53
 ZERO = np.zeros((), np.intp)
 
 ArrayKey = tuple[tuple[int, ...], bytes]
+
+
+# Yields each operand that it needs, receives that operand's register, and returns its own.
+Lowering = Generator[tuple[Expression, "Indexes"], int, int]
 
 
 class Resolver(Protocol):
@@ -119,17 +122,13 @@ def describe_access(boundary_bytes: bytes, key: ArrayKey) -> AxisAccess:
 
 
 def format_number(value: Any) -> str:
-    if isinstance(value, np.integer) and abs(int(value)) >= MAX_EXACT_INTEGER:
-        raise UnsupportedOperationError(
-            f"the integer {value} is too large: magnitudes must be below 2**53"
-        )
     return repr(float(value))
 
 
 def describe_array(
     encoding: Encoding, axes: list[dict[str, Any]], chunks: list[Any]
 ) -> dict[str, Any]:
-    return {
+    array = {
         "dtype": encoding.dtype.name,
         "is_big_endian": encoding.dtype.str[0] == ">",
         "codecs": encoding.codecs,
@@ -137,6 +136,11 @@ def describe_array(
         "axes": axes,
         "chunks": chunks,
     }
+    if encoding.missing_values and not is_first_revision():
+        array["missing_values"] = list(map(format_number, encoding.missing_values))
+    if encoding.unwritten_value is not None and not is_first_revision():
+        array["unwritten_value"] = format_number(encoding.unwritten_value)
+    return array
 
 
 class ProgramBuilder:
@@ -150,6 +154,8 @@ class ProgramBuilder:
         # Each entry is `[input, offset, size, first element, skipped codecs]` inside an
         # instruction. `resolve_inputs` sets the input, and makes the offset relative to it.
         self.chunk_entries: dict[Blob, list[list[int]]] = {}
+        # The names of the variables that are read from each file.
+        self.variable_names: dict[StoredFile, dict[str, None]] = {}
 
     def _add_input(self, node: Node) -> int:
         return self._inputs.setdefault(node, len(self._inputs))
@@ -164,24 +170,42 @@ class ProgramBuilder:
         return self._registers[kind, operands]
 
     def lower_expression(self, expression: Expression, indexes: Indexes) -> int:
-        """Returns the register that holds the expression's values."""
+        """Returns the register that holds the expression's values.
+
+        It keeps its own stack, because a sum of many arrays is deeper than Python's.
+        """
+        stack = [self._lower_node(expression, indexes)]
+        register: Any = None
+        while stack:
+            try:
+                stack.append(self._lower_node(*stack[-1].send(register)))
+                register = None
+            except StopIteration as stop:
+                stack.pop()
+                register = stop.value
+        return int(register)
+
+    def _lower_node(self, expression: Expression, indexes: Indexes) -> Lowering:
         key = (expression, indexes.keys)
         if key in self._registers:
             return self._registers[key]
         match expression:
             case Elementwise():
-                register = self._lower_elementwise(expression, indexes)
+                register = yield from self._lower_elementwise(expression, indexes)
             case View(operands=[operand]):
-                register = self.lower_expression(
-                    operand, Indexes([indexes.gather_values(item) for item in expression.keys])
-                )
+                keys = [indexes.gather_values(item) for item in expression.keys]
+                register = yield operand, Indexes(keys)
             case Constant():
                 register = self._lower_values(indexes.gather_values(expression.values))
             case Concatenation():
-                register = self._lower_concatenation(expression, indexes)
+                register = yield from self._lower_concatenation(expression, indexes)
             case Source(stored=stored):
                 register = self._lower_read(
-                    stored.encoding, expression.chunk_boundaries, indexes, stored.find_chunk
+                    stored.encoding,
+                    expression.chunk_boundaries,
+                    indexes,
+                    stored.find_chunk,
+                    stored.name,
                 )
             case Reduction():
                 find_tile = functools.partial(self._resolver.find_tile, expression)
@@ -192,11 +216,10 @@ class ProgramBuilder:
         self._registers[key] = register
         return register
 
-    def _lower_elementwise(self, expression: Elementwise, indexes: Indexes) -> int:
-        registers = tuple(
-            self.lower_expression(operand, indexes.adapt_to_shape(expression.shape, operand.shape))
-            for operand in expression.operands
-        )
+    def _lower_elementwise(self, expression: Elementwise, indexes: Indexes) -> Lowering:
+        registers: tuple[int, ...] = ()
+        for operand in expression.operands:
+            registers += ((yield operand, indexes.adapt_to_shape(expression.shape, operand.shape)),)
         if expression.operator is not None:
             return self._share_instruction("apply", (expression.operator, registers))
         if np.can_cast(expression.operands[0].dtype, expression.dtype):
@@ -222,7 +245,7 @@ class ProgramBuilder:
             self._registers[key] = self._append_instruction("read", array)
         return self._registers[key]
 
-    def _lower_concatenation(self, expression: Concatenation, indexes: Indexes) -> int:
+    def _lower_concatenation(self, expression: Concatenation, indexes: Indexes) -> Lowering:
         axis, arrays = expression.axis, indexes.arrays
         labels = np.asarray(find_blocks(expression.offsets, arrays[axis]))
         parts = np.unique(labels)
@@ -233,14 +256,19 @@ class ProgramBuilder:
                 # Positions in other parts repeat an index, so they touch no further chunk.
                 local = np.where(labels == part, local, local[labels == part][0])
             part_indexes = Indexes([*arrays[:axis], local, *arrays[axis + 1 :]])
-            registers.append(self.lower_expression(expression.operands[part], part_indexes))
+            registers.append((yield expression.operands[part], part_indexes))
         if len(parts) == 1:
             return registers[0]
         selector = self._lower_values(np.searchsorted(parts, labels).astype(np.uint32))
         return self._share_instruction("choose", (selector, tuple(registers)))
 
     def _lower_read(
-        self, encoding: Encoding, boundaries: Boundaries, indexes: Indexes, find_chunk: ChunkFinder
+        self,
+        encoding: Encoding,
+        boundaries: Boundaries,
+        indexes: Indexes,
+        find_chunk: ChunkFinder,
+        name: str = "",
     ) -> int:
         accesses = [
             describe_access(axis.tobytes(), key)
@@ -278,6 +306,8 @@ class ProgramBuilder:
             entry = [0, offset, size, first, chunk.skipped_codecs]
             self.chunk_entries.setdefault(chunk.blob, []).append(entry)
             entries.append(entry)
+            if isinstance(chunk.blob, StoredFile):
+                self.variable_names.setdefault(chunk.blob, {})[name] = None
         return self._append_instruction("read", describe_array(encoding, axes, entries))
 
     def resolve_inputs(self) -> list[Node]:

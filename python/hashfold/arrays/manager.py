@@ -16,8 +16,8 @@ from hashfold.graph import Graph
 
 
 def parse_chunks(length: int, request: Any, current: blocks.Index) -> blocks.Index:
-    """`request` is a block length, all block lengths, -1 for one block, or `None` or "auto"."""
-    if request is None or request == "auto":
+    """`request` is a block length, all lengths, -1 for one block, or `None` or text to keep."""
+    if request is None or isinstance(request, str) or length == 0:
         return current
     if isinstance(request, int | np.integer) and (request > 0 or request == -1):
         return blocks.create_boundaries(length, length if request == -1 else int(request))
@@ -89,6 +89,9 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         if vectorize:
             refuse_operation("A vectorized Python function")
         return func(*args)
+
+    def unify_chunks(self, *args: Any, **_: Any) -> Any:
+        refuse_operation("unify_chunks", "Operands need no common blocks. ")
 
     def map_blocks(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
         refuse_operation(f"The Python function {func!r}")

@@ -1,13 +1,21 @@
 """Finds the byte ranges of the variables in NetCDF-3 and NetCDF-4 files."""
 
+import contextlib
+import functools
 import math
+from collections.abc import Iterator
 from typing import IO, Any
 
+import h5netcdf
 import h5py
 import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
 
+from hashfold.arrays import conventions
 from hashfold.arrays.storage import (
     Chunk,
+    ChunkFinder,
     Codec,
     Coordinates,
     Encoding,
@@ -17,6 +25,9 @@ from hashfold.arrays.storage import (
 )
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
+HDF5_SIGNATURE = b"\x89HDF"
+CLASSIC_SIGNATURES = (b"CDF\x01", b"CDF\x02")
+RAW_OPTIONS: dict[str, Any] = {"decode_cf": False, "create_default_indexes": False}
 # By HDF5 filter ID. The shuffle filter also needs the element size.
 HDF5_CODECS = {1: "zlib", 3: "fletcher32", 32001: "blosc", 32015: "zstd"}
 HDF5_SHUFFLE_ID = 2
@@ -97,33 +108,92 @@ def find_hdf5_dataset(file: h5py.File, name: str) -> h5py.Dataset:
     return dataset
 
 
-def index_hdf5_variable(
-    file: StoredFile, dataset: h5py.Dataset, shape: tuple[int, ...]
-) -> StoredArray | None:
-    """Returns `None` if the values are in the file's metadata, or were never written.
+def is_fill_value_data(dataset: h5py.Dataset, raw: xr.Variable) -> bool:
+    """Whether the fill value is a number like any other, as in HDF5 files that are not NetCDF."""
+    is_netcdf = "_NCProperties" in dataset.file.attrs or "DIMENSION_LIST" in dataset.attrs
+    has_marker = any(name in raw.attrs for name in conventions.MARKER_ATTRIBUTES)
+    return not (is_netcdf or has_marker) and is_filled(dataset)
 
-    `shape` may exceed the dataset's own along an unlimited dimension.
-    """
-    if dataset.is_virtual or dataset.external or dataset.file.userblock_size:
-        raise UnsupportedFormatError(
-            "virtual datasets, external storage and user blocks are not supported"
-        )
-    # HDF5 converts other bit layouts, such as those of the n-bit filter, while it reads.
-    if dataset.id.get_type() != h5py.h5t.py_create(dataset.dtype, logical=True):
-        raise UnsupportedFormatError(f"the HDF5 type is not the standard one for {dataset.dtype}")
-    chunk_shape = dataset.chunks
-    if chunk_shape is None:
-        offset = dataset.id.get_offset()
-        return None if offset is None else describe_raw_array(file, offset, shape, dataset.dtype)
 
-    is_filled = dataset.id.get_create_plist().get_fill_time() != h5py.h5d.FILL_TIME_NEVER
-    if shape != dataset.shape and not is_filled:
-        raise UnsupportedFormatError(
-            f"only {dataset.shape} of the shape {shape} was written, with filling turned off, so "
-            "the other values are undefined"
+def is_filled(dataset: h5py.Dataset) -> bool:
+    return bool(dataset.id.get_create_plist().get_fill_time() != h5py.h5d.FILL_TIME_NEVER)
+
+
+def is_fill_value_masked(dataset: h5py.Dataset, raw: xr.Variable) -> bool:
+    """Whether unwritten elements read as NaN or as the `_FillValue` attribute."""
+    markers = [np.nan, *conventions.list_numbers(raw.attrs, "_FillValue")]
+    return is_filled(dataset) and any(
+        np.array_equal(marker, dataset.fillvalue, equal_nan=True) for marker in markers
+    )
+
+
+class Hdf5Container:
+    has_default_fill_values = True
+
+    def __init__(self, file: StoredFile, hdf5: h5py.File) -> None:
+        self._file, self._hdf5, self.path = file, hdf5, file.path
+        netcdf = h5netcdf.File(hdf5, "r", decode_vlen_strings=True, phony_dims="access")
+        self.dataset = xr.open_dataset(xr.backends.H5NetCDFStore(netcdf), **RAW_OPTIONS)
+
+    def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
+        dataset, raw = find_hdf5_dataset(self._hdf5, name), self.dataset.variables[name]
+        is_allocated = dataset.id.get_space_status() == h5py.h5d.SPACE_STATUS_ALLOCATED
+        if (is_allocated and dataset.shape == raw.shape) or is_fill_value_data(dataset, raw):
+            return None
+        is_unwritten = np.ones(raw.shape, bool)
+        for coordinates in list_hdf5_chunks(self._file, dataset) if dataset.chunks else ():
+            axes = zip(coordinates, dataset.chunks, dataset.shape, strict=True)
+            key = (slice(index * step, min((index + 1) * step, end)) for index, step, end in axes)
+            is_unwritten[tuple(key)] = False
+        return is_unwritten
+
+    def index_variable(self, name: str) -> StoredArray | None:
+        """The variable's shape may exceed its dataset's along an unlimited dimension."""
+        dataset, raw = find_hdf5_dataset(self._hdf5, name), self.dataset.variables[name]
+        if dataset.is_virtual or dataset.external or dataset.file.userblock_size:
+            raise UnsupportedFormatError(
+                "virtual datasets, external storage and user blocks are not supported"
+            )
+        # HDF5 converts other bit layouts, such as those of the n-bit filter, while it reads.
+        if dataset.id.get_type() != h5py.h5t.py_create(dataset.dtype, logical=True):
+            raise UnsupportedFormatError(
+                f"the HDF5 type is not the standard one for {dataset.dtype}"
+            )
+        if dataset.id.get_create_plist().get_layout() == h5py.h5d.COMPACT:
+            return None
+        if dataset.chunks is None and (offset := dataset.id.get_offset()) is not None:
+            layout = describe_raw_array(self._file, offset, raw.shape, dataset.dtype)
+            return describe_variable(self._file, name, raw, Encoding(dataset.dtype), *layout)
+
+        is_masked = is_fill_value_masked(dataset, raw)
+        chunk_shape = dataset.chunks or describe_raw_array(self._file, 0, raw.shape, raw.dtype)[0]
+        chunks = list_hdf5_chunks(self._file, dataset) if dataset.chunks else {}
+        ambiguity = None
+        if raw.shape != dataset.shape:
+            reason = f"only {dataset.shape} of the shape {raw.shape} was written"
+            if not is_filled(dataset):
+                raise UnsupportedFormatError(
+                    f"{reason}, with filling turned off, so the other values are undefined"
+                )
+            default = conventions.find_default_fill_value(raw.dtype, raw.attrs)
+            axes = zip(dataset.shape, raw.shape, chunk_shape, strict=True)
+            has_partial_chunks = any(end < length and end % step for end, length, step in axes)
+            if has_partial_chunks and not (is_masked or dataset.fillvalue == default):
+                ambiguity = f"{reason}, and it has no fill value, so the other values are undefined"
+        pairs = zip(raw.shape, chunk_shape, strict=True)
+        is_complete = len(chunks) >= math.prod(math.ceil(length / step) for length, step in pairs)
+        is_marked = is_masked or is_fill_value_data(dataset, raw)
+        return describe_variable(
+            self._file,
+            name,
+            raw,
+            Encoding(dataset.dtype, list_hdf5_codecs(dataset), float(dataset.fillvalue)),
+            chunk_shape,
+            chunks.get,
+            has_missing_chunks=not (is_complete or is_marked),
+            is_unallocated=dataset.chunks is None,
+            ambiguity=ambiguity,
         )
-    encoding = Encoding(dataset.dtype, list_hdf5_codecs(dataset), float(dataset.fillvalue))
-    return StoredArray(shape, chunk_shape, encoding, list_hdf5_chunks(file, dataset).get)
 
 
 class ClassicHeader:
@@ -185,7 +255,7 @@ class ClassicHeader:
 
     def _read_name(self) -> str:
         # As SciPy decodes it.
-        return self._read_padded(self._read_integer()).decode("latin1")
+        return self._read_padded(self._read_integer()).rstrip(b"\0").decode("latin1")
 
     def _read_list_length(self) -> int:
         self._read_integer()
@@ -197,8 +267,63 @@ class ClassicHeader:
             element_size = np.dtype(CLASSIC_DTYPES[self._read_integer()]).itemsize
             self._read_padded(element_size * self._read_integer())
 
-    def index_variable(self, file: StoredFile, name: str, shape: tuple[int, ...]) -> StoredArray:
+    def locate_variable(self, name: str) -> tuple[int, np.dtype[Any], int | None]:
+        """Returns the offset, the dtype, and the record size if the variable has records."""
         offset, dtype, has_records = self._variables[name]
-        return describe_raw_array(
-            file, offset, shape, dtype, self._record_size if has_records else None
-        )
+        return offset, dtype, self._record_size if has_records else None
+
+
+class ClassicContainer:
+    has_default_fill_values = True
+
+    def __init__(self, file: StoredFile, header: ClassicHeader, dataset: xr.Dataset) -> None:
+        self._file, self._header, self.path, self.dataset = file, header, file.path, dataset
+
+    def find_unwritten_elements(self, name: str) -> None:
+        """The format does not record which were written."""
+
+    def index_variable(self, name: str) -> StoredArray:
+        offset, dtype, record_size = self._header.locate_variable(name)
+        raw = self.dataset.variables[name]
+        layout = describe_raw_array(self._file, offset, raw.shape, dtype, record_size)
+        return describe_variable(self._file, name, raw, Encoding(dtype), *layout)
+
+
+def describe_variable(
+    file: StoredFile,
+    name: str,
+    raw: xr.Variable,
+    encoding: Encoding,
+    chunk_shape: tuple[int, ...],
+    find_chunk: ChunkFinder,
+    **absence: Any,
+) -> StoredArray:
+    read = functools.partial(read_values, file, name)
+    return StoredArray(raw.shape, chunk_shape, encoding, find_chunk, name, read, file, **absence)
+
+
+def read_values(file: StoredFile, name: str) -> NDArray[Any]:
+    with open_netcdf(file) as container:
+        return container.dataset.variables[name].to_numpy()
+
+
+@contextlib.contextmanager
+def open_netcdf(file: StoredFile) -> Iterator[ClassicContainer | Hdf5Container]:
+    with file.open_stream() as stream:
+        signature = stream.read(4)
+        stream.seek(0)
+        # A path lets the libraries read a local file directly.
+        source = file.path if file.file_system is None else stream
+        if signature in CLASSIC_SIGNATURES:
+            header = ClassicHeader(stream, file.size)
+            stream.seek(0)
+            with xr.open_dataset(source, engine="scipy", **RAW_OPTIONS) as dataset:
+                yield ClassicContainer(file, header, dataset)
+        elif signature == HDF5_SIGNATURE:
+            with h5py.File(source) as hdf5:
+                yield Hdf5Container(file, hdf5)
+        else:
+            raise UnsupportedFormatError(
+                f"{file.path} starts with {signature!r}, so it is not a classic, 64-bit offset or "
+                "NetCDF-4 file"
+            )

@@ -8,6 +8,7 @@ import itertools
 import json
 import math
 import os
+import re
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -19,6 +20,7 @@ from hashfold.arrays.kernels import add_kernels
 from hashfold.arrays.lowering import Indexes, ProgramBuilder
 from hashfold.arrays.remote import (
     find_stored_hashes,
+    get_content_hash,
     is_version_final,
     save_hashes,
     upload_remote_files,
@@ -26,10 +28,13 @@ from hashfold.arrays.remote import (
 from hashfold.arrays.storage import Blob, Chunk, Coordinates, StepResult, StoredFile
 from hashfold.arrays.views import orient_key
 from hashfold.client import Client, Job
+from hashfold.errors import InvalidInputError
 from hashfold.graph import Graph, Node
 
 PROGRAM_VERSION = 1
 MERGE_FAN_IN = 16
+MAX_NAMED_FILES = 4
+CHUNK_KEY = re.compile(r"c?[\d./]*")
 
 
 def iterate_expressions(roots: Sequence[Expression]) -> Iterator[Expression]:
@@ -65,6 +70,22 @@ def get_tile_slices(reduction: Reduction, coordinates: Coordinates) -> tuple[sli
 
 def get_tile_shape(reduction: Reduction, coordinates: Coordinates) -> list[int]:
     return [item.stop - item.start for item in get_tile_slices(reduction, coordinates)]
+
+
+def describe_sources(variable_names: dict[StoredFile, dict[str, None]]) -> str:
+    """The end of a step's name, which tells the reader of an error what the step was decoding."""
+    sources = []
+    for file, names in itertools.islice(variable_names.items(), MAX_NAMED_FILES):
+        # The path of a Zarr chunk contains the variable's name, after that of the store.
+        store, separator, key = file.path.rpartition(f"/{next(iter(names))}/")
+        is_chunk = separator and CHUNK_KEY.fullmatch(key)
+        path = (
+            os.path.basename(store) + separator + key if is_chunk else os.path.basename(file.path)
+        )
+        sources.append(f"{', '.join(names)} in {path}")
+    if len(variable_names) > MAX_NAMED_FILES:
+        sources.append(f"{len(variable_names) - MAX_NAMED_FILES} more files")
+    return f" ({'; '.join(sources)})" if sources else ""
 
 
 class Plan:
@@ -167,9 +188,7 @@ class Plan:
             "instructions": builder.instructions,
             "results": results,
         }
-        # The name tells a reader of an error message which file the step was decoding.
-        paths = [blob.path for blob in builder.chunk_entries if isinstance(blob, StoredFile)]
-        suffix = f" ({os.path.basename(paths[0])})" if paths else ""
+        suffix = describe_sources(builder.variable_names)
         return self._add_step(group, "evaluate", task, inputs, is_final, suffix)
 
     def _add_step(
@@ -200,9 +219,12 @@ class Plan:
             self.graph._replace_object(self._files[file], hash)
         new_files = [file for file in files if file not in hashes and is_version_final(file)]
         job = client.run_graph(self.graph)
-        save_hashes(
-            {file: self.graph._file_hashes[os.path.abspath(file.path)] for file in new_files}
-        )
+        for file in files:
+            if file not in hashes:
+                hashes[file] = self.graph._file_hashes[os.path.abspath(file.path)]
+            if get_content_hash(file) not in (None, hashes[file]):
+                raise InvalidInputError(f"{file.path} changed after it was opened; open it again")
+        save_hashes({file: hashes[file] for file in new_files})
         return job
 
     def compute_arrays(self, client: Client) -> list[NDArray[Any]]:

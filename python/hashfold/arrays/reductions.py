@@ -19,7 +19,14 @@ from hashfold.arrays.array import (
     register_function,
 )
 from hashfold.arrays.expressions import Expression, Reducer, Reduction
-from hashfold.arrays.functions import FLOAT64, choose_elements, move_axes
+from hashfold.arrays.functions import (
+    FLOAT64,
+    check_exactness,
+    choose_elements,
+    create_filled,
+    move_axes,
+)
+from hashfold.arrays.kernels import is_first_revision
 from hashfold.arrays.lowering import format_number
 
 # A quantile step holds 8 bytes for each sample of each of its results.
@@ -74,6 +81,7 @@ def compute_sum(
     array: LazyArray, axes: Axes, skips_nan: bool, dtype: DTypeLike | None = None
 ) -> LazyArray:
     dtype = dtype or np.zeros(0, array.dtype).sum().dtype
+    check_exactness("sum", [array.expression], int(np.dtype(dtype).kind == "f"))
     return reduce_axes(array.astype(dtype), axes, {"sum": {"skips_nan": skips_nan}}, dtype)
 
 
@@ -95,9 +103,11 @@ def compute_variance(
     is_counted = ~np.isnan(array) if skips_nan else np.ones_like(array, dtype=bool)
     squares = compute_sum(choose_elements(is_counted, deviations * deviations, 0), axes, False)
     divisor = compute_sum(convert_to_lazy(is_counted), axes, False, FLOAT64) - ddof
-    return choose_elements(divisor > 0, squares / divisor, np.nan).astype(
-        get_float_dtype(array, dtype)
-    )
+    # Without degrees of freedom, `numpy.var` divides by zero, and `numpy.nanvar` gives NaN.
+    is_nan = (skips_nan and array.dtype.kind == "f") or is_first_revision()
+    undefined = np.nan if is_nan else squares / 0.0
+    variance = choose_elements(divisor > 0, squares / divisor, undefined)
+    return variance.astype(get_float_dtype(array, dtype))
 
 
 @register_reduction(np.std, np.nanstd)
@@ -181,11 +191,18 @@ def compute_quantiles(
         raise ValueError(f"the quantiles q={q} are not all between 0 and 1")
     axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
     sample_count = math.prod(array.shape[axis] for axis in axes)
-    if method != "linear" or not 0 < sample_count <= MAX_QUANTILE_SAMPLES:
+    if method != "linear" or sample_count > MAX_QUANTILE_SAMPLES:
         refuse_operation(
             f"A quantile of {sample_count} samples with method={method!r}",
-            f"The method must be 'linear', with 1 to {MAX_QUANTILE_SAMPLES} samples. ",
+            f"The method must be 'linear', with at most {MAX_QUANTILE_SAMPLES} samples. ",
         )
+    shape = [
+        1 if axis in axes else length
+        for axis, length in enumerate(array.shape)
+        if keepdims or axis not in axes
+    ]
+    if array.size == 0 or probabilities.size == 0:
+        return create_filled(array, np.nan, FLOAT64, shape=(*probabilities.shape, *shape))
     kept_axes = [axis for axis in range(array.ndim) if axis not in axes]
     # The added last axis receives the probabilities.
     samples = array.transpose([*kept_axes, *sorted(axes)])[..., None]
@@ -194,11 +211,6 @@ def compute_quantiles(
     reducer = {"quantiles": [format_number(item) for item in probabilities.flat]}
     result = LazyArray(Reduction(operand, reduced_axes, reducer, FLOAT64, boundaries))
     result = propagate_nan(result, samples, reduced_axes, skips_nan)
-    shape = [
-        1 if axis in axes else length
-        for axis, length in enumerate(array.shape)
-        if keepdims or axis not in axes
-    ]
     return move_axes(result, -1, 0).reshape([*probabilities.shape, *shape])
 
 
@@ -239,7 +251,15 @@ def contract_arrays(subscripts: str, *operands: Any, optimize: Any = False) -> A
         targets = [order.index(label) for label in array_labels]
         view = views.map_axes(array.expression, targets, [lengths.get(label, 1) for label in order])
         factors.append(LazyArray(view).astype(FLOAT64))
+    if np.result_type(*arrays).kind in "iu":
+        check_exactness("einsum", [array.expression for array in arrays])
     product = functools.reduce(operator.mul, factors)
+    if (
+        np.result_type(*arrays).name in ("int32", "int64", "uint32", "uint64")
+        and not is_first_revision()
+    ):
+        # The cast fails if a product was rounded, which a sum that cancels would hide.
+        product = product.astype(np.int64)
     axes: Sequence[int] = range(len(kept), len(order))
     total = reduce_axes(
         product, tuple(axes), {"sum": {"skips_nan": False}}, np.result_type(*arrays)

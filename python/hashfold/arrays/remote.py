@@ -1,15 +1,20 @@
 """Finds files through fsspec, remembers their hashes, and copies remote ones into the cluster."""
 
+import contextlib
+import functools
 import os
 import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem
 
-from hashfold.arrays.cache import open_cache
+from hashfold import _native
+from hashfold.arrays.cache import FileCache, open_cache
 from hashfold.arrays.storage import StoredFile
 from hashfold.client import Client, get_default_client
 from hashfold.errors import InvalidInputError
@@ -22,6 +27,10 @@ BATCH_LENGTH = 1024
 MIN_FILE_AGE_SECONDS = 3.0
 # A write to a mapped page that is still dirty changes no timestamp. Linux cleans one within 35 s.
 MAX_DIRTY_AGE_SECONDS = 60.0
+# These never clean a page, so no write through a mapping is sure to change a timestamp.
+MEMORY_FILE_SYSTEMS = ("devtmpfs", "hugetlbfs", "ramfs", "rootfs", "tmpfs")
+# A file whose version is not final is identified by its hash, if it has at most this size.
+MAX_FINGERPRINTED_BYTES = 256 << 20
 
 
 def get_remote_version(details: dict[str, Any]) -> str:
@@ -96,7 +105,8 @@ def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[Stor
     if not files:
         return {}
     with open_cache("hash") as cache:
-        hashes = {file: value.decode() for file in files if (value := cache.find_value(file))}
+        values = {file: cache.find_value(trust_version(file)) for file in files}
+    hashes = {file: value.decode() for file, value in values.items() if value}
     missing_hashes = client.find_missing_objects(hashes.values())
     return {file: hash for file, hash in hashes.items() if hash not in missing_hashes}
 
@@ -105,19 +115,61 @@ def save_hashes(hashes: Mapping[StoredFile, str]) -> None:
     if hashes:
         with open_cache("hash") as cache:
             for file, hash in hashes.items():
-                cache.store_value(file, hash.encode())
+                cache.store_value(trust_version(file), hash.encode())
+
+
+@functools.cache
+def is_memory_device(device: int) -> bool:
+    try:
+        lines = Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
+    except OSError:
+        return False
+    number = f"{os.major(device)}:{os.minor(device)}"
+    types = (line.partition(" - ")[2].split()[0] for line in lines if line.split()[2] == number)
+    return any(name in MEMORY_FILE_SYSTEMS for name in types)
+
+
+def sync_file(path: str) -> None:
+    """Cleans the file's pages, so that the next write through a mapping changes its timestamps."""
+    with open(path, "rb") as stream:
+        os.fsync(stream.fileno())
 
 
 def is_version_final(file: StoredFile) -> bool:
     """Whether any later change to the local `file` will give it another version. It may sync it."""
     try:
-        age_seconds = time.time() - os.stat(file.path).st_ctime
+        status = os.stat(file.path)
+        age_seconds = time.time() - status.st_ctime
         if MIN_FILE_AGE_SECONDS <= age_seconds < MAX_DIRTY_AGE_SECONDS:
-            with open(file.path, "rb") as stream:
-                os.fsync(stream.fileno())
-        return age_seconds >= MIN_FILE_AGE_SECONDS
+            sync_file(file.path)
+        return age_seconds >= MIN_FILE_AGE_SECONDS and not is_memory_device(status.st_dev)
     except OSError:
         return False
+
+
+def trust_version(file: StoredFile) -> StoredFile:
+    return replace(file, fingerprint=file.version)
+
+
+def hash_file(path: str) -> str:
+    return _native.hash_blob(Path(path).read_bytes())
+
+
+def add_fingerprint(file: StoredFile, cache: FileCache) -> StoredFile:
+    """Call it before reading the file. An entry for its version proves that it is final."""
+    trusted = trust_version(file)
+    if file.file_system is not None or cache.find_value(trusted) or is_version_final(file):
+        return trusted
+    if file.size <= MAX_FINGERPRINTED_BYTES:
+        return replace(file, fingerprint=hash_file(file.path))
+    with contextlib.suppress(OSError):
+        sync_file(file.path)
+    return file
+
+
+def get_content_hash(file: StoredFile) -> str | None:
+    """The hash that the file had when it was opened, if its version could not identify it."""
+    return None if file.fingerprint == file.version else file.fingerprint
 
 
 def upload_remote_files(

@@ -3,11 +3,12 @@
 import functools
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Any, NamedTuple, TypeAlias
+from dataclasses import dataclass, field
+from typing import IO, Any, NamedTuple, TypeAlias
 
 import numpy as np
 from fsspec import AbstractFileSystem
+from numpy.typing import NDArray
 
 from hashfold.graph import Node
 
@@ -29,6 +30,14 @@ class StoredFile:
     version: str
     # `None` for a local file.
     file_system: AbstractFileSystem | None = None
+    # Identifies the contents for the cache: `version` if that is final, or else their hash. With
+    # `None`, nothing is cached.
+    fingerprint: str | None = field(default=None, compare=False)
+
+    def open_stream(self) -> IO[bytes]:
+        return (
+            open(self.path, "rb") if self.file_system is None else self.file_system.open(self.path)
+        )
 
 
 class StepResult(NamedTuple):
@@ -57,6 +66,9 @@ class Encoding:
     codecs: tuple[Codec, ...] = ()
     # The value of the elements of an absent chunk.
     fill_value: float = 0.0
+    # As in `Array` in `procedures/arrays/src/program.rs`.
+    missing_values: tuple[float, ...] = ()
+    unwritten_value: float | None = None
 
 
 @dataclass(frozen=True)
@@ -67,6 +79,19 @@ class StoredArray:
     chunk_shape: tuple[int, ...]
     encoding: Encoding
     find_chunk: ChunkFinder
+    # The variable's name, and a function that reads its undecoded values on the client.
+    name: str
+    read_values: Callable[[], NDArray[Any]]
+    # The file that holds every chunk, if there is one.
+    file: StoredFile | None = None
+    # The variable's axis for each stored axis, if they may differ.
+    axis_order: tuple[int, ...] | None = None
+    # Whether absent chunks are missing data that the fill value does not mark as such.
+    has_missing_chunks: bool = False
+    # Whether the file has no space for the variable, because nothing was written to it.
+    is_unallocated: bool = False
+    # Why absent chunks could be either data or missing, if they could.
+    ambiguity: str | None = None
 
 
 def describe_raw_array(
@@ -75,8 +100,11 @@ def describe_raw_array(
     shape: tuple[int, ...],
     dtype: np.dtype[Any],
     record_size: int | None = None,
-) -> StoredArray:
-    """An uncompressed array in C order. `record_size` overrides the first axis's stride."""
+) -> tuple[tuple[int, ...], ChunkFinder]:
+    """The chunk shape and chunks of an uncompressed array in C order.
+
+    `record_size` overrides the first axis's stride.
+    """
     strides = [dtype.itemsize * math.prod(shape[axis + 1 :]) for axis in range(len(shape))]
     chunk_shape: list[int] = []
     budget = MAX_RAW_CHUNK_ELEMENTS
@@ -89,7 +117,7 @@ def describe_raw_array(
     chunk_strides = [length * stride for length, stride in zip(chunk_shape, strides, strict=True)]
     first_chunk = Chunk(file, offset, math.prod(chunk_shape) * dtype.itemsize)
     find_chunk = functools.partial(find_raw_chunk, first_chunk, chunk_strides)
-    return StoredArray(shape, tuple(chunk_shape), Encoding(dtype), find_chunk)
+    return tuple(chunk_shape), find_chunk
 
 
 def find_raw_chunk(first_chunk: Chunk, chunk_strides: list[int], coordinates: Coordinates) -> Chunk:

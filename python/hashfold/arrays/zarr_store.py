@@ -1,15 +1,19 @@
 """Finds the files and byte ranges of the chunks of Zarr v2 and v3 arrays."""
 
+import contextlib
 import functools
 import json
 import math
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import google_crc32c
 import numpy as np
+import xarray as xr
+import zarr
 from fsspec import AbstractFileSystem
+from numpy.typing import NDArray
 
 from hashfold.arrays.remote import list_files
 from hashfold.arrays.storage import (
@@ -26,7 +30,8 @@ from hashfold.errors import InvalidInputError, UnsupportedFormatError
 PLAIN_CODECS = ("blosc", "crc32c", "fletcher32", "gzip", "lz4", "zlib", "zstd")
 # These only round values while they encode.
 ROUNDING_CODECS = ("bitround", "numcodecs.bitround")
-METADATA_FILES = (".zarray", ".zattrs", "zarr.json")
+# Of the temporary files that zarr-python and copying programs rename when they are complete.
+PARTIAL_SUFFIXES = (".part", ".partial", ".tmp")
 ABSENT_SHARD_ENTRY = (1 << 64) - 1
 
 
@@ -98,22 +103,41 @@ def create_shard_reader(
     return find_chunk
 
 
-def index_zarr_array(
-    file_system: AbstractFileSystem, path: str, array: Any
-) -> tuple[StoredArray, list[int]]:
-    """Returns the `zarr.Array` at `path` with its axes in storage order, and that order.
+class ChunkListing:
+    """A chunk is absent only if a successful listing lacks it. A read error is never absence.
 
-    A chunk is absent only if a successful listing lacks it. A read error never yields fill values.
+    Writers omit a chunk that holds only the fill value, so an absent chunk is normally data.
     """
-    files = {file.path[len(path) + 1 :]: file for file in list_files(file_system, path)}
-    chunk_shape = array.shards or array.chunks
-    expected_count = math.prod(
-        math.ceil(length / step) for length, step in zip(array.shape, chunk_shape, strict=True)
-    )
-    absent_count = expected_count - sum(name not in METADATA_FILES for name in files)
-    if absent_count > 0:
-        summary = f"{absent_count} of the {expected_count} chunks of {path} are absent"
-        warnings.warn(f"{summary}, and read as the fill value", stacklevel=2)
+
+    def __init__(self, file_system: AbstractFileSystem, path: str, array: Any) -> None:
+        self.files = {file.path[len(path) + 1 :]: file for file in list_files(file_system, path)}
+        self.chunk_shape = array.shards or array.chunks
+        pairs = zip(array.shape, self.chunk_shape, strict=True)
+        grid = [math.ceil(length / step) for length, step in pairs]
+        encode_key = array.metadata.encode_chunk_key
+        self.absent = [item for item in np.ndindex(*grid) if encode_key(item) not in self.files]
+        self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
+        is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
+        self.has_missing_chunks = bool(self.absent) and is_interrupted
+        # xarray gives integers no fill value, and zarr-python then omits their chunks of zeros.
+        is_undefined = bool(self.absent) and array.fill_value is None and array.dtype.kind == "f"
+        self.ambiguity = None
+        if is_undefined:
+            self.ambiguity = (
+                f"{self.summary}, and fill_value is null, so they may be lost or hold zeros; set "
+                "fill_value in its .zarray file"
+            )
+
+
+def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> StoredArray:
+    """Describes the `zarr.Array` at `path`."""
+    listing = ChunkListing(file_system, path, array)
+    files, chunk_shape = listing.files, listing.chunk_shape
+    if listing.absent and not listing.ambiguity:
+        meaning = (
+            "missing after an interrupted write" if listing.has_missing_chunks else "the fill value"
+        )
+        warnings.warn(f"{listing.summary}, and read as {meaning}", stacklevel=2)
 
     def find_file(coordinates: Coordinates) -> StoredFile | None:
         return files.get(array.metadata.encode_chunk_key(coordinates))
@@ -159,10 +183,63 @@ def index_zarr_array(
             )
         return chunk
 
-    stored = StoredArray(
+    return StoredArray(
         tuple(array.shape[axis] for axis in order),
         tuple(chunk_shape[axis] for axis in order),
         Encoding(dtype, tuple(codecs), float(array.fill_value or 0)),
         find_stored_chunk,
+        array.basename,
+        functools.partial(array.__getitem__, ...),
+        axis_order=tuple(order),
+        has_missing_chunks=listing.has_missing_chunks,
+        ambiguity=listing.ambiguity,
     )
-    return stored, order
+
+
+class ZarrContainer:
+    has_default_fill_values = False
+
+    def __init__(
+        self, file_system: AbstractFileSystem, path: str, group: Any, dataset: xr.Dataset
+    ) -> None:
+        self._file_system, self._group, self.path, self.dataset = file_system, group, path, dataset
+
+    def index_variable(self, name: str) -> StoredArray:
+        return index_zarr_array(self._file_system, f"{self.path}/{name}", self._group[name])
+
+    def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
+        listing = ChunkListing(self._file_system, f"{self.path}/{name}", self._group[name])
+        raw = self.dataset.variables[name]
+        if listing.absent and raw.dims == (name,):
+            if len(np.unique(raw.to_numpy())) < raw.size:
+                raise UnsupportedFormatError(f"{listing.summary}, so the coordinate repeats values")
+        elif listing.ambiguity:
+            raise UnsupportedFormatError(listing.ambiguity)
+        if not listing.has_missing_chunks:
+            return None
+        is_unwritten = np.zeros(raw.shape, bool)
+        for coordinates in listing.absent:
+            pairs = zip(coordinates, listing.chunk_shape, strict=True)
+            is_unwritten[tuple(slice(i * step, (i + 1) * step) for i, step in pairs)] = True
+        return is_unwritten
+
+
+@contextlib.contextmanager
+def open_zarr(
+    file_system: AbstractFileSystem, path: str, options: Mapping[str, Any]
+) -> Iterator[ZarrContainer]:
+    """`options` are those of xarray's Zarr backend."""
+    options = dict(options)
+    if group_path := (options.pop("group", None) or "").strip("/"):
+        path = f"{path}/{group_path}"
+    url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
+    store: Any = (
+        path
+        if "local" in file_system.protocol
+        else zarr.storage.FsspecStore.from_url(url, storage_options, read_only=True)
+    )
+    # Consolidated metadata is stale after an append that did not update it.
+    group = zarr.open_group(store, mode="r", use_consolidated=False)
+    options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
+    with xr.open_dataset(store, engine="zarr", **options) as dataset:
+        yield ZarrContainer(file_system, path, group, dataset)

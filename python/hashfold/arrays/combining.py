@@ -1,0 +1,331 @@
+"""Combines the datasets of several files without dropping or repeating a value.
+
+xarray's `combine_by_coords` either takes a variable from the first file unchecked, or loads it. It
+also drops a file that starts where another does.
+"""
+
+import contextlib
+import itertools
+import re
+from collections.abc import Hashable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from hashfold.arrays.comparison import Comparer
+from hashfold.errors import InvalidInputError
+
+# Other spellings of units, after `normalize_unit` has removed their punctuation.
+UNIT_ALIASES = {
+    r"[Kk]elvins?|deg(rees?)?K": "K",
+    r"(deg(rees?)?|°)C(elsius)?|(degrees?)?[Cc]elsius": "degC",
+    r"degrees?(north|N)": "degreesnorth",
+    r"degrees?(east|E)": "degreeseast",
+    r"met(er|re)s?": "m",
+    r"percent": "%",
+    r"mb|mbar|millibars?": "hPa",
+}
+
+
+class OverlapError(InvalidInputError):
+    """Two files cover intersecting, unequal ranges of a dimension."""
+
+
+class Part(NamedTuple):
+    """One file or several combined ones. `path` is that of the first."""
+
+    path: str
+    dataset: xr.Dataset
+
+
+def normalize_unit(unit: Any) -> str:
+    text = re.sub(r"[\s_*^]|(?<!\d)\.", "", str(unit))
+    text = re.sub(r"/([A-Za-z]+)(\d?)", lambda match: f"{match[1]}-{match[2] or 1}", text)
+    return next((name for alias, name in UNIT_ALIASES.items() if re.fullmatch(alias, text)), text)
+
+
+def check_units(parts: Sequence[Part]) -> None:
+    first_units: dict[Hashable, tuple[str, str]] = {}
+    for path, dataset in parts:
+        for name, variable in dataset.variables.items():
+            if unit := str(variable.attrs.get("units", "")):
+                first_path, first_unit = first_units.setdefault(name, (path, unit))
+                if unit != first_unit and normalize_unit(unit) != normalize_unit(first_unit):
+                    raise InvalidInputError(
+                        f"variable {name!r} has units {first_unit!r} in {first_path}, but {unit!r} "
+                        f"in {path}; convert it, or correct the attribute, in preprocess"
+                    )
+
+
+def get_index(part: Part, dim: Hashable) -> Any:
+    index = part.dataset._indexes.get(dim) if dim in part.dataset.dims else None
+    return None if index is None else index.to_pandas_index()
+
+
+def list_variables(parts: Sequence[Part]) -> dict[Hashable, list[tuple[str, xr.Variable]]]:
+    """Each variable that is no index, with its path and value in every part that has it."""
+    variables: dict[Hashable, list[tuple[str, xr.Variable]]] = {}
+    for path, dataset in parts:
+        for name, variable in dataset.variables.items():
+            if name not in dataset._indexes:
+                variables.setdefault(name, []).append((path, variable))
+    return variables
+
+
+def describe_variables(parts: Sequence[Part], dim: Hashable) -> str:
+    names = {n: None for _, item in parts for n in item.data_vars if dim in item.variables[n].dims}
+    return f"variables {list(names)}"
+
+
+def find_differing_dims(parts: Sequence[Part]) -> dict[Hashable, tuple[Part, Part]]:
+    """Maps each dimension whose coordinate or length is not the same everywhere to two examples."""
+    differences = {}
+    for dim in dict.fromkeys(dim for part in parts for dim in part.dataset.dims):
+        holders = [part for part in parts if dim in part.dataset.dims]
+        first = next((part for part in holders if get_index(part, dim) is not None), holders[0])
+        expected = get_index(first, dim)
+        for part in holders:
+            index = get_index(part, dim)
+            is_equal = part.dataset.sizes[dim] == first.dataset.sizes[dim]
+            if not (is_equal and (index is None or index.equals(expected))):
+                differences[dim] = (first, part)
+                break
+    return differences
+
+
+def check_value_types(parts: Sequence[Part], dim: Hashable) -> None:
+    """Dates of different calendars, or dates and numbers, have no common order."""
+    examples = {}
+    for part in parts:
+        if (index := get_index(part, dim)) is not None and len(index) > 0:
+            kind = "number" if index.dtype.kind in "iuf" else type(index[0]).__name__
+            examples[kind] = part.path
+    if len(examples) > 1:
+        kinds = ", but ".join(f"{kind} in {path}" for kind, path in examples.items())
+        raise InvalidInputError(
+            f"the values of coordinate {dim!r} have type {kinds}; convert them in preprocess, or "
+            "pass decode_times=xarray.coders.CFDatetimeCoder(use_cftime=True)"
+        )
+
+
+def sort_tiles(parts: Sequence[Part], dim: Hashable) -> list[list[Part]]:
+    """Groups the parts that have equal coordinates along `dim`, and orders the groups."""
+    check_value_types(parts, dim)
+    groups: dict[tuple[Any, ...], list[Part]] = {}
+    for part in parts:
+        if len(index := get_index(part, dim)) > 0:
+            groups.setdefault((index[0], index[-1]), []).append(part)
+    indexes = [(part.path, get_index(part, dim)) for group in groups.values() for part in group]
+    is_descending = any(not index.is_monotonic_increasing for _, index in indexes)
+    for path, index in indexes:
+        if not (index.is_monotonic_decreasing if is_descending else index.is_monotonic_increasing):
+            raise InvalidInputError(
+                f"coordinate {dim!r} differs between the files, but not all of them have it in "
+                f"the same sorted order: see {path}; sort it in preprocess, or pass concat_dim"
+            )
+
+    tiles = [groups[ends] for ends in sorted(groups, reverse=is_descending)]
+    overlaps = [
+        (tile[0], part)
+        for tile in tiles
+        for part in tile[1:]
+        if not get_index(part, dim).equals(get_index(tile[0], dim))
+    ]
+    for (first, *_), (second, *_) in itertools.pairwise(tiles):
+        end, start = get_index(first, dim)[-1], get_index(second, dim)[0]
+        if start >= end if is_descending else start <= end:
+            overlaps.append((first, second))
+    if overlaps:
+        ranges = " and ".join(
+            f"{part.path} ({get_index(part, dim)[0]} to {get_index(part, dim)[-1]})"
+            for part in overlaps[0]
+        )
+        raise OverlapError(
+            f"{ranges} overlap along {dim!r}, in {describe_variables(overlaps[0], dim)}; select "
+            "distinct ranges in preprocess, or pass join='override' if they differ only by rounding"
+        )
+    return tiles
+
+
+def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
+    """For `concat_dim`. Files may all number their members alike, but must not repeat a time."""
+    check_value_types(parts, dim)
+    labeled = [(part, index) for part in parts if (index := get_index(part, dim)) is not None]
+    labeled = labeled or [
+        (part, pd.Index(np.ravel(part.dataset[dim])))
+        for part in parts
+        if dim in part.dataset.coords and part.dataset[dim].ndim == 0
+    ]
+    if not labeled:
+        return
+    first = labeled[0][1]
+    is_time = "time" in str(dim).lower() or first.dtype.kind == "M" or hasattr(first, "calendar")
+    if not is_time and all(index.equals(first) for _, index in labeled):
+        return
+    owners: dict[Any, Part] = {}
+    for part, index in labeled:
+        for label in index.values if index.dtype.kind != "M" else index:
+            if (owner := owners.setdefault(label, part)) is not part:
+                raise OverlapError(
+                    f"{owner.path} and {part.path} overlap along {dim!r} at {label}, in "
+                    f"{describe_variables([owner, part], dim)}; select distinct ranges, or drop "
+                    "the coordinate, in preprocess"
+                )
+
+
+def unify_rounded_coordinates(parts: Sequence[Part]) -> Iterator[Part]:
+    """Replaces coordinates that are within a hundredth of a grid step of the first part's."""
+    first = parts[0].dataset
+    for path, dataset in parts:
+        for dim in dataset.indexes.keys() & first.indexes.keys():
+            values, expected = dataset[dim].to_numpy(), first[dim].to_numpy()
+            if values.dtype.kind == expected.dtype.kind == "f" and values.shape == expected.shape:
+                steps = np.abs(np.diff(expected))
+                tolerance = steps.min() / 100 if steps.size else np.spacing(np.abs(values))
+                if (np.abs(values - expected) <= tolerance).all():
+                    dataset = dataset.assign_coords({dim: first.variables[dim]})
+        yield Part(path, dataset)
+
+
+@contextlib.contextmanager
+def name_files(parts: Sequence[Part]) -> Iterator[None]:
+    try:
+        yield
+    except (TypeError, ValueError) as error:
+        files = f"{parts[0].path} to {parts[-1].path}"
+        raise InvalidInputError(f"cannot combine the files {files}: {error}") from error
+
+
+@dataclass(frozen=True)
+class Combiner:
+    """The fields other than `comparer` are the parameters of `xarray.open_mfdataset`."""
+
+    comparer: Comparer
+    data_vars: Any = None
+    coords: Any = None
+    compat: str | None = None
+    join: Any = "exact"
+    combine_attrs: Any = "override"
+
+    def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
+        check_units(parts)
+        if self.join == "override":
+            parts = list(unify_rounded_coordinates(parts))
+        if concat_dim is not None:
+            return self._concatenate_parts(parts, concat_dim, is_ordered=False).dataset
+        if is_nested:
+            return self._merge_parts(parts).dataset
+        try:
+            return self._combine_tiles(parts).dataset
+        except OverlapError:
+            # Each variable may have its own series of files, which are cut at different times.
+            series: dict[frozenset[Hashable], list[Part]] = {}
+            for part in parts:
+                series.setdefault(frozenset(part.dataset.data_vars), []).append(part)
+            if len(series) == 1:
+                raise
+        return self._merge_parts(list(map(self._combine_tiles, series.values()))).dataset
+
+    def _combine_tiles(self, parts: Sequence[Part]) -> Part:
+        for dim in reversed(find_differing_dims(parts)):
+            indexed = [part for part in parts if get_index(part, dim) is not None]
+            if not indexed or any(
+                dim in part.dataset.dims and get_index(part, dim) is None for part in parts
+            ):
+                continue
+            tiles = [self._combine_tiles(tile) for tile in sort_tiles(indexed, dim)]
+            others = [part for part in parts if dim not in part.dataset.dims]
+            return self._combine_tiles([self._concatenate_parts(tiles, dim), *others])
+        return self._merge_parts(parts)
+
+    def _check_alignment(self, parts: Sequence[Part], excluded_dim: Hashable = None) -> None:
+        for dim, pair in find_differing_dims(parts).items() if self.join == "exact" else ():
+            if dim != excluded_dim:
+                context = "" if excluded_dim is None else f", and so does {excluded_dim!r}"
+                raise InvalidInputError(
+                    f"dimension {dim!r} of {describe_variables(pair, dim)} differs between "
+                    f"{pair[0].path} and {pair[1].path}{context}; pass concat_dim to stack the "
+                    "files along it, or join to align them"
+                )
+
+    def _find_conflict(self, copies: list[tuple[str, xr.Variable]]) -> str | None:
+        """The path of the first copy that differs from the first one."""
+        for path, variable in copies[1:] if self.compat != "override" else ():
+            if not self.comparer.are_equal(copies[0][1], variable):
+                return path
+        return None
+
+    def _align_parts(self, parts: Sequence[Part], excluded_dims: list[Hashable]) -> list[Part]:
+        if self.join == "exact":
+            return list(parts)
+        with name_files(parts):
+            datasets = (part.dataset for part in parts)
+            aligned = xr.align(*datasets, join=self.join, exclude=excluded_dims, copy=False)
+        return [Part(part.path, dataset) for part, dataset in zip(parts, aligned, strict=True)]
+
+    def _merge_parts(self, parts: Sequence[Part]) -> Part:
+        if len(parts) == 1:
+            return parts[0]
+        self._check_alignment(parts)
+        parts = self._align_parts(parts, [])
+        for name, copies in list_variables(parts).items():
+            if path := self._find_conflict(copies):
+                raise InvalidInputError(
+                    f"variable {name!r} has conflicting values at the same coordinates in "
+                    f"{copies[0][0]} and {path}; pass concat_dim to stack the files, or "
+                    "drop_variables"
+                )
+        with name_files(parts):
+            datasets = [part.dataset for part in parts]
+            options = {"compat": "override", "join": "exact", "combine_attrs": self.combine_attrs}
+            return Part(parts[0].path, xr.merge(datasets, **options))
+
+    def _concatenate_parts(self, parts: Sequence[Part], dim: Any, is_ordered: bool = True) -> Part:
+        """A variable without `dim` is kept once if all its copies are equal, and else gains it."""
+        dim_name = dim.dims[0] if hasattr(dim, "dims") else getattr(dim, "name", dim)
+        if not is_ordered and dim_name is dim:
+            check_distinct_labels(parts, dim)
+        self._check_alignment(parts, dim_name)
+        parts = self._align_parts(parts, [dim_name])
+        is_new_dim = all(dim_name not in part.dataset.dims for part in parts)
+        coordinate_names = {name for part in parts for name in part.dataset.coords}
+        stacked_names = []
+        for name, copies in list_variables(parts).items():
+            if name == dim_name or any(dim_name in variable.dims for _, variable in copies):
+                continue
+            choice = self.coords if name in coordinate_names else self.data_vars
+            if choice is None:
+                choice = "all" if is_new_dim and name not in coordinate_names else "different"
+            if choice == "all" if isinstance(choice, str) else name in choice:
+                stacked_names.append(name)
+            elif path := self._find_conflict(copies):
+                if not isinstance(choice, str) or choice == "minimal":
+                    raise InvalidInputError(
+                        f"variable {name!r} lacks dimension {dim_name!r}, and differs between "
+                        f"{copies[0][0]} and {path}; omit data_vars and coords to keep every value"
+                    )
+                stacked_names.append(name)
+
+        # xarray accepts only names that the first dataset has.
+        datasets = [part.dataset for part in parts]
+        for name in (name for name in stacked_names if name not in datasets[0].variables):
+            if name in coordinate_names:
+                raise InvalidInputError(
+                    f"coordinate {name!r} differs between the files, and {parts[0].path} lacks it"
+                )
+            example = next(item.variables[name] for item in datasets if name in item.variables)
+            datasets[0] = datasets[0].assign({name: example.where(False)})
+        with name_files(parts):
+            combined = xr.concat(
+                datasets,
+                dim,
+                data_vars=[name for name in stacked_names if name not in coordinate_names],
+                coords=[name for name in stacked_names if name in coordinate_names],
+                compat="override",
+                join="exact",
+                combine_attrs=self.combine_attrs,
+            )
+        return Part(parts[0].path, combined)
