@@ -11,6 +11,10 @@ from hashfold.arrays.array import LazyArray
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SHARED_DATA = REPOSITORY.parent / "shared" / "data"
+# Makes xarray compute expected values with NumPy. These libraries have other dtypes and roundings.
+PLAIN_OPTIONS = dict.fromkeys(
+    ("use_bottleneck", "use_flox", "use_numbagg", "use_opt_einsum"), False
+)
 
 
 def create_dataset(
@@ -46,7 +50,9 @@ def assert_agreement(
     absolute_tolerance: float = 0,
 ) -> None:
     """NumPy accumulates float32 in float32, so the tolerance for that dtype covers its error."""
-    result, expected = operation(lazy), operation(eager)
+    result = operation(lazy)
+    with xr.set_options(**PLAIN_OPTIONS):
+        expected = operation(eager)
     assert isinstance(result.data, LazyArray)
     assert result.dtype == expected.dtype
     is_single_precision = any(item.dtype == np.float32 for item in eager.data_vars.values())

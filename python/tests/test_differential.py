@@ -16,12 +16,13 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold.arrays.array import LazyArray
+from support import PLAIN_OPTIONS
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 
 SEEDS = range(*map(int, os.getenv("HASHFOLD_SEEDS", "0:200").split(":")))
 DTYPES = ["?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f4", "f4", "f8", "f8", "f8"]
-SCALARS = [0, 1, 2, 3, -1, -7, 300, 70000, 0.5, -2.25, np.inf, -np.inf, np.nan, True]
+SCALARS: list[Any] = [0, 1, 2, 3, -1, -7, 300, 70000, 0.5, -2.25, np.inf, -np.inf, np.nan, True]
 SCALARS += [np.float32(1.5), np.float64(0.1), np.int8(-3), np.uint16(9), np.int64(5)]
 BINARY_FUNCTIONS: list[Any] = [
     *(getattr(operator, name) for name in ("add", "sub", "mul", "truediv", "floordiv", "mod")),
@@ -33,9 +34,6 @@ UNARY_NAMES = """absolute arccos arcsin arctan ceil cos deg2rad degrees exp fabs
     isinf isnan log log10 logical_not negative positive rad2deg rint sign sin sqrt square tan tanh
     trunc""".split()  # noqa: SIM905
 REDUCTION_NAMES = ["sum", "mean", "min", "max", "std", "var", "count", "any", "all", "median"]
-PLAIN_OPTIONS = dict.fromkeys(
-    ("use_bottleneck", "use_flox", "use_numbagg", "use_opt_einsum"), False
-)
 
 # Draws its parameters from the generator, and only looks at the array's metadata.
 Operation = Callable[[Any, random.Random], Any]
@@ -242,10 +240,11 @@ def compute_expected(operation: Operation, operand: xr.DataArray, seed: float) -
             return operation(operand, random.Random(seed))
         # NumPy's quantile is NaN next to an infinity, so this takes the limit of large numbers.
         low, high = (
-            operation(operand.astype("f8").clip(-limit, limit), random.Random(seed))
-            for limit in (1e200, 1e300)
+            operation(operand.astype("f8").clip(*limits), random.Random(seed))
+            for limits in ((-1e300, 1e200), (-1e200, 1e300))
         )
-        return high.where((low == high) | high.isnull(), high * np.inf)
+        infinities = (high * np.inf).where(np.sign(low) == np.sign(high))
+        return high.where(low == high, infinities)
 
 
 def assert_close(actual: xr.DataArray, expected: xr.DataArray, operand: xr.DataArray) -> None:
@@ -256,6 +255,7 @@ def assert_close(actual: xr.DataArray, expected: xr.DataArray, operand: xr.DataA
     # NumPy's sums, unlike the kernels', have errors in proportion to their largest term.
     terms = np.abs(operand.values.astype(np.float64))
     tolerance = 1e-5 if np.float32 in (operand.dtype, expected.dtype) else 1e-12
+    tolerance = 2e-3 if expected.dtype == np.float16 else tolerance
     scale = terms[np.isfinite(terms)].max(initial=0)
     np.testing.assert_allclose(actual.values, expected.values, tolerance, tolerance * scale)
 
@@ -272,14 +272,13 @@ def test_chain_of_operations_agrees_with_xarray(tmp_path: Path, seed: int) -> No
             expected = compute_expected(operation, eager, operation_seed)
         except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError):
             continue
-        if expected.dtype == np.float16:
-            continue
+        # Where xarray gives booleans and NaN as objects, lazy arrays give floats.
+        expected = expected.astype("f8") if expected.dtype.kind == "O" else expected
         print(operation.__name__, operation_seed, eager.dtype, dict(eager.sizes))
-        result = operation(lazy, random.Random(operation_seed))
-        assert isinstance(result.data, LazyArray)
         try:
+            result = operation(lazy, random.Random(operation_seed))
             actual = result.compute()
-        except hashfold.StepFailedError as error:
+        except (hashfold.StepFailedError, hashfold.UnsupportedOperationError) as error:
             # An integer beyond the documented limit needs a large operand, or wraps around zero.
             is_large = np.abs(eager.values.astype(np.float64)).max(initial=0) > 1 << 17
             assert "too large" in str(error) and (
@@ -287,4 +286,11 @@ def test_chain_of_operations_agrees_with_xarray(tmp_path: Path, seed: int) -> No
             )
             continue
         assert_close(actual, expected, eager)
-        lazy, eager = result, actual
+        if not isinstance(result.data, LazyArray):
+            # xarray itself creates a result that depends on no value.
+            assert eager.size == 0
+            break
+        # NumPy's reductions of float16 overflow and lose most digits.
+        lazy, eager = (
+            item.astype("f4") if item.dtype == "f2" else item for item in (result, actual)
+        )

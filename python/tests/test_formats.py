@@ -17,6 +17,7 @@ import pytest
 import xarray as xr
 import zarr
 from fsspec.implementations.local import LocalFileSystem
+from hashfold.arrays import netcdf
 from hashfold.arrays.remote import describe_file, is_version_final
 from support import create_dataset
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
@@ -411,7 +412,7 @@ def test_many_files_are_indexed_by_other_processes(
     monkeypatch.setattr("hashfold.arrays.dataset.MIN_PARALLEL_FILE_COUNT", 4)
     monkeypatch.setattr("hashfold.arrays.indexing.MIN_FILES_PER_PROCESS", 1)
     monkeypatch.setattr("hashfold.arrays.indexing.count_cores", lambda: 2)
-    open_netcdf = Mock(wraps=hashfold.arrays.dataset.open_netcdf)
+    open_netcdf = Mock(wraps=netcdf.open_netcdf)
     monkeypatch.setattr("hashfold.arrays.dataset.open_netcdf", open_netcdf)
     xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "*.nc").compute(), expected)
     assert open_netcdf.call_count == 1

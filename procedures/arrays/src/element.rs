@@ -1,6 +1,7 @@
 //! NumPy's element types, and their conversions from and to `f64`.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use half::f16;
 use serde::Deserialize;
 
 /// An integer of this magnitude or more may already have been rounded.
@@ -18,15 +19,18 @@ pub enum ElementType {
     Uint16,
     Uint32,
     Uint64,
+    Float16,
     Float32,
     Float64,
 }
 
-/// Evaluates `$body` with `$name` as the Rust type that stores `$element_type`.
+/// Evaluates `$body` with `$name` as the Rust type that stores `$element_type`. Rust has no
+/// stable 16-bit float, so that is stored as its bits.
 macro_rules! with_storage_type {
     ($element_type:expr, $name:ident => $body:expr) => {
         with_storage_type!($element_type, $name => $body; Bool u8, Int8 i8, Int16 i16, Int32 i32,
-            Int64 i64, Uint8 u8, Uint16 u16, Uint32 u32, Uint64 u64, Float32 f32, Float64 f64)
+            Int64 i64, Uint8 u8, Uint16 u16, Uint32 u32, Uint64 u64, Float16 u16, Float32 f32,
+            Float64 f64)
     };
     ($element_type:expr, $name:ident => $body:expr; $($variant:ident $storage:ty),*) => {
         match $element_type {
@@ -54,7 +58,8 @@ impl ElementType {
             for (value, element) in values.iter_mut().zip(elements) {
                 *value = Storage::from_le_bytes(*element) as f64;
             }
-        })
+        });
+        self.convert_bits(values);
     }
 
     /// Fills `values` with the little-endian elements of `bytes` at `indexes`.
@@ -69,7 +74,14 @@ impl ElementType {
             for (value, index) in values.iter_mut().zip(indexes) {
                 *value = Storage::from_le_bytes(elements[index]) as f64;
             }
-        })
+        });
+        self.convert_bits(values);
+    }
+
+    fn convert_bits(self, values: &mut [f64]) {
+        if self == Self::Float16 {
+            values.iter_mut().for_each(|value| *value = f16::from_bits(*value as u16).to_f64());
+        }
     }
 
     /// Fails on a 64-bit integer that `f64` may not hold exactly, unless it `is_marker`.
@@ -82,7 +94,8 @@ impl ElementType {
         }
     }
 
-    /// Converts like `numpy.ndarray.astype`. Integers truncate and wrap, and NaN becomes 0.
+    /// Converts like `numpy.ndarray.astype`. Integers truncate and wrap. NaN stays NaN, so that a
+    /// missing value can still be masked, and never counts as a number.
     pub fn cast_values(self, sources: &[f64], values: &mut [f64]) -> Result<()> {
         let done_count =
             if self == Self::Float32 { simd::round_floats(sources, values) } else { 0 };
@@ -90,11 +103,14 @@ impl ElementType {
         match self {
             Self::Float64 => pairs.for_each(|(value, source)| *value = *source),
             Self::Float32 => pairs.for_each(|(value, source)| *value = f64::from(*source as f32)),
+            Self::Float16 => pairs.for_each(|(value, source)| *value = round_to_half(*source)),
             Self::Bool => pairs.for_each(|(value, source)| *value = f64::from(*source != 0.0)),
             _ => {
                 check_integers(sources.iter())?;
                 with_storage_type!(self, Storage => {
-                    pairs.for_each(|(value, source)| *value = *source as i64 as Storage as f64);
+                    for (value, &source) in pairs {
+                        *value = if source.is_nan() { source } else { source as i64 as Storage as f64 };
+                    }
                 });
                 check_integers(values.iter())?;
             }
@@ -110,6 +126,16 @@ impl ElementType {
         let mut buffer = [0.0; BLOCK_LENGTH];
         for (byte_block, block) in byte_blocks.zip(values.chunks(BLOCK_LENGTH)) {
             self.cast_values(block, &mut buffer[..block.len()])?;
+            match self {
+                Self::Float16 => buffer[..block.len()]
+                    .iter_mut()
+                    .for_each(|value| *value = f16::from_f64(*value).to_bits().into()),
+                Self::Bool | Self::Float32 | Self::Float64 => {}
+                _ => ensure!(
+                    !block.iter().any(|value| value.is_nan()),
+                    "a missing value was converted to an integer; call fillna before astype"
+                ),
+            }
             with_storage_type!(self, Storage => {
                 for (element, value) in byte_block.as_chunks_mut().0.iter_mut().zip(&buffer) {
                     *element = (*value as Storage).to_le_bytes();
@@ -118,6 +144,14 @@ impl ElementType {
         }
         Ok(())
     }
+}
+
+/// Rounds to a multiple of the result's unit first, because `f16::from_f64` ignores low-order bits.
+fn round_to_half(value: f64) -> f64 {
+    let power_of_two = f64::from_bits(value.to_bits() & f64::INFINITY.to_bits());
+    let (least, greatest) = (f16::MIN_POSITIVE.to_f64(), 2f64.powi(f16::MAX_EXP));
+    let unit = power_of_two.clamp(least, greatest) * f16::EPSILON.to_f64();
+    f16::from_f64((value / unit).round_ties_even() * unit).to_f64()
 }
 
 fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {

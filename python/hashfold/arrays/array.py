@@ -11,6 +11,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from hashfold.arrays import views
 from hashfold.arrays.expressions import Constant, Elementwise, Expression
+from hashfold.arrays.kernels import is_first_revision
 from hashfold.arrays.planner import Plan
 from hashfold.client import Client, get_default_client
 from hashfold.errors import UnsupportedOperationError
@@ -125,6 +126,11 @@ class LazyArray(NDArrayOperatorsMixin):
             refuse_operation(f"{function.__module__}.{function.__name__}")
         return IMPLEMENTATIONS[function](*arguments, **options)
 
+    def __pow__(self, exponent: Any) -> Any:
+        """Like NumPy's operator, whose dtype differs from `numpy.power` for a square of booleans."""
+        is_square = type(exponent) is int and exponent == 2 and not is_first_revision()
+        return np.square(self) if is_square else super().__pow__(exponent)
+
     __iadd__ = assign_result(np.add)
     __iand__ = assign_result(np.bitwise_and)
     __ifloordiv__ = assign_result(np.floor_divide)
@@ -150,6 +156,9 @@ class LazyArray(NDArrayOperatorsMixin):
 
     def astype(self, dtype: DTypeLike, *, casting: Any = "unsafe", **_layout: Any) -> "LazyArray":
         dtype = np.dtype(dtype)
+        # xarray converts booleans to objects so that they can hold NaN.
+        if dtype.kind == "O" and self.dtype.kind == "b":
+            dtype = np.dtype(np.float64)
         if not np.can_cast(self.dtype, dtype, casting):
             raise TypeError(f"cannot cast {self.dtype} to {dtype} with casting={casting!r}")
         return (

@@ -16,7 +16,7 @@ import pandas as pd
 import xarray as xr
 
 from hashfold.arrays.comparison import Comparer
-from hashfold.errors import InvalidInputError
+from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
 # Other spellings of units, after `normalize_unit` has removed their punctuation.
 UNIT_ALIASES = {
@@ -194,7 +194,7 @@ def unify_rounded_coordinates(parts: Sequence[Part]) -> Iterator[Part]:
 def name_files(parts: Sequence[Part]) -> Iterator[None]:
     try:
         yield
-    except (TypeError, ValueError) as error:
+    except (TypeError, UnsupportedOperationError, ValueError) as error:
         files = f"{parts[0].path} to {parts[-1].path}"
         raise InvalidInputError(f"cannot combine the files {files}: {error}") from error
 

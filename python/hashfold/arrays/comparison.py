@@ -48,7 +48,9 @@ def evaluate_expression(expression: Expression, results: dict[Expression, Any]) 
         operands = [evaluate_expression(item, results) for item in expression.operands]
         match expression:
             case Source(stored=stored):
-                values = np.transpose(stored.read_values(), stored.axis_order)
+                values = np.transpose(
+                    stored.read_values(), stored.axis_order or range(len(stored.shape))
+                )
             case Constant():
                 values = expression.values
             case View():

@@ -58,7 +58,10 @@ def parse_numbers(text: str | bytes) -> list[float]:
 
 
 def normalize_attributes(attributes: MutableMapping[Any, Any]) -> None:
-    """Converts numeric attributes that were written as text. A word such as N/A marks no number."""
+    """Converts numbers that were written as text, and integers that would make unpacking overflow.
+
+    A word such as N/A marks no number.
+    """
     for name in (*MARKER_ATTRIBUTES, *RANGE_ATTRIBUTES, *PACKING_ATTRIBUTES):
         if name not in attributes or np.asarray(attributes[name]).dtype.kind not in "SU":
             continue
@@ -67,6 +70,9 @@ def normalize_attributes(attributes: MutableMapping[Any, Any]) -> None:
             attributes[name] = np.array(numbers) if len(numbers) > 1 else np.float64(numbers[0])
         elif name in PACKING_ATTRIBUTES:
             raise UnsupportedFormatError(f"{name} is {texts}, expected a number")
+    for name in PACKING_ATTRIBUTES:
+        if name in attributes and np.asarray(attributes[name]).dtype.kind in "iu":
+            attributes[name] = np.float64(np.asarray(attributes[name]).item())
 
 
 def list_numbers(attributes: Mapping[Any, Any], name: str) -> list[Any]:
@@ -105,6 +111,29 @@ def find_default_fill_value(
     return convert_to_stored(DEFAULT_FILL_VALUES[dtype.name], dtype, value_dtype)
 
 
+def get_scale(attributes: Mapping[Any, Any]) -> float:
+    return abs(float(np.ravel(attributes.get("scale_factor", 1))[0]))
+
+
+def is_range_unpacked(
+    dtype: np.dtype[Any], attributes: Mapping[Any, Any], limits: list[Any]
+) -> bool:
+    """The conventions give a valid range the stored type, but not every producer does.
+
+    A floating-point range of packed integers, as in the NCEP reanalysis, is in the unpacked unit,
+    unless it is far too wide for that.
+    """
+    if dtype.kind not in "iu" or not any(name in attributes for name in PACKING_ATTRIBUTES):
+        return False
+    is_too_wide = len(limits) > 1 and np.ptp(limits) > 2 * 256.0**dtype.itemsize * get_scale(
+        attributes
+    )
+    is_storable = all(
+        abs(item) < 256**dtype.itemsize and item % 1 == 0 for item in map(float, limits)
+    )
+    return any(item.dtype.kind == "f" for item in limits) and not (is_too_wide and is_storable)
+
+
 def describe_masking(dtype: np.dtype[Any], attributes: Mapping[Any, Any]) -> Masking:
     """What the attributes of a variable that is stored as `dtype` declare to be missing."""
     value_dtype = find_value_dtype(dtype, attributes)
@@ -121,10 +150,7 @@ def describe_masking(dtype: np.dtype[Any], attributes: Mapping[Any, Any]) -> Mas
             raise UnsupportedFormatError(f"valid_range has {len(limits)} numbers, expected 2")
         minima, maxima = limits[:1], limits[1:]
     bounds = [*((np.less, item) for item in minima), *((np.greater, item) for item in maxima)]
-    # The conventions give a range the stored type. A floating-point range of packed integers, as in
-    # the NCEP reanalysis, is in the unit of the unpacked values.
-    is_packed = dtype.kind in "iu" and any(name in attributes for name in PACKING_ATTRIBUTES)
-    is_unpacked_range = is_packed and any(item.dtype.kind == "f" for _, item in bounds)
+    is_unpacked_range = is_range_unpacked(dtype, attributes, minima + maxima)
     if not is_unpacked_range:
         bounds = [(test, convert_to_stored(item, dtype, value_dtype)) for test, item in bounds]
     if minima and maxima and bounds[0][1] > bounds[-1][1]:
@@ -155,7 +181,7 @@ def decode_values(
         values = np.where(is_missing, np.nan, values)
     values = unpack_values(values, attributes)
     # Packing may have rounded a value at a limit to half a step beyond it.
-    tolerance = abs(np.float64(np.ravel(attributes.get("scale_factor", 1))[0])) / 2
+    tolerance = get_scale(attributes) / 2
     for compare, limit in masking.unpacked_bounds:
         limit = np.float64(limit) + (tolerance if compare is np.greater else -tolerance)
         values = np.where(compare(values, limit), np.nan, values)

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays import conventions, kernels
 from hashfold.arrays.array import LazyArray, convert_to_lazy
-from hashfold.arrays.conventions import PACKING_ATTRIBUTES, RANGE_ATTRIBUTES, Masking
+from hashfold.arrays.conventions import RANGE_ATTRIBUTES, Masking
 from hashfold.arrays.expressions import Source, is_supported_dtype
 from hashfold.arrays.storage import StoredArray
 from hashfold.errors import UnsupportedFormatError
@@ -56,13 +56,30 @@ def find_default_fill_value(container: Container, raw: xr.Variable) -> np.float6
     return conventions.find_default_fill_value(raw.dtype, raw.attrs)
 
 
+def load_values(raw: xr.Variable) -> NDArray[Any]:
+    return raw.to_numpy().astype(conventions.find_value_dtype(raw.dtype, raw.attrs))
+
+
+def choose_dtype(
+    raw: xr.Variable, xarray_dtype: np.dtype[Any], needs_floats: bool
+) -> np.dtype[Any]:
+    if xarray_dtype.kind == "f":
+        return xarray_dtype
+    if needs_floats:
+        return np.result_type(raw.dtype, np.float32)
+    return conventions.find_value_dtype(xarray_dtype, raw.attrs)
+
+
 def contains_value(raw: xr.Variable, value: np.float64) -> bool | None:
     """Returns `None` if the variable is too large to search, or only the kernels can decode it."""
     with contextlib.suppress(OSError):
         if raw.size <= MAX_SEARCHED_ELEMENTS:
-            values = raw.to_numpy().astype(conventions.find_value_dtype(raw.dtype, raw.attrs))
-            return bool((values == value).any())
+            return bool((load_values(raw) == value).any())
     return None
+
+
+def is_lazy_dtype(dtype: np.dtype[Any]) -> bool:
+    return is_supported_dtype(dtype) and not (dtype == np.float16 and kernels.is_first_revision())
 
 
 def read_stored_array(stored: StoredArray) -> LazyArray:
@@ -73,7 +90,7 @@ def read_stored_array(stored: StoredArray) -> LazyArray:
 def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_masked: bool) -> Any:
     raw, dtype = container.dataset.variables[name], decoded.dtype
     stored = container.index_variable(name)
-    if not is_masked or kernels.is_first_revision():
+    if not is_masked:
         if stored is None or stored.is_unallocated:
             return convert_to_lazy(decoded.values)
         return conventions.decode_first_revision(read_stored_array(stored), decoded.encoding, dtype)
@@ -82,8 +99,7 @@ def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_mask
 
     masking = conventions.describe_masking(raw.dtype, raw.attrs)
     has_missing_chunks = stored is not None and stored.has_missing_chunks
-    is_packed = any(attribute in raw.attrs for attribute in PACKING_ATTRIBUTES)
-    needs_floats = bool(masking) or has_missing_chunks or is_packed or dtype.kind == "f"
+    needs_floats = bool(masking) or has_missing_chunks or dtype.kind == "f"
     unwritten_value = None
     if (default := find_default_fill_value(container, raw)) is not None:
         # Integers stay integers unless they are known to be incomplete.
@@ -92,14 +108,12 @@ def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_mask
             masking = replace(masking, markers=tuple(dict.fromkeys([*masking.markers, default])))
         elif is_needed is None:
             unwritten_value = float(default)
-    if (needs_floats or masking) and dtype.kind != "f":
-        dtype = np.dtype(np.float64) if is_packed else np.result_type(raw.dtype, np.float32)
-    elif dtype.kind in "iu":
-        dtype = conventions.find_value_dtype(dtype, raw.attrs) if dtype == raw.dtype else dtype
+    dtype = choose_dtype(raw, dtype, bool(needs_floats or masking))
 
     if stored is None:
-        values = raw.to_numpy().astype(conventions.find_value_dtype(raw.dtype, raw.attrs))
-        return convert_to_lazy(conventions.decode_values(values, masking, raw.attrs, dtype))
+        return convert_to_lazy(
+            conventions.decode_values(load_values(raw), masking, raw.attrs, dtype)
+        )
     encoding = stored.encoding
     value_dtype = conventions.find_value_dtype(encoding.dtype, raw.attrs)
     fill_value = conventions.convert_to_stored(encoding.fill_value, encoding.dtype, value_dtype)
@@ -123,10 +137,20 @@ def find_missing_elements(container: Container, name: str) -> NDArray[np.bool_]:
     masking = Masking() if is_dimension else conventions.describe_masking(raw.dtype, raw.attrs)
     if (default := find_default_fill_value(container, raw)) is not None:
         masking = replace(masking, markers=(*masking.markers, default))
-    values = raw.to_numpy().astype(conventions.find_value_dtype(raw.dtype, raw.attrs))
-    decoded = conventions.decode_values(values, masking, raw.attrs, np.dtype(np.float64))
+    decoded = conventions.decode_values(load_values(raw), masking, raw.attrs, np.dtype(np.float64))
     conditions = [np.isnan(decoded), container.find_unwritten_elements(name)]
     return np.asarray(functools.reduce(np.logical_or, (c for c in conditions if c is not None)))
+
+
+def mask_loaded_variable(raw: xr.Variable, decoded: xr.Variable, is_missing: Any) -> xr.Variable:
+    """Returns `decoded` itself, with its encoding, where xarray has decoded it correctly."""
+    if decoded.dtype.kind not in "iuf":
+        return decoded.to_base_variable().where(~is_missing) if is_missing.any() else decoded
+    dtype = choose_dtype(raw, decoded.dtype, is_missing.any())
+    values = conventions.decode_values(load_values(raw), Masking(), raw.attrs, dtype)
+    values = np.where(is_missing, np.nan, values) if is_missing.any() else values
+    is_correct = np.array_equal(values, decoded.to_numpy(), equal_nan=True)
+    return decoded if is_correct else xr.Variable(decoded.dims, values, decoded.attrs)
 
 
 def list_time_variables(dataset: xr.Dataset) -> list[Hashable]:
@@ -146,6 +170,7 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
         name
         for name, variable in raw.variables.items()
         if name not in dropped
+        and not kernels.is_first_revision()
         and variable.dtype.kind in "biuf"
         and (masks.get(name, True) if isinstance(masks, Mapping) else masks)
     }
@@ -174,15 +199,15 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
     for name, variable in dataset.variables.items():
         with name_variable(container, name):
             is_masked = name in masked_names
-            if name not in dataset.coords and is_supported_dtype(variable.dtype):
+            if name not in dataset.coords and is_lazy_dtype(variable.dtype):
                 values = decode_lazily(container, str(name), variable, is_masked)
                 variable = xr.Variable(variable.dims, values, variable.attrs)
             else:
                 if is_masked and name not in missing:
                     missing[name] = find_missing_elements(container, str(name))
                 variable = variable.load()
-                if is_masked and missing[name].any():
-                    variable = variable.to_base_variable().where(~missing[name])
+                if is_masked:
+                    variable = mask_loaded_variable(raw.variables[name], variable, missing[name])
         if is_masked and variable.dims != (name,):
             # On a result that is written to a file, such as an anomaly, it would mask valid values.
             variable.attrs = {k: v for k, v in variable.attrs.items() if k not in RANGE_ATTRIBUTES}

@@ -25,7 +25,7 @@ MAX_EXACT_INTEGER = 1 << 53
 
 
 def is_supported_dtype(dtype: np.dtype[Any]) -> bool:
-    return dtype.kind in "biu" or (dtype.kind == "f" and dtype.itemsize in (4, 8))
+    return dtype.kind in "biu" or (dtype.kind == "f" and dtype.itemsize in (2, 4, 8))
 
 
 class Expression:
@@ -44,8 +44,7 @@ class Expression:
         is_origin: bool = False,
     ) -> None:
         if not is_supported_dtype(dtype):
-            advice = "; convert 8-bit operands with .astype('float32')" * (dtype == np.float16)
-            raise UnsupportedOperationError(f"lazy arrays do not support dtype {dtype}{advice}")
+            raise UnsupportedOperationError(f"lazy arrays do not support dtype {dtype}")
         self.boundaries = boundaries
         self.shape = tuple(int(axis[-1]) for axis in boundaries)
         self.dtype = dtype.newbyteorder("=")

@@ -123,16 +123,19 @@ def raise_to_power(base: Any, exponent: Any) -> LazyArray:
     return result
 
 
-@register_function(np.floor_divide)
-def divide_and_floor(dividend: Any, divisor: Any) -> LazyArray:
-    """NumPy defines an integer divided by zero as zero."""
-    result = apply_ufunc(np.floor_divide, dividend, divisor)
+def apply_division(ufunc: np.ufunc, dividend: Any, divisor: Any) -> LazyArray:
+    """NumPy defines the quotient and the remainder of an integer divided by zero as zero."""
+    result = apply_ufunc(ufunc, dividend, divisor)
     is_nonzero = not isinstance(divisor, LazyArray) and np.all(divisor)
     if result.dtype.kind == "f" or is_nonzero or is_first_revision():
         return result
     divisor = convert_to_lazy(divisor, result.dtype)
-    quotient = apply_ufunc(np.floor_divide, dividend, choose_elements(divisor, divisor, 1))
-    return choose_elements(divisor, quotient, 0)
+    result = apply_ufunc(ufunc, dividend, choose_elements(divisor, divisor, 1))
+    return choose_elements(divisor, result, 0)
+
+
+for _ufunc in (np.floor_divide, np.remainder):
+    IMPLEMENTATIONS[_ufunc] = functools.partial(apply_division, _ufunc)
 
 
 @register_function(np.result_type)
@@ -140,10 +143,19 @@ def find_result_type(*values: Any) -> np.dtype[Any]:
     return np.result_type(*(item.dtype if isinstance(item, LazyArray) else item for item in values))
 
 
+def convert_objects(value: Any) -> Any:
+    """Objects that are all booleans or NaN become floats, as lazy booleans do in `astype`."""
+    is_object_array = isinstance(value, np.ndarray) and value.dtype.kind == "O"
+    if is_object_array and all(isinstance(item, int | float | np.bool_) for item in value.flat):
+        return value.astype(FLOAT64)
+    return value
+
+
 @register_function(np.where)
 def choose_elements(condition: Any, *choices: Any) -> LazyArray:
     if len(choices) != 2:
         refuse_operation("numpy.where without values")
+    choices = tuple(map(convert_objects, choices))
     dtype = find_result_type(*choices)
     operands = [convert_to_lazy(condition), *(convert_to_lazy(item, dtype) for item in choices)]
     return LazyArray(Elementwise("where", [operand.expression for operand in operands], dtype))
@@ -234,8 +246,14 @@ def stack_arrays(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
 
 @register_function(np.pad)
 def pad_array(
-    array: LazyArray, pad_width: Any, mode: str = "constant", constant_values: Any = 0
+    array: LazyArray,
+    pad_width: Any,
+    mode: str = "constant",
+    constant_values: Any = 0,
+    **options: Any,
 ) -> LazyArray:
+    if options not in ({}, {"reflect_type": "even"}):
+        refuse_operation(f"Padding with {options}")
     if mode not in ("constant", "edge", "wrap", "reflect", "symmetric"):
         refuse_operation(f"Padding with mode={mode!r}")
     widths = np.broadcast_to(pad_width, (array.ndim, 2)).tolist()

@@ -4,7 +4,7 @@ from hashfold import _native
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "87962dce86092779aa0b41edb0eaa83809dcf0e2f5553be8800f948126c09ad3"
+KERNELS_HASH = "9161181d9fdaccbb20b872b98445fc19199cb37678eb9c1849833e5602588e8a"
 # While these are pinned, the package writes the programs that it wrote when they were current.
 FIRST_KERNELS_HASH = "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259"
 
