@@ -2,6 +2,7 @@ from collections.abc import Iterator
 
 import hashfold
 import pytest
+import xarray as xr
 
 
 @pytest.fixture(scope="session")
@@ -16,4 +17,11 @@ def isolate_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[No
         for name in ("HASHFOLD_CLUSTER", "HASHFOLD_ENDPOINT", "HASHFOLD_TOKEN"):
             patch.delenv(name, raising=False)
         patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def disable_numbagg() -> Iterator[None]:
+    """It would compile for seconds to compute an expected value."""
+    with xr.set_options(use_numbagg=False):
         yield

@@ -22,14 +22,19 @@ pytestmark = [
 
 # The stored dtype, the attributes, the stored values, and the decoded values.
 ATTRIBUTE_CASES: list[tuple[str, dict[str, Any], list[Any], list[Any]]] = [
-    ("f4", {"valid_range": float32([0, 5])}, [-1, 0, 5, 6], [nan, 0, 5, nan]),
+    ("f4", {"valid_range": np.array([0, 5], float32)}, [-1, 0, 5, 6], [nan, 0, 5, nan]),
     ("f4", {"valid_max": 0.1}, [0.1, 0.2], [0.1, nan]),
     ("i2", {"valid_min": int16(0)}, [-1, 0], [nan, 0]),
-    ("i2", {"valid_range": int16([0, 9]), "scale_factor": 10.0}, [9, 10], [90, nan]),
-    ("i2", {"valid_range": float32([150, 350]), "add_offset": 300.0}, [50, 51], [350, nan]),
+    ("i2", {"valid_range": np.array([0, 9], int16), "scale_factor": 10.0}, [9, 10], [90, nan]),
+    (
+        "i2",
+        {"valid_range": np.array([150, 350], float32), "add_offset": 300.0},
+        [50, 51],
+        [350, nan],
+    ),
     ("i2", {"valid_range": [0.0, 1e4], "scale_factor": 1e-4}, [10000, 10001], [1, nan]),
-    ("i1", {"valid_range": int8([0, -6]), "_Unsigned": "true"}, [-6, -5], [250, nan]),
-    ("i1", {"valid_range": int16([0, 250])}, [-6, -5], [250, nan]),
+    ("i1", {"valid_range": np.array([0, -6], int8), "_Unsigned": "true"}, [-6, -5], [250, nan]),
+    ("i1", {"valid_range": np.array([0, 250], int16)}, [-6, -5], [250, nan]),
     ("i1", {"missing_value": int8(-1), "_Unsigned": "true"}, [-2, -1], [254, nan]),
     ("f4", {"missing_value": 1e20}, [1, 1e20], [1, nan]),
     ("f8", {"missing_value": float32(1e20)}, [1, 1e20, float32(1e20)], [1, nan, nan]),
@@ -89,7 +94,9 @@ def test_attributes_mark_missing_values(
 
 
 def test_valid_range_does_not_mask_a_written_result(tmp_path: Path) -> None:
-    path = write_netcdf(tmp_path / "data.nc", "f4", {"valid_range": float32([150, 350])}, [280])
+    path = write_netcdf(
+        tmp_path / "data.nc", "f4", {"valid_range": np.array([150, 350], float32)}, [280]
+    )
     (hashfold.open_dataset(path).field - 273).to_netcdf(tmp_path / "result.nc")
     assert read_field(tmp_path / "result.nc") == 7
 

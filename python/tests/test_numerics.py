@@ -62,14 +62,10 @@ def test_large_integer_is_compared_but_not_computed_with(tmp_path: Path) -> None
     np.testing.assert_array_equal(array.rolling(x0=2).max().values, [nan, 3, 2])
     assert (array < 1 << 70).values.all()
     large = xr.full_like(array, (1 << 60) + 1)
-    for compute in (
-        lambda: large % 7,
-        lambda: large.sum(),
-        lambda: large == large.copy(),
-        large.compute,
-    ):
+    operations: list[Any] = [lambda x: x % 7, np.sum, lambda x: x == x, xr.DataArray.compute]
+    for operation in operations:
         with pytest.raises(hashfold.HashfoldError, match="too large"):
-            compute()
+            operation(large)
     factors = write_and_open(tmp_path / "factors.nc", np.array([(1 << 30) + 1, 1 << 30]))
     with pytest.raises(hashfold.StepFailedError, match=r"(?s)values in factors\.nc.*too large"):
         xr.dot(factors, xr.DataArray([(1 << 30) + 1, -(1 << 30) - 2], dims="x0")).compute()

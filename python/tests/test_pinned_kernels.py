@@ -45,7 +45,7 @@ def write_file(path: Path, first_day: int) -> None:
     counts = np.add.outer(days**2 % 17, [0, 5, 9])
     variables: dict[str, Any] = {
         "time": (days.astype("f8"), {"units": "days since 2000-01-01"}),
-        "x": (np.int32([1, 2, 4]), {}),
+        "x": (np.array([1, 2, 4], "i4"), {}),
         "plain": (counts / 7 + 1e5, {}),
         "unbounded": (counts + np.array([0, 0, np.inf]), {}),
         "ranged": (counts.astype("f4"), {"valid_max": np.float32(9)}),

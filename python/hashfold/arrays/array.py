@@ -127,7 +127,7 @@ class LazyArray(NDArrayOperatorsMixin):
         return IMPLEMENTATIONS[function](*arguments, **options)
 
     def __pow__(self, exponent: Any) -> Any:
-        """Like NumPy's operator, whose dtype differs from `numpy.power` for a square of booleans."""
+        """NumPy's operator squares booleans to another dtype than `numpy.power` does."""
         is_square = type(exponent) is int and exponent == 2 and not is_first_revision()
         return np.square(self) if is_square else super().__pow__(exponent)
 

@@ -184,6 +184,8 @@ def clip_elements(array: Any, min: Any = None, max: Any = None) -> Any:
 
 @register_function(np.round, np.around)
 def round_elements(array: LazyArray, decimals: int = 0) -> Any:
+    if array.dtype.kind == "b" and decimals == 0 and not is_first_revision():
+        return np.rint(array)
     if decimals < 0:
         return (np.rint(array / 10.0**-decimals) * 10.0**-decimals).astype(array.dtype)
     return np.rint(array * 10.0**decimals) / 10.0**decimals if array.dtype.kind == "f" else array
