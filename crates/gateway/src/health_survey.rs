@@ -17,6 +17,7 @@ pub fn list_counters(report: &HealthReport) -> BTreeMap<String, u64> {
     let further_counters = [
         ("pending_repair_count", Some(report.count_pending_repairs())),
         ("unrepaired_disk_count", Some(report.unrepaired_disk_count)),
+        ("unreachable_segment_count", Some(report.unreachable_segment_count)),
         ("lost_segment_count", Some(report.lost_segment_count)),
         ("free_bytes", report.free_bytes),
     ];

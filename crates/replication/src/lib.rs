@@ -17,6 +17,7 @@ mod tests;
 mod transfer;
 mod types;
 
+pub use placement::SEARCH_WIDTH;
 pub use transfer::TransferMeter;
 pub use types::{
     DeletionPlan, DeletionStatus, Effort, FaultReporter, Health, LocateError, Missing,

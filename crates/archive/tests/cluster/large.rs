@@ -237,3 +237,23 @@ async fn background_acceptance_yields_to_a_running_job() {
     }
     assert!(durations[1] > 3 * durations[0] / 2, "virtual durations: {durations:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn packs_survive_any_minority_after_a_third_of_72_disks_are_replaced() {
+    let mut cluster = Cluster::start(72, 1).await;
+    let objects = cluster.upload_tree(&[3000; 20]).await;
+    let coverage = cluster.protect_tree(&objects).await;
+    for first_node in (0..24).step_by(8) {
+        for node in first_node..first_node + 8 {
+            cluster.crash_node(node);
+            cluster.disks.remove(&node);
+            cluster.start_node(node).await;
+        }
+        cluster.wait_for_voter_count(72).await;
+        let is_refilled = || cluster.processes.values().all(|p| !p.archive.is_refill_pending());
+        crate::harness::wait_until("the fragments are rebuilt", is_refilled).await;
+    }
+    (24..59).for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_voter_count(72).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+}

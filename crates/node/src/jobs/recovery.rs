@@ -16,8 +16,7 @@ use hashfold_replication::LocateError;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// The number of a tenant's newest jobs that are searched.
-const MAX_SEARCHED_JOB_COUNT: usize = 10_000;
+const PAGE_JOB_COUNT: usize = 10_000;
 /// The recomputation continues, and the client's retry joins it.
 const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
@@ -161,10 +160,24 @@ impl Node {
 
     /// The tenant's jobs whose packs have not expired, newest first.
     async fn list_packed_jobs(&self, tenant: TenantId) -> Vec<JobEntry> {
-        let control = self.control.clone();
-        let list_jobs = move || control.list_jobs(tenant, 0, MAX_SEARCHED_JOB_COUNT);
-        let mut jobs = self.tasks.run_blocking(list_jobs).await.unwrap_or_default();
-        jobs.retain(|entry| self.has_live_packs(entry));
+        let (horizon_ms, mut jobs) = (self.control.get_pack_horizon_ms(), Vec::new());
+        // A new job shifts the pages, which repeats entries but omits none.
+        for skip_count in (0..).step_by(PAGE_JOB_COUNT) {
+            let control = self.control.clone();
+            let list_jobs = move || control.list_jobs(tenant, skip_count, PAGE_JOB_COUNT);
+            let page = self.tasks.run_blocking(list_jobs).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot list the jobs whose packs may have lost objects");
+                Vec::new()
+            });
+            let has_expired = |entry: &JobEntry| {
+                entry.end.as_ref().is_some_and(|end| end.finished_at_ms < horizon_ms)
+            };
+            let is_last_page = page.iter().all(has_expired);
+            jobs.extend(page.into_iter().filter(|entry| self.has_live_packs(entry)));
+            if is_last_page {
+                break;
+            }
+        }
         jobs
     }
 
@@ -209,11 +222,17 @@ impl Node {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let searched_view = self.get_view();
+        let (searched_view, mut is_exhaustive) = (self.get_view(), self.is_search_exhaustive());
         let mut results = self.locate_in_parts(Some(tenant), hashes).await;
+        if !is_exhaustive && results.contains(&Err(LocateError::NotFound)) {
+            is_exhaustive = self.confirm_record_handoff().await;
+            results = self.locate_in_parts(Some(tenant), hashes).await;
+        }
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
         let absences: Vec<_> = errors.filter(|error| **error == LocateError::NotFound).collect();
-        if !absences.is_empty() && !self.replication.is_view_current(&searched_view).await {
+        let is_conclusive = absences.is_empty()
+            || is_exhaustive && self.replication.is_view_current(&searched_view).await;
+        if !is_conclusive {
             absences.into_iter().for_each(|error| *error = LocateError::Unavailable);
         }
         if !self.may_have_lost_replicas() {

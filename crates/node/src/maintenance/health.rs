@@ -15,12 +15,16 @@ const MAX_LISTED_HASH_COUNT: usize = 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HealthReport {
     pub view_version: u64,
+    /// The last view to whose holders the node has handed off all its records.
+    pub placed_view_version: u64,
     pub is_ready: bool,
     pub replication: Health,
     /// The node has yet to rebuild pack fragments that lost disks held.
     pub is_refill_pending: bool,
     /// Disks that were replaced or removed, until every node has repaired their data.
     pub unrepaired_disk_count: u64,
+    /// Ring segments whose holders are all down or lost, and not all lost.
+    pub unreachable_segment_count: u64,
     /// Ring segments that lost all their holders, until the operator acknowledges that.
     pub lost_segment_count: u64,
     /// The first of the objects that `missing_object_count` counts.
@@ -69,7 +73,7 @@ impl HealthReport {
     /// Whether no counter needs the operator's attention.
     pub fn is_healthy(&self) -> bool {
         self.list_repair_counters().iter().all(|(_, count)| *count == 0)
-            && self.lost_segment_count == 0
+            && self.lost_segment_count + self.unreachable_segment_count == 0
             && self.replication.missing_object_count == 0
     }
 }
@@ -82,10 +86,14 @@ impl Node {
         let missing_objects = self.replication.list_missing_objects(MAX_LISTED_HASH_COUNT);
         HealthReport {
             view_version,
+            placed_view_version: self.replication.get_placed_view_version(),
             is_ready: self.control.is_ready() && losses.is_some(),
             replication: self.replication.get_health(),
             is_refill_pending: self.archive.is_refill_pending(),
             unrepaired_disk_count: losses.as_ref().map_or(0, |losses| losses.lost_disk_count),
+            unreachable_segment_count: losses
+                .as_ref()
+                .map_or(0, |losses| losses.count_unreachable_segments()),
             lost_segment_count: losses.map_or(0, |losses| losses.count_unacknowledged_segments()),
             missing_hashes: missing_objects.into_iter().map(|(hash, _)| hash).collect(),
             free_bytes: self.disk.get_free_bytes(),

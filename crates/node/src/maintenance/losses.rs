@@ -81,6 +81,10 @@ impl Losses {
         (count as u64).saturating_sub(self.ledger.acknowledged_count)
     }
 
+    pub fn count_unreachable_segments(&self) -> u64 {
+        (self.unreachable_segments.len() - self.new_lost_segments.len()) as u64
+    }
+
     /// Whether any segment has ever been lost, or is out of reach now.
     pub fn has_any(&self) -> bool {
         !self.ledger.lost_segments.is_empty() || !self.unreachable_segments.is_empty()
@@ -166,10 +170,7 @@ impl Node {
         };
         // Without a ledger, no loss would be noticed at all.
         if losses.ledger.view_version > 0 {
-            let survey = match losses.lost_disk_count {
-                0 => self.survey_health().await,
-                _ => self.survey_and_expedite_repairs().await,
-            };
+            let survey = self.survey_and_expedite_repairs().await;
             if survey.view.version() != losses.view.version() || !survey.is_repair_complete() {
                 return Ok(());
             }

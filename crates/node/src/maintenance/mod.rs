@@ -2,10 +2,12 @@
 
 mod health;
 mod losses;
+mod returns;
 mod stopping;
 
 pub use health::{HealthReport, HealthSurvey};
 pub(crate) use losses::LossCache;
+pub(crate) use returns::ReturnWatch;
 
 use crate::Node;
 use hashfold_control::{Command, LedgerUpdate};
@@ -18,6 +20,7 @@ impl Node {
         self.register(|node, _, request| node.handle_health_request(request));
         self.tasks.spawn(self.clone().announce_drains());
         self.tasks.spawn(self.clone().restore_missing_objects());
+        self.tasks.spawn(self.clone().watch_returns());
         self.tasks.spawn(self.clone().maintain_disk_ledger());
     }
 

@@ -198,3 +198,29 @@ async fn a_record_on_one_node_that_stays_down_is_never_not_found() {
     wait_until_ok_to_stop(&cluster, None).await;
     assert!(hashes.iter().all(|hash| count_copies(&cluster, hash) >= 3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_object_stored_during_a_wide_outage_is_never_not_found_after_it() {
+    let mut cluster = Cluster::start(21).await;
+    let object = Object::from_blob(b"displaced".to_vec());
+    let hash = object.handle().hash;
+    let get_view =
+        |cluster: &Cluster| cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let down_nodes = get_view(&cluster).select_nodes(hash.get_prefix(), 9, |_| true);
+    down_nodes.iter().for_each(|node| cluster.crash_node(*node));
+    let are_down = async || down_nodes.iter().all(|node| !get_view(&cluster).is_up(*node));
+    wait_until("nine nodes are down", are_down).await;
+    cluster.store_object("input", object, hash.get_prefix()).await;
+    for node in &down_nodes {
+        cluster.start_node(*node).await;
+    }
+    let reader = &cluster.nodes[&down_nodes[0]];
+    let mut view = reader.control().subscribe_view();
+    drop(view.wait_for(|view| down_nodes.iter().all(|node| view.is_up(*node))).await.unwrap());
+    wait_until("the object is found", async || {
+        let result = reader.locate_or_restore_objects(TENANT, &[hash]).await.remove(0);
+        assert_ne!(result, Err(LocateError::NotFound));
+        result.is_ok()
+    })
+    .await;
+}

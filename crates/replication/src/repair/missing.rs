@@ -202,11 +202,4 @@ impl Replication {
         let is_conclusive = lost_hashes.is_empty() || self.state.is_view_current(&view).await;
         if is_conclusive { lost_hashes } else { Set::default() }
     }
-
-    /// Starts the comparisons with restarted nodes now, because an operator waits for them.
-    pub fn expedite_repairs(&self) {
-        if self.state.repair.changes.lock().expedite_returns(tokio::time::Instant::now()) {
-            self.state.repair.repair_request.notify_one();
-        }
-    }
 }

@@ -81,6 +81,8 @@ struct Handoff {
     request: Notify,
     /// The view for which the last pass counted misplaced and under-replicated data.
     counted_view_version: AtomicU64,
+    /// The last view for which a pass left nothing misplaced.
+    completed_view_version: AtomicU64,
 }
 
 impl RepairState {
@@ -230,6 +232,20 @@ impl State {
     }
 }
 
+impl crate::Replication {
+    /// Starts the comparisons with restarted nodes now, because an operator waits for them.
+    pub fn expedite_repairs(&self) {
+        if self.state.repair.changes.lock().expedite_returns(Instant::now()) {
+            self.state.repair.repair_request.notify_one();
+        }
+    }
+
+    /// The last view to whose holders this node has handed off all its records.
+    pub fn get_placed_view_version(&self) -> u64 {
+        self.state.repair.record_handoff.completed_view_version.load(SeqCst)
+    }
+}
+
 async fn handle_repair_request(
     state: Arc<State>,
     sender: NodeIndex,
@@ -256,6 +272,7 @@ async fn watch_view(state: Arc<State>) {
         if state.is_empty() {
             for handoff in [&state.repair.record_handoff, &state.repair.object_handoff] {
                 handoff.counted_view_version.fetch_max(view.version(), SeqCst);
+                handoff.completed_view_version.fetch_max(view.version(), SeqCst);
             }
         }
         // Dates the view in the placement history.
@@ -279,7 +296,8 @@ async fn run_handoffs<F: Future<Output = bool>>(
     interval: Duration,
     hand_off: fn(Arc<State>, Router) -> F,
 ) {
-    let Handoff { request, counted_view_version } = get_handoff(&state.repair);
+    let Handoff { request, counted_view_version, completed_view_version } =
+        get_handoff(&state.repair);
     loop {
         request.notified().await;
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -291,6 +309,7 @@ async fn run_handoffs<F: Future<Output = bool>>(
             let is_complete = hand_off(state.clone(), router).await;
             counted_view_version.fetch_max(view_version, SeqCst);
             if is_complete {
+                completed_view_version.fetch_max(view_version, SeqCst);
                 break;
             }
             _ = timeout(retry_delay, request.notified()).await;
