@@ -59,6 +59,19 @@ fn a_compilation_beyond_a_limit_fails_its_step_and_is_not_memoized() {
     cluster.expect_success(&["run", "graph.jsonl"]);
 }
 
+#[test]
+fn a_returned_step_is_verified_by_a_compiler_that_exceeds_the_compilation_limit() {
+    let cluster = Cluster::start(1);
+    write_step(&cluster, "echo done");
+    let record = cluster.expect_success(&["run", "graph.jsonl"]).find_record("step");
+    cluster.kill_all_nodes();
+    let variables = [("HASHFOLD_COMPILER", "reference"), ("HASHFOLD_COMPILATION_MEMORY", "8MiB")];
+    cluster.start_node(0, &variables);
+    cluster.expect_success(&["verify", get_text(&record, "computation")]);
+    write_step(&cluster, "echo new");
+    cluster.run_command(&["run", "graph.jsonl"]).expect_status(1);
+}
+
 /// A lower bound on the children that process `pid` had at one instant.
 fn count_child_processes(pid: i32) -> usize {
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();

@@ -24,6 +24,9 @@ use wasmparser::WasmFeatures;
 pub use module::instrument_module;
 
 /// Changes whenever the output for some module does. It is part of a compiled artifact's key.
+///
+/// The sizes that version 1 gives with the default options decide [`Error::FunctionTooLarge`], which
+/// is a memoized outcome. A later rewrite must reject exactly the same modules.
 pub const REWRITE_VERSION: u32 = 1;
 
 /// The proposals that a procedure may use in semantics version 1.

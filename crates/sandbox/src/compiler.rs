@@ -67,12 +67,16 @@ pub fn compute_artifact_key(
 
 /// Returns the instrumented module, or the reason why `wasm` is invalid.
 pub fn instrument_command(wasm: &[u8], options: &SandboxOptions) -> Result<Vec<u8>, String> {
-    let canonicalizes_nans = options.nan_canonicalization == NanCanonicalization::Deferred;
-    let instrumented =
-        instrument_module(wasm, &Options { canonicalizes_nans, ..Options::default() })
-            .map_err(|error| error.to_string())?;
+    let instrument = |options| instrument_module(wasm, &options).map_err(|error| error.to_string());
+    // Validity depends on the size after instrumentation, so the default rewrite always decides it.
+    let instrumented = instrument(Options::default())?;
     validate_command(wasm).map_err(|error| error.to_string())?;
-    Ok(instrumented)
+    match options.nan_canonicalization {
+        NanCanonicalization::Deferred => Ok(instrumented),
+        NanCanonicalization::BuiltIn => {
+            instrument(Options { canonicalizes_nans: false, ..Options::default() })
+        }
+    }
 }
 
 /// Checks what can be checked before compilation. Linking checks the imports' names and types.

@@ -28,6 +28,8 @@ const CRASH_SIGNALS: [i32; 5] =
 /// takes a fifth of the default time and a third of the default memory.
 const MODULE_BYTES_PER_TIME_LIMIT: f64 = (4 << 20) as f64;
 const MODULE_BYTES_PER_MEMORY_LIMIT: f64 = (32 << 20) as f64;
+/// A new compiler may need more than the one that first compiled the module.
+const FALLBACK_LIMIT_FACTOR: f64 = 16.0;
 
 /// The limits for a small module.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,9 +45,11 @@ impl Default for CompilationLimits {
 }
 
 impl CompilationLimits {
-    fn scale_to_module(self, module_bytes: usize) -> Self {
-        let scale =
-            |base: u64, unit: f64| (base as f64 * (1.0 + module_bytes as f64 / unit)) as u64;
+    fn scale_to_module(self, module_bytes: usize, runtime_kind: RuntimeKind) -> Self {
+        let factor = if runtime_kind.is_fallback { FALLBACK_LIMIT_FACTOR } else { 1.0 };
+        let scale = |base: u64, unit: f64| {
+            (factor * base as f64 * (1.0 + module_bytes as f64 / unit)) as u64
+        };
         Self {
             cpu_ms: scale(self.cpu_ms, MODULE_BYTES_PER_TIME_LIMIT),
             memory_bytes: scale(self.memory_bytes, MODULE_BYTES_PER_MEMORY_LIMIT),
@@ -124,7 +128,7 @@ impl CompilerProcess {
             backend: options.backend,
             nan_canonicalization: options.nan_canonicalization,
             thread_count: options.compiler_thread_count,
-            limits: self.limits.scale_to_module(wasm.len()),
+            limits: self.limits.scale_to_module(wasm.len(), runtime_kind),
             parent_id: std::process::id(),
             wasm,
         };

@@ -1,6 +1,5 @@
 //! Runs one compiled command in a fresh instance, and classifies how it ended.
 
-use crate::GUEST_STACK_BYTES;
 use crate::compiler::ENTRY_POINT;
 use crate::float_mode::{FloatModeGuard, is_default_float_mode};
 use crate::guest_memory::GuestMemory;
@@ -87,9 +86,12 @@ impl Command {
         store.limiter(|state| &mut state.limiter);
 
         let termination = match store.data_mut().process.mount_arguments(request.arguments) {
-            Ok(()) => self
-                .run_instance(runtime, slot, request.limits.fuel, &mut store)
-                .map_or_else(classify_error, |()| Termination::Exit(0)),
+            Ok(()) => {
+                self.run_instance(runtime, slot, request.limits.fuel, &mut store).map_or_else(
+                    |error| classify_error(error, runtime.kind.get_stack_bytes()),
+                    |()| Termination::Exit(0),
+                )
+            }
             Err(termination) => termination,
         };
         let guest_fuel = store
@@ -190,7 +192,7 @@ fn classify_link_error(error: Error) -> Error {
 }
 
 /// Only the traps that the WebAssembly specification defines are outcomes.
-pub fn classify_error(error: Error) -> Termination {
+pub fn classify_error(error: Error, stack_bytes: usize) -> Termination {
     let error = match error.downcast::<Termination>() {
         Ok(termination) => return termination,
         Err(error) => error,
@@ -208,7 +210,7 @@ pub fn classify_error(error: Error) -> Termination {
         Some(Trap::BadConversionToInteger) => TrapKind::InvalidConversion,
         Some(Trap::NullReference) => TrapKind::NullReference,
         Some(Trap::StackOverflow) => {
-            return Abort::Limit(Limit::StackBytes(GUEST_STACK_BYTES as u64)).into();
+            return Abort::Limit(Limit::StackBytes(stack_bytes as u64)).into();
         }
         None if error.is::<ThrownException>() => TrapKind::UncaughtException,
         _ => return Abort::Transient(format!("{error:#}")).into(),

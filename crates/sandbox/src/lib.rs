@@ -34,6 +34,8 @@ pub use sandbox::{Sandbox, SandboxError};
 
 /// The native stack that a procedure may use. Deeper recursion is `Limit::StackBytes`.
 const GUEST_STACK_BYTES: usize = 16 << 20;
+/// The native stack of a step that has an outcome, and whose frames are larger with this compiler.
+const FALLBACK_STACK_BYTES: usize = 64 * GUEST_STACK_BYTES;
 /// The native stack for host calls that the deepest guest frame makes.
 const HOST_STACK_BYTES: usize = 1 << 20;
 

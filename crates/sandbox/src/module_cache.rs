@@ -5,8 +5,15 @@ use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The module's hash, whether the code is Winch's, and whether it is private.
-pub type ModuleKey = (Hash, bool, bool);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ModuleKey {
+    pub module: Hash,
+    pub uses_winch: bool,
+    /// The code never leaves this node.
+    pub is_private: bool,
+    /// As in `RuntimeKind`.
+    pub is_fallback: bool,
+}
 
 /// Each module holds memory mappings and a file descriptor, which are limited too.
 const MAX_MODULE_COUNT: usize = 256;

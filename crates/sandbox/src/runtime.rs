@@ -2,7 +2,10 @@
 
 use crate::execution::State;
 use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
-use crate::{Backend, GUEST_STACK_BYTES, NanCanonicalization, SandboxOptions, handles, wasi};
+use crate::{
+    Backend, FALLBACK_STACK_BYTES, GUEST_STACK_BYTES, NanCanonicalization, SandboxOptions, handles,
+    wasi,
+};
 use serde::{Deserialize, Serialize};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use wasmtime::{
@@ -18,18 +21,26 @@ const RESIDENT_MEMORY_BYTES: usize = 4 << 20;
 /// The unused slots that keep their memory. Each has a module's data segments mapped already.
 const WARM_SLOT_COUNT: u32 = 12;
 
-pub const RUNTIME_COUNT: usize = 4;
+pub const RUNTIME_COUNT: usize = 8;
 
 /// The settings that differ between the runtimes of one sandbox.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RuntimeKind {
     pub uses_winch: bool,
     pub uses_pool: bool,
+    /// Has a larger stack and higher compilation limits, for steps that an engine executed before.
+    pub is_fallback: bool,
 }
 
 impl RuntimeKind {
     pub fn get_index(self) -> usize {
-        2 * usize::from(self.uses_winch) + usize::from(self.uses_pool)
+        4 * usize::from(self.is_fallback)
+            + 2 * usize::from(self.uses_winch)
+            + usize::from(self.uses_pool)
+    }
+
+    pub fn get_stack_bytes(self) -> usize {
+        if self.is_fallback { FALLBACK_STACK_BYTES } else { GUEST_STACK_BYTES }
     }
 }
 
@@ -79,8 +90,8 @@ fn create_config(kind: RuntimeKind, options: &SandboxOptions) -> Result<Config> 
         .cranelift_nan_canonicalization(
             options.nan_canonicalization == NanCanonicalization::BuiltIn,
         )
-        .max_wasm_stack(GUEST_STACK_BYTES)
-        .async_stack_size(crate::EXECUTION_STACK_BYTES)
+        .max_wasm_stack(kind.get_stack_bytes())
+        .async_stack_size(kind.get_stack_bytes() + crate::HOST_STACK_BYTES)
         .wasm_backtrace_max_frames(None)
         .wasm_backtrace_details(WasmBacktraceDetails::Disable)
         .generate_address_map(false)

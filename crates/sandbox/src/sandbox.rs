@@ -8,10 +8,7 @@ use crate::module_cache::{ModuleCache, ModuleKey};
 use crate::process::Termination;
 use crate::runtime::{RUNTIME_COUNT, Runtime, RuntimeKind};
 use crate::slots::Slots;
-use crate::{
-    Backend, CompilerProcess, EXECUTION_STACK_BYTES, GUEST_STACK_BYTES, HOST_STACK_BYTES,
-    MemoryAllocator, SandboxOptions,
-};
+use crate::{Backend, CompilerProcess, HOST_STACK_BYTES, MemoryAllocator, SandboxOptions};
 use bytes::Bytes;
 use hashfold_model::{
     Abort, CodeCache, CodeOrigin, CodeVariant, Engine, Execution, Failure, Handle, Hash, Host,
@@ -21,7 +18,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use wasmtime::Module;
 
-const MAIN_RUNTIME: RuntimeKind = RuntimeKind { uses_winch: false, uses_pool: false };
+const MAIN_RUNTIME: RuntimeKind =
+    RuntimeKind { uses_winch: false, uses_pool: false, is_fallback: false };
 /// See `MemoryAllocator::ByModuleSize`.
 const LARGE_MODULE_BYTES: u64 = 4 << 20;
 /// At 12 GiB of address space each, more instances would exhaust the 128 TiB of a process.
@@ -85,41 +83,37 @@ impl Sandbox {
         runtime.as_ref().map_err(|message| Abort::Transient(message.clone()))
     }
 
-    fn select_runtime(&self, module: &Handle, uses_winch: bool) -> RuntimeKind {
+    fn select_runtime(&self, module: &Handle, key: ModuleKey) -> RuntimeKind {
+        let ModuleKey { uses_winch, is_fallback, .. } = key;
         let uses_pool = match self.options.memory_allocator {
             MemoryAllocator::ByModuleSize => module.size >= LARGE_MODULE_BYTES,
             allocator => allocator == MemoryAllocator::Pooled,
         };
-        RuntimeKind { uses_winch, uses_pool }
+        // Each pool reserves terabytes of address space.
+        RuntimeKind { uses_winch, uses_pool: uses_pool && !is_fallback, is_fallback }
     }
 
     fn create_module_key(&self, module: &Hash, code: CodeVariant) -> ModuleKey {
         let uses_winch =
             (code == CodeVariant::Alternate) != (self.options.backend == Backend::Winch);
-        (*module, uses_winch, code != CodeVariant::Shared)
+        let is_private = code != CodeVariant::Shared;
+        ModuleKey { module: *module, uses_winch, is_private, is_fallback: false }
     }
 
     fn prepare_module(
         &self,
         module: &Handle,
-        key @ (_, uses_winch, is_private): ModuleKey,
+        key: ModuleKey,
         host: &mut dyn Host,
     ) -> Result<Arc<PreparedModule>, Abort> {
         self.modules.get_or_load(key, || {
-            match self.load_module(
-                module,
-                self.select_runtime(module, uses_winch),
-                is_private,
-                host,
-            ) {
+            match self.load_module(module, self.select_runtime(module, key), key.is_private, host) {
                 Err(Abort::Transient(error)) | Ok((Err(Rejection::CompilerFailure(error)), _))
-                    if uses_winch =>
+                    if key.uses_winch =>
                 {
                     tracing::debug!(error, "using Cranelift instead of Winch");
-                    Ok((
-                        self.prepare_module(module, (module.hash, false, is_private), host)?,
-                        module.size,
-                    ))
+                    let key = ModuleKey { uses_winch: false, ..key };
+                    Ok((self.prepare_module(module, key, host)?, module.size))
                 }
                 result => result.map(|(prepared, size_bytes)| (Arc::new(prepared), size_bytes)),
             }
@@ -180,18 +174,34 @@ impl Sandbox {
         ))
     }
 
+    fn execute_with_code(
+        &self,
+        request: &Request<'_>,
+        key: ModuleKey,
+        host: &mut dyn Host,
+    ) -> Execution {
+        // Wasmtime assumes that the guest's stack is available, and the process crashes otherwise.
+        let stack_bytes =
+            RuntimeKind { is_fallback: key.is_fallback, ..MAIN_RUNTIME }.get_stack_bytes();
+        stacker::maybe_grow(
+            stack_bytes + HOST_STACK_BYTES,
+            stack_bytes + 2 * HOST_STACK_BYTES,
+            || {
+                self.execute_in_slot(request, key, host).unwrap_or_else(|termination| {
+                    report_termination(termination, Usage::default(), String::new())
+                })
+            },
+        )
+    }
+
     fn execute_in_slot(
         &self,
         request: &Request<'_>,
+        key: ModuleKey,
         host: &mut dyn Host,
     ) -> Result<Execution, Termination> {
         let slot = self.slots.acquire_slot(request.cancellation_group)?;
-        let module = request.arguments[0].get_handle().expect("a validated procedure is an object");
-        match &*self.prepare_module(
-            &module,
-            self.create_module_key(&module.hash, request.code),
-            host,
-        )? {
+        match &*self.prepare_module(&get_module(request), key, host)? {
             Ok((command, _)) => {
                 Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
@@ -206,6 +216,10 @@ impl Sandbox {
     }
 }
 
+fn get_module(request: &Request<'_>) -> Handle {
+    request.arguments[0].get_handle().expect("a validated procedure is an object")
+}
+
 impl Engine for Sandbox {
     fn is_prepared(&self, module: &Hash) -> bool {
         self.is_variant_prepared(module, CodeVariant::Shared)
@@ -215,13 +229,19 @@ impl Engine for Sandbox {
         self.prepare_variant(module, CodeVariant::Shared, host)
     }
 
+    /// An unbounded step ran before, maybe on a compiler that needed less stack, time or memory.
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
-        // Wasmtime assumes that the guest's stack is available, and the process crashes otherwise.
-        stacker::maybe_grow(GUEST_STACK_BYTES + HOST_STACK_BYTES, EXECUTION_STACK_BYTES, || {
-            self.execute_in_slot(request, host).unwrap_or_else(|termination| {
-                report_termination(termination, Usage::default(), String::new())
-            })
-        })
+        let key = self.create_module_key(&get_module(request).hash, request.code);
+        let mut execution = self.execute_with_code(request, key, host);
+        for uses_winch in [key.uses_winch, !key.uses_winch] {
+            if request.limits.is_unbounded()
+                && execution.result.as_ref().is_err_and(Abort::depends_on_engine)
+            {
+                let key = ModuleKey { uses_winch, is_private: true, is_fallback: true, ..key };
+                execution = self.execute_with_code(request, key, host);
+            }
+        }
+        execution
     }
 
     fn cancel(&self, cancellation_group: u64) {
@@ -250,7 +270,8 @@ impl CodeCache for Sandbox {
         if self.artifacts.is_none() || self.options.backend == Backend::Winch {
             return None;
         }
-        let runtime = self.get_runtime(self.select_runtime(module, false)).ok()?;
+        let key = self.create_module_key(&module.hash, CodeVariant::Shared);
+        let runtime = self.get_runtime(self.select_runtime(module, key)).ok()?;
         Some(compute_artifact_key(&module.hash, runtime, false, &self.options))
     }
 

@@ -102,6 +102,26 @@ fn unbounded_recursion_is_a_limit_on_both_backends_and_on_a_small_thread() {
 }
 
 #[test]
+fn recursion_that_one_backend_finished_finishes_on_the_other_when_unbounded() {
+    // Cranelift removes unused locals and Winch does not. With many, even the larger stack is full.
+    for local_count in [8, 1000] {
+        let function = format!(
+            "(func $recurse (param i32) (result i32) (local {})
+              (if (result i32) (local.get 0)
+                (then (i32.add (call $recurse (i32.sub (local.get 0) (i32.const 1))) (i32.const 1)))
+                (else (i32.const 0))))",
+            "i64 ".repeat(local_count)
+        );
+        let body = "(i32.store (i32.const 16) (call $recurse (i32.const 200000)))";
+        let mut step = Step::from_text(&format_command(&function, body, 4));
+        let expected = step.execute();
+        (step.code, step.limits) = (CodeVariant::Alternate, Limits::UNBOUNDED);
+        let found = step.execute();
+        assert_eq!((expect_value(&found), found.usage), (expect_value(&expected), expected.usage));
+    }
+}
+
+#[test]
 fn infinite_loop_runs_out_of_fuel() {
     let mut step = Step::from_procedure("toolbox", &["spin", "forever"]);
     step.limits.fuel = 10_000_000;

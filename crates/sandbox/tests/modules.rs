@@ -3,8 +3,8 @@
 mod common;
 
 use common::{SANDBOX, Step, create_sandbox, expect_value, format_command};
-use hashfold_model::{Abort, CodeVariant, Engine, Failure, TrapKind};
-use hashfold_sandbox::{Backend, SandboxOptions};
+use hashfold_model::{Abort, CodeVariant, Completion, Engine, Failure, Outcome, TrapKind};
+use hashfold_sandbox::{Backend, NanCanonicalization, SandboxOptions};
 use std::path::{Path, PathBuf};
 
 #[track_caller]
@@ -56,6 +56,18 @@ fn invalid_module_has_a_diagnostic_that_names_the_cause() {
     let mut step = create_command("", "");
     step.module = step.host.add_tree([("module", step.module)]);
     check_invalid(step, "is a tree");
+}
+
+/// The deferred canonicalization takes the function's last local, and the built-in one takes none.
+#[test]
+fn validity_does_not_depend_on_the_compiler_options() {
+    let locals = format!("(local {})", "f32 ".repeat(49_999));
+    let body = locals + "(f32.store (i32.const 0) (f32.sqrt (f32.load (i32.const 0))))";
+    for nan_canonicalization in [NanCanonicalization::Deferred, NanCanonicalization::BuiltIn] {
+        let sandbox = create_sandbox(SandboxOptions { nan_canonicalization, ..Default::default() });
+        let result = create_command("(memory 1)", &body).execute_on(&sandbox).result;
+        assert_eq!(result, Ok(Completion::Outcome(Outcome::Failure(Failure::InvalidModule))));
+    }
 }
 
 #[test]

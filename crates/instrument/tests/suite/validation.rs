@@ -60,3 +60,35 @@ fn a_function_without_room_for_the_counter_is_rejected() {
     let expected = "function 0 has local_count = 50001 after instrumentation; the maximum is 50000";
     assert_eq!(error.unwrap_err().to_string(), expected);
 }
+
+/// `invalid module` is memoized, so a new parser must draw each of these lines where it is now.
+#[test]
+fn size_limits_of_semantics_version_1_are_unchanged() {
+    type CreateItems = fn(usize) -> String;
+    let cases: [(usize, CreateItems); 8] = [
+        (49_999, |count| format!("(func (local {}))", "i32 ".repeat(count))),
+        (1000, |count| format!("(type (func (param {})))", "i32 ".repeat(count))),
+        (1000, |count| format!("(type (func (result {})))", "i32 ".repeat(count))),
+        (100_000, |count| format!("(func (export {:?}))", "a".repeat(count))),
+        (100_000, |count| "(data)".repeat(count)),
+        (100_000, |count| "(elem func)".repeat(count)),
+        (100, |count| "(table 0 funcref)".repeat(count)),
+        (10_000, |count| format!("(func (try_table {}))", "(catch_all 0)".repeat(count))),
+    ];
+    for (index, (max_count, create_items)) in cases.into_iter().enumerate() {
+        let is_valid =
+            |count| instrument_text(&format!("(module {})", create_items(count))).is_ok();
+        assert_eq!([max_count, max_count + 1].map(is_valid), [true, false], "case {index}");
+    }
+}
+
+/// A rewrite with other sizes must still compute these, to decide which functions are too large.
+#[test]
+fn instrumented_sizes_of_semantics_version_1_are_unchanged() {
+    let sizes = ["stress.wasm", "operators.wat", "exceptions.wat", "tail_calls.wat"].map(|name| {
+        let wasm =
+            wat::parse_file(format!("{}/../sandbox/golden/{name}", env!("CARGO_MANIFEST_DIR")));
+        instrument_module(&wasm.unwrap(), &Options::default()).unwrap().len()
+    });
+    assert_eq!(sizes, [201_197, 8804, 638, 464]);
+}

@@ -33,7 +33,11 @@ fn float_scripts_pass() {
     assert!(!paths.is_empty(), "{directory} contains no float script");
     for backend in [Backend::Cranelift, Backend::CraneliftBaseline, Backend::Winch] {
         let options = SandboxOptions { instance_count: 1, backend, ..Default::default() };
-        let kind = RuntimeKind { uses_winch: backend == Backend::Winch, uses_pool: false };
+        let kind = RuntimeKind {
+            uses_winch: backend == Backend::Winch,
+            uses_pool: false,
+            is_fallback: false,
+        };
         let Ok(runtime) = Runtime::new(kind, &options) else {
             assert_eq!(backend, Backend::Winch, "only Winch is optional");
             continue;

@@ -58,7 +58,8 @@ fn winch_matches() {
 #[cfg(target_arch = "x86_64")]
 fn winch_compiles_all_but_exceptions_and_tail_calls() {
     let options = SandboxOptions { instance_count: 1, ..Default::default() };
-    let kind = crate::runtime::RuntimeKind { uses_winch: true, uses_pool: false };
+    let kind =
+        crate::runtime::RuntimeKind { uses_winch: true, uses_pool: false, is_fallback: false };
     let runtime = crate::runtime::Runtime::new(kind, &options).unwrap();
     let mut names: Vec<_> =
         list_cases().map(|case| case.command.split(' ').next().unwrap()).collect();

@@ -135,7 +135,7 @@ fn forward_call(
     let arguments: Vec<_> = arguments.iter().map(convert_argument).collect();
     let mut host_results = vec![wasmtime::Val::I32(0); results.len()];
     if let Err(error) = function.call(&mut *store, &arguments, &mut host_results) {
-        *termination = Some(classify_error(error));
+        *termination = Some(classify_error(error, crate::GUEST_STACK_BYTES));
         return Err(wasmi::Error::new("a host function ended the execution"));
     }
     bytes.copy_from_slice(copy.data(&*store));
