@@ -4,6 +4,7 @@
 //! release that changes a stored format adds one.
 
 mod common;
+mod upgrade;
 
 use common::graph::GraphText;
 use common::{Cluster, Workspace, get_text, hash_blob};
@@ -11,7 +12,8 @@ use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const CURRENT_FIXTURE: &str = "format-1";
+/// The fixture that the next release adds.
+const NEXT_FIXTURE: &str = "format-2";
 /// The control log holds its hash. The cluster's other credentials are not part of a fixture.
 const ADMIN_TOKEN: &str = "fixture";
 const STORE_PATH: &str = "cluster/node-0/store";
@@ -30,7 +32,7 @@ fn list_fixtures() -> Vec<(PathBuf, Value)> {
         (path, expected.unwrap())
     };
     let fixtures: Vec<_> = paths.map(load_fixture).collect();
-    assert!(fixtures.iter().any(|(path, _)| path.ends_with(CURRENT_FIXTURE)));
+    assert!(fixtures.iter().any(|(path, _)| path.ends_with("format-1")));
     fixtures
 }
 
@@ -98,7 +100,7 @@ fn earlier_bundle_replays() {
 }
 
 #[test]
-#[ignore = "replaces tests/fixtures/CURRENT_FIXTURE; run it only for a format that is not released yet"]
+#[ignore = "writes tests/fixtures/NEXT_FIXTURE; run it once, for a release"]
 fn write_fixture() {
     let cluster = start_cluster(None);
     cluster.workspace.write_file("data/a", "100");
@@ -112,10 +114,8 @@ fn write_fixture() {
         .add_step("total", "increment", &["inner"])
         .write_file(&cluster.workspace, "graph.jsonl");
     let job = cluster.expect_success(&["run", "graph.jsonl"]).get_last_record()["job"].take();
-    let path = get_fixtures_directory().join(CURRENT_FIXTURE);
-    if path.exists() {
-        fs::remove_dir_all(&path).unwrap();
-    }
+    let path = get_fixtures_directory().join(NEXT_FIXTURE);
+    assert!(!path.exists(), "{path:?} exists, and a fixture is never replaced");
     // The export publishes `inner`, which the stored directory must still find by its record alone.
     cluster.kill_all_nodes();
     copy_files(&cluster.workspace.get_path(STORE_PATH), &path.join("store"));

@@ -233,6 +233,40 @@ impl Cluster {
         cluster
     }
 
+    /// Takes the cluster directory in `workspace`, and gives its nodes the workspace's ports.
+    pub fn from_stopped_nodes(workspace: Workspace) -> Self {
+        let path = workspace.get_path("cluster");
+        let mut directory = hashfold_client::ClusterDirectory::open(&path).unwrap();
+        for (node, port) in directory.nodes.iter_mut().zip((workspace.1 as u16..).step_by(2)) {
+            (node.peer_port, node.api_port) = (port, port + 1);
+        }
+        directory.save().unwrap();
+        let cluster = Self { workspace, nodes: Default::default() };
+        *cluster.nodes.lock() = cluster.list_nodes();
+        cluster
+    }
+
+    /// Starts every node, and kills them all as soon as `is_due`, or else once they serve.
+    pub fn crash_during_start(&self, mut is_due: impl FnMut() -> bool) {
+        let directory =
+            hashfold_client::ClusterDirectory::open(&self.workspace.get_path("cluster")).unwrap();
+        let mut command = self.create_command(&["cluster", "up"]);
+        let mut launcher = command.stderr(Stdio::null()).stdout(Stdio::null()).spawn().unwrap();
+        // `cluster status` would take too long.
+        for node in self.nodes.lock().iter_mut() {
+            let path = directory.get_pid_path(node.index as u32);
+            let read_pid = || fs::read_to_string(&path).ok()?.trim().parse().ok();
+            node.pid =
+                Some(wait_for("a node process", || read_pid().filter(|pid| !has_exited(*pid))));
+        }
+        while !is_due() && launcher.try_wait().unwrap().is_none() {
+            thread::sleep(Duration::from_micros(200));
+        }
+        // Otherwise it would start the nodes again.
+        launcher.kill().and_then(|()| launcher.wait()).unwrap();
+        self.kill_all_nodes();
+    }
+
     fn launch_nodes(&self, arguments: &[&str], variables: &[(&str, &str)]) {
         let output = run_command(self.create_command(arguments).envs(variables.to_vec()), b"");
         let nodes = self.list_nodes();

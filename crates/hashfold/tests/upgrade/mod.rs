@@ -1,0 +1,234 @@
+//! Starts this build on a whole cluster that an earlier release wrote with `write_fixture.py`.
+
+use crate::common::{Cluster, CommandOutput, Workspace, get_count, get_text};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/e766293.tar.xz");
+const NODE_COUNT: usize = 7;
+
+/// The contents of `expected.json`. A token's name is `None` for the operator.
+#[derive(Deserialize)]
+struct Expected {
+    tokens: BTreeMap<String, String>,
+    queries: Vec<Query>,
+    uploads: Vec<Upload>,
+    graphs: Vec<SucceededGraph>,
+    /// The records of `wait`.
+    unfinished_job: Vec<Value>,
+}
+
+/// A command, with what the earlier release answered.
+#[derive(Deserialize)]
+struct Query {
+    token: Option<String>,
+    arguments: Vec<String>,
+    status: i32,
+    records: Vec<Value>,
+}
+
+#[derive(Deserialize)]
+struct Upload {
+    token: String,
+    path: String,
+    hash: String,
+}
+
+#[derive(Deserialize)]
+struct SucceededGraph {
+    token: String,
+    path: String,
+}
+
+struct Fixture {
+    cluster: Cluster,
+    expected: Expected,
+}
+
+/// Whether `found` has everything that `expected` has. A release may add keys.
+fn contains_value(found: &Value, expected: &Value) -> bool {
+    match (found, expected) {
+        (_, Value::Object(fields)) => {
+            fields.iter().all(|(key, value)| contains_value(&found[key], value))
+        }
+        (Value::Array(found), Value::Array(expected)) => {
+            found.len() == expected.len()
+                && found.iter().zip(expected).all(|(a, b)| contains_value(a, b))
+        }
+        _ => found == expected,
+    }
+}
+
+impl Fixture {
+    /// Starts no node.
+    fn extract() -> Self {
+        let workspace = Workspace::create();
+        let mut command = Command::new("tar");
+        command.args(["-xJf", FIXTURE_PATH]).current_dir(workspace.get_path(""));
+        assert!(command.status().expect("tar and xz are installed").success());
+        let expected = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
+        Self { cluster: Cluster::from_stopped_nodes(workspace), expected }
+    }
+
+    fn get_store_path(&self, index: usize) -> PathBuf {
+        self.cluster.get_node(index).data_directory.join("store")
+    }
+
+    fn run_command(&self, token: &str, arguments: &[&str]) -> CommandOutput {
+        self.cluster.run_with_token(&self.expected.tokens[token], arguments)
+    }
+
+    #[track_caller]
+    fn expect_record(&self, token: &str, arguments: &[&str]) -> Value {
+        self.run_command(token, arguments).expect_status(0).get_last_record()
+    }
+
+    fn check_queries(&self) {
+        for Query { token, arguments, status, records } in &self.expected.queries {
+            let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+            let output = match token {
+                Some(token) => self.run_command(token, &arguments),
+                None => self.cluster.run_command(&arguments),
+            };
+            let mut found = output.expect_status(*status).parse_records();
+            // The tenant of the unfinished job was created after the queries.
+            found.retain(|record| record["name"] != "unfinished");
+            let (found, expected) = (json!(found), json!(records));
+            assert!(
+                contains_value(&found, &expected),
+                "{arguments:?}:\n{found}\nexpected\n{expected}"
+            );
+        }
+    }
+
+    fn check_uploads(&self) {
+        for (index, Upload { token, path, hash }) in self.expected.uploads.iter().enumerate() {
+            let copy = format!("copy-{index}");
+            self.run_command(token, &["get", hash, "-o", &copy]).expect_status(0);
+            let [found, expected] =
+                [&copy, path].map(|path| read_files(&self.cluster.workspace.get_path(path)));
+            assert!(found == expected, "{path} differs");
+        }
+    }
+
+    fn check_unfinished_job(&self) {
+        let [result, status] = &self.expected.unfinished_job[..] else { panic!("one output") };
+        let output =
+            self.run_command("unfinished", &["wait", get_text(status, "job")]).expect_status(0);
+        assert!(contains_value(&output.find_record("result"), result));
+        assert_eq!(output.get_last_record()["price"], status["price"]);
+    }
+
+    fn list_bills(&self) -> Vec<Value> {
+        let tenants = self.cluster.expect_success(&["tenant", "list"]).parse_records();
+        tenants.iter().map(|tenant| json!([tenant["name"], tenant["price"]])).collect()
+    }
+
+    /// Executes every step again, in the cluster and offline, and runs every graph again.
+    fn check_steps_at_no_charge(&self) {
+        let bills = self.list_bills();
+        let key = self.cluster.expect_success(&["receipt-key"]).get_last_record();
+        let key = get_text(&key, "public_key");
+        for SucceededGraph { token, path } in &self.expected.graphs {
+            let steps = self.cluster.expect_success(&["hash", path]).parse_records();
+            // The leaves of the wide graphs are alike.
+            for step in steps.iter().rev().take(6).rev() {
+                let computation = get_text(step, "computation");
+                let result = self.expect_record(token, &["eval", computation]);
+                self.expect_record(token, &["export", computation, "--ancestry", "-o", "bundle"]);
+                assert_eq!(
+                    self.expect_record(token, &["verify", computation, "--ancestry"]),
+                    result
+                );
+                assert_eq!(
+                    self.expect_record(token, &["replay", "bundle", "--public-key", key]),
+                    result
+                );
+            }
+            let status = self.expect_record(token, &["run", path, "--retain", "all"]);
+            assert_eq!(get_count(&status, "price"), 0, "{path}");
+        }
+        assert_eq!(self.list_bills(), bills);
+    }
+
+    fn check_everything(&self) {
+        self.check_queries();
+        self.check_uploads();
+        self.check_unfinished_job();
+        self.check_steps_at_no_charge();
+    }
+}
+
+/// The contents of a file, or of the files in a directory, by relative path.
+fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let Ok(entries) = fs::read_dir(path) else {
+        return [(PathBuf::new(), fs::read(path).unwrap())].into();
+    };
+    let read_entry = |entry: fs::DirEntry| {
+        let files = read_files(&entry.path()).into_iter();
+        files.map(move |(path, bytes)| (Path::new(&entry.file_name()).join(path), bytes))
+    };
+    entries.map(Result::unwrap).flat_map(read_entry).collect()
+}
+
+#[test]
+fn earlier_cluster_opens_whole_and_charges_no_step_again() {
+    let fixture = Fixture::extract();
+    fixture.cluster.restart();
+    fixture.check_everything();
+    for index in 0..NODE_COUNT {
+        // The earlier release starts only on a directory with this file or without any `format.*`.
+        assert!(!fixture.get_store_path(index).join("format.hashfold-store-1").exists());
+        assert!(fixture.get_store_path(index).join("format.hashfold-store-2").exists());
+    }
+}
+
+#[test]
+fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
+    let fixture = Fixture::extract();
+    let query = fixture.expected.queries.iter().find(|query| query.arguments == ["receipt-key"]);
+    let key = get_text(&query.unwrap().records[0], "public_key");
+    for name in ["logged-next", "logged-total"] {
+        fixture.cluster.expect_success(&["replay", &format!("{name}.bundle"), "--public-key", key]);
+    }
+}
+
+#[test]
+fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
+    let fixture = Fixture::extract();
+    fixture.cluster.restart();
+    fixture.cluster.kill_nodes(&[0, 3, 5]);
+    let [result, status] = &fixture.expected.unfinished_job[..] else { panic!("one output") };
+    let output = fixture.run_command("unfinished", &["wait", get_text(status, "job")]);
+    assert!(contains_value(&output.expect_status(0).find_record("result"), result));
+}
+
+#[test]
+fn earlier_cluster_survives_crashes_during_its_conversion_and_the_loss_of_its_caches() {
+    let fixture = Fixture::extract();
+    for index in 0..NODE_COUNT {
+        for entry in fs::read_dir(fixture.get_store_path(index)).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("objects.cache.") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+    let store_path = fixture.get_store_path(0);
+    fixture.cluster.crash_during_start(|| store_path.join("format.hashfold-store-2").exists());
+    // The conversion advances by entries of the control log. Each round lets more of them through.
+    let read_log_size =
+        || fs::metadata(store_path.join("control-log.log")).map_or(0, |file| file.len());
+    for max_write_count in 1..=6 {
+        let (mut size, mut write_count) = (read_log_size(), 0);
+        fixture.cluster.crash_during_start(|| {
+            write_count += usize::from(std::mem::replace(&mut size, read_log_size()) != size);
+            write_count >= max_write_count
+        });
+    }
+    fixture.cluster.restart();
+    fixture.check_everything();
+}
