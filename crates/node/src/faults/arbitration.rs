@@ -1,12 +1,13 @@
 //! Announces a run's faults, and finds the node to suspect.
 
 use super::RETRY_DELAY;
+use super::review::Descendants;
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
-use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
+use hashfold_control::{Command, ControlError, Fault, Lookup, ReviewCommand};
 use hashfold_model::{DiskId, Evidence, Hash, NodeIndex, Outcome, StepIndex, Witness};
 use hashfold_replication::Effort;
-use hashfold_scheduler::{CheckPurpose, Progress};
+use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
 use std::time::Duration;
 
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -50,6 +51,9 @@ impl Node {
             }
         }
         self.commit_faults(additions).await;
+        if let Err(error) = self.fault_published_outputs(progress).await {
+            tracing::warn!(%error, "cannot fault the published outputs of a run");
+        }
         self.control.wait_for_fault_propagation().await;
 
         if disputes.is_empty() {
@@ -63,6 +67,28 @@ impl Node {
                 tokio::time::timeout(ARBITRATION_TIMEOUT, arbitration).await.ok();
             }
         });
+    }
+
+    /// The review of the fault may have ended before this run, without a job that describes them.
+    async fn fault_published_outputs(&self, progress: &Progress) -> Result<(), ControlError> {
+        let (faults, tenant) = (self.get_faults(), progress.context().tenant);
+        let find_fault = |step: &StepIndex| match progress.get_resolution(*step) {
+            StepResolution::Error { cause, .. } => {
+                let fault = faults.find(&progress.hashes()[cause as usize])?;
+                Some((fault.key, progress.hashes()[*step as usize]))
+            }
+            StepResolution::Pending | StepResolution::Settled(_) => None,
+        };
+        let (causes, keys): (Vec<Hash>, Vec<Hash>) =
+            progress.outputs().iter().filter_map(find_fault).unzip();
+        let publications = self.control.read_local_publications(tenant, &keys)?;
+        let mut descendants = Descendants::new();
+        for ((cause, key), publication) in causes.into_iter().zip(keys).zip(publications) {
+            if matches!(publication, Lookup::Found(_)) {
+                descendants.entry(cause).or_default().push(key);
+            }
+        }
+        self.fault_descendants(tenant, descendants).await
     }
 
     /// Executes a faulted step on a third node. The result names a suspect, never a winner.

@@ -8,7 +8,7 @@ use crate::Node;
 use crate::jobs::{Answer, AnswerStatus, FAULT_MESSAGE, JobError};
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_control::{Command, ControlError, Doubts, Faults, Lookup, ReviewCommand};
-use hashfold_model::{Hash, JobId, Set, TenantId};
+use hashfold_model::{Hash, JobId, Set, StepRecord, TenantId};
 use hashfold_replication::Effort;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -16,8 +16,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SWEEP_RETRY_DELAY: Duration = Duration::from_secs(2);
 const PAGE_JOB_COUNT: usize = 1024;
 const MIN_CONCURRENT_REVIEW_COUNT: usize = 8;
-const UNCONFIRMED_MESSAGE: &str =
-    "the result relies on a suspect node, and the step could not be executed again";
 
 fn is_outcome(answer: &Answer) -> bool {
     matches!(answer.status, AnswerStatus::Ok(_) | AnswerStatus::Failed(_))
@@ -36,16 +34,16 @@ impl Node {
         }
     }
 
-    /// The publications that a new run may take as settled. It must know every suspect of this node,
-    /// and compare its steps with the faults.
+    /// The publications that a new run may take as settled. There are none once a node is suspect:
+    /// a result whose jobs were released is never reviewed, so only the records can vouch for it.
     pub(crate) fn read_trusted_publications(
         &self,
         tenant: TenantId,
         keys: &[Hash],
     ) -> Result<Vec<Lookup>, ControlError> {
-        match self.get_faults().has_unreviewed_suspects() {
-            true => Ok(vec![Lookup::NotFound; keys.len()]),
-            false => self.control.read_local_publications(tenant, keys),
+        match self.get_faults().suspects().is_empty() {
+            true => self.control.read_local_publications(tenant, keys),
+            false => Ok(vec![Lookup::NotFound; keys.len()]),
         }
     }
 
@@ -61,19 +59,16 @@ impl Node {
         if faults.count() == 0 {
             return;
         }
-        let mut unconfirmed_keys = Set::default();
         if faults.needs_review() {
             let keys = answers.iter().filter(|answer| is_outcome(answer)).map(|a| a.computation);
             let keys: Vec<Hash> = keys.filter(|key| !faults.contains(key)).collect();
-            unconfirmed_keys = self.wait_for_review(tenant, job, &keys, faults.get_doubts()).await;
+            self.wait_for_review(tenant, job, &keys, faults.get_doubts()).await;
         }
         let (faults, mut has_fault) = (self.get_faults(), false);
         for answer in answers.iter_mut().filter(|answer| is_outcome(answer)) {
             if faults.contains(&answer.computation) {
                 (answer.status, has_fault) =
                     (AnswerStatus::DeterminismFault(FAULT_MESSAGE.into()), true);
-            } else if unconfirmed_keys.contains(&answer.computation) {
-                answer.status = AnswerStatus::Failed(UNCONFIRMED_MESSAGE.into());
             }
         }
         if has_fault {
@@ -81,14 +76,14 @@ impl Node {
         }
     }
 
-    /// Returns the unconfirmed keys, once this node has applied what the review of `keys` found.
+    /// Returns once each of `keys` is confirmed, or this node has applied its fault.
     async fn wait_for_review(
         &self,
         tenant: TenantId,
         job: Option<JobId>,
         keys: &[Hash],
         doubts: Doubts,
-    ) -> Set<Hash> {
+    ) {
         while !keys.is_empty() && !self.get_faults().is_reviewed_for(&doubts) {
             let reviewing = async {
                 let jobs = match job {
@@ -96,18 +91,18 @@ impl Node {
                     None => self.find_origin_jobs(tenant, keys).await?,
                 };
                 let reviews = stream::iter(jobs).map(|job| self.request_review(job, doubts));
-                let keys: Vec<Hash> =
+                let unconfirmed_keys: Vec<Hash> =
                     reviews.buffer_unordered(MIN_CONCURRENT_REVIEW_COUNT).try_concat().await?;
                 self.control.wait_for_read_barrier().await?;
-                Ok::<_, JobError>(keys.into_iter().collect())
+                Ok::<_, JobError>(Set::from_iter(unconfirmed_keys))
             };
             match reviewing.await {
-                Ok(unconfirmed_keys) => return unconfirmed_keys,
+                Ok(unconfirmed) if !keys.iter().any(|key| unconfirmed.contains(key)) => return,
+                Ok(_) => {}
                 Err(error) => tracing::debug!(%error, "cannot review a result yet"),
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        Set::default()
     }
 
     async fn find_origin_jobs(
@@ -116,7 +111,7 @@ impl Node {
         keys: &[Hash],
     ) -> Result<BTreeSet<JobId>, JobError> {
         let records = self.replication.read_step_records(keys, Effort::Thorough).await;
-        let find_job = |(key, record): (&Hash, Option<hashfold_model::StepRecord>)| {
+        let find_job = |(key, record): (&Hash, Option<StepRecord>)| {
             let origin = record.and_then(|record| record.find_origin(tenant));
             let describe_error =
                 || JobError::Unavailable(format!("no record of {key} is reachable"));
@@ -198,8 +193,11 @@ impl Node {
 
     async fn review_jobs(&self, jobs: Vec<JobId>, doubts: Doubts) -> Vec<JobId> {
         let review = |job| async move {
-            let is_complete = self.request_review(job, doubts).await.is_ok_and(|k| k.is_empty());
-            (!is_complete).then_some(job)
+            match self.request_review(job, doubts).await {
+                Ok(unconfirmed_keys) if unconfirmed_keys.is_empty() => None,
+                Err(JobError::NotFound) => None,
+                Ok(_) | Err(_) => Some(job),
+            }
         };
         let concurrency = self.get_view().members().len().max(MIN_CONCURRENT_REVIEW_COUNT);
         let results = stream::iter(jobs).map(review).buffer_unordered(concurrency);

@@ -8,9 +8,13 @@ use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions};
 use crate::rpc::ReviewJob;
-use hashfold_control::{Command, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand};
-use hashfold_model::{Evidence, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord};
-use hashfold_scheduler::{RunContext, StepResolution, mark_ancestors};
+use hashfold_control::{
+    Command, ControlError, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand,
+};
+use hashfold_model::{
+    Evidence, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord, TenantId,
+};
+use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
 use parking_lot::Mutex;
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -19,11 +23,17 @@ use tokio::{sync::Semaphore, time::Instant};
 /// The transport fails a call to a stopped or paused peer much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The least time between two attempts at steps that could not be executed again.
-const REPETITION_INTERVAL: Duration = Duration::from_secs(30);
+const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
+/// A run that waits this long for an input, and settles nothing, starts again from the records.
+/// Another job may have confirmed the same steps from other copies of their inputs.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keeps an entry of the control log as small as one of publications.
 const MAX_KEYS_PER_COMMAND: usize = 3000;
 /// Each holds a decoded description in memory.
 const MAX_LOADING_JOB_COUNT: usize = 4;
+
+/// Keys to fault, by the key of the fault from which they descend.
+pub(super) type Descendants = BTreeMap<Hash, Vec<Hash>>;
 
 struct Review {
     doubts: Doubts,
@@ -86,6 +96,7 @@ impl Node {
         reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
     }
 
+    /// Returns `NotFound` for a job whose description is gone for good.
     pub(super) async fn load_reviewed_job(
         &self,
         job: JobId,
@@ -103,7 +114,7 @@ impl Node {
         // A later publication was checked against these faults and suspects.
         let mut faults = self.get_faults();
         let read = || self.control.read_local_publications(tenant, &description.hashes);
-        let publications = self.run_in_place(description.hashes.len(), read)?;
+        let mut publications = self.run_in_place(description.hashes.len(), read)?;
         let suspect_count = faults.get_doubts().suspect_count;
         let mut unconfirmed_keys = match previous {
             Some(review) if review.doubts.suspect_count == suspect_count => {
@@ -114,24 +125,32 @@ impl Node {
             }
             _ => Vec::new(),
         };
-        let mut publications = publications;
         if faults.has_unreviewed_suspects() {
             self.control.wait_for_read_barrier().await?;
             faults = self.get_faults();
             publications = self.run_in_place(description.hashes.len(), read)?;
         }
         let find = || find_descendants(&description, &publications, &faults);
-        for (key, descendants) in self.run_in_place(description.hashes.len(), find) {
+        self.fault_descendants(tenant, self.run_in_place(description.hashes.len(), find)).await?;
+        let latest_faults = self.get_faults();
+        unconfirmed_keys.retain(|key| !latest_faults.contains(key));
+        let doubts = Doubts { suspect_count, ..faults.get_doubts() };
+        Ok(Review { doubts, unconfirmed_keys, finished_at: Instant::now() })
+    }
+
+    pub(super) async fn fault_descendants(
+        &self,
+        tenant: TenantId,
+        descendants: Descendants,
+    ) -> Result<(), ControlError> {
+        for (key, descendants) in descendants {
             for keys in descendants.chunks(MAX_KEYS_PER_COMMAND) {
                 let (related_keys, tenants) = (keys.to_vec(), vec![tenant]);
                 let fault = Fault { key, related_keys, tenants, ..Fault::default() };
                 self.control.propose(Command::Review(ReviewCommand::AddDescendants(fault))).await?;
             }
         }
-        let latest_faults = self.get_faults();
-        unconfirmed_keys.retain(|key| !latest_faults.contains(key));
-        let doubts = Doubts { suspect_count, ..faults.get_doubts() };
-        Ok(Review { doubts, unconfirmed_keys, finished_at: Instant::now() })
+        Ok(())
     }
 
     /// Evaluates the published steps without their publications, so that whatever only a suspect
@@ -158,7 +177,16 @@ impl Node {
         published.iter().for_each(|(step, _)| progress.lift_limits(*step));
         self.load_records(&mut progress, |step| is_needed[step as usize]).await;
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
-        driver.drive(|_| false).await;
+        let (mut settled_count, mut changed_at) = (0, Instant::now());
+        let is_stalled = |progress: &mut Progress| {
+            let previous_count = std::mem::replace(&mut settled_count, progress.settled_count());
+            if previous_count != settled_count || progress.unlocated_objects().is_empty() {
+                changed_at = Instant::now();
+            }
+            changed_at.elapsed() >= STALL_TIMEOUT
+        };
+        driver.drive(is_stalled).await;
+        driver.flush_records().await;
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
 
@@ -191,13 +219,13 @@ fn find_descendants(
     Description { graph, hashes }: &Description,
     publications: &[Lookup],
     faults: &Faults,
-) -> BTreeMap<Hash, Vec<Hash>> {
+) -> Descendants {
     let mut is_returned: Vec<bool> = publications.iter().map(|p| *p != Lookup::NotFound).collect();
     for label in graph.labels().iter().filter(|label| label.is_output) {
         is_returned[label.step as usize] = true;
     }
     let mut causes: Vec<Option<&Fault>> = Vec::with_capacity(hashes.len());
-    let mut descendants: BTreeMap<Hash, Vec<Hash>> = BTreeMap::new();
+    let mut descendants: Descendants = BTreeMap::new();
     for (step, hash) in (0..).zip(hashes.iter()) {
         let own = faults.find(hash);
         let cause = own.or_else(|| graph.iterate_demands(step).find_map(|d| causes[d as usize]));

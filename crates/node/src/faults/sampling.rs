@@ -7,7 +7,7 @@ use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions, list_outputs};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{JobId, Map, Set};
+use hashfold_model::{JobId, Map, Set, StepIndex};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
@@ -37,7 +37,7 @@ impl RunningSamples {
 }
 
 impl Node {
-    fn draw_sample(&self, progress: &Progress) -> Vec<u32> {
+    fn draw_sample(&self, progress: &Progress) -> Vec<StepIndex> {
         let has_other_node = self.view.borrow().members().len() > 1;
         progress.sample_executed_steps(if has_other_node { self.options.check_rate } else { 0.0 })
     }
