@@ -1,0 +1,61 @@
+# Results that the cluster has reason to doubt
+
+## The problem
+
+Fault injection on a local cluster of five nodes showed wrong results with the status `ok`. After a node
+became suspect, a new job got 307 to 593 wrong results of 3,000 from the memo table. Published descendants
+of a faulted step got receipts. One flipped bit in shared code passed `--execute-twice`, and got two healthy
+nodes marked suspect. Run-time thunks and failed jobs were never sampled.
+
+The options below were compared by reasoning. Only the chosen ones were built.
+
+## Which records rely on a suspect
+
+| option | verdict |
+| --- | --- |
+| Scan every record table after a suspicion, and pass a mark up the parent edges | Precise for awaits, but no hit is safe until the scan ends, and records do not name the compiling node. |
+| Store every node behind an outcome | A wide reduction depends on the whole cluster. |
+| Store a witness: executor, compiling node, the number of suspects known, and whether thunks were used | Chosen. The test needs only the record and a short list. Static edges are covered by requiring hits for all demands, which faults already did. A step that used thunks is executed once more after each suspicion, mostly on hits. |
+
+A record of format version 1 has no witness, so it counts only in a cluster that never had a suspect.
+
+A run carries the list of suspects with which it began, and restarts from the records when the list grows.
+Taking back settled outcomes inside the scheduler would have been a second recovery path.
+
+## Reaching published descendants
+
+| option | verdict |
+| --- | --- |
+| Record static edges as parents | A write for each edge of every job, and nothing for existing data. |
+| Walk the ancestry at each lookup | Lookups would stay slow for ever after the first fault. |
+| Sweep all jobs, and refuse lookups meanwhile | One fault would stop all lookups for as long as years of jobs take. |
+| Sweep all jobs, and review a requested result's job first | Chosen. A lookup costs one comparison more while no review is pending. |
+
+The sweep keeps no cursor. A new leader starts again, and each job's reviewer remembers its answer.
+
+A result that could not be executed again was first reported as `failed`. That was wrong: an input on a
+node that is down says nothing about the step. It now stays unavailable.
+
+## Checks and blame
+
+A second shared compilation for checks would save compiler time, but two faulty compilations would have
+to be told apart. Each checking node compiles for itself, outside its slots, and caches that.
+
+A wrong result from imported code is executed on the compiling node with the same code. If it is wrong
+there too, that node is at fault. If it is right and the code's checksum is the same, the executor is.
+
+Witnesses were first matched with evidence by node alone. A test then blamed a healthy node: it had given
+the wrong outcome with shared code, and the right one with its own during the review, and the second
+witness replaced the first. A witness now has a checksum of its outcome.
+
+## Samples
+
+Sampling when a run's driver is dropped covers nested runs and every way in which a job ends. To survive a
+crash, a job notes its sample in the batch of its `Finish`, and removes the note afterwards. A job without a
+sample, which at 1% is nearly every small one, writes nothing more.
+
+## Result
+
+The same scenario now gives the second job no wrong result of 3,000. On data that the earlier release wrote
+with one suspect and 272 wrong outputs of 1,500, the first lookup after the upgrade took 1.4 s on a shared
+machine, and none of them was `ok`.
