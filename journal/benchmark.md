@@ -18,10 +18,10 @@ and the critical path ignored the network.
 | Machine speed | A reference step on all slots at once, by wall time. | On one shared machine the same method would let other programs raise the roofline, so that case uses CPU time. |
 | Executions | The nodes' own counters. | The job's `execution_count` omits repetitions: 4,000 against 16,057 in the run with small caches below. |
 
-Two guesses were wrong. The nodes of e766293 count selections as executions, so `stencil` seemed to execute every step three
-times; the report now gives the step count with and without selections. And a single WebAssembly execution of each sampled
-step took 2.1 times the native time in `two-pass`, since it included a thread's first use of the module.
-Short samples now run twice, and the faster counts.
+The nodes of e766293 count selections as executions, so `stencil` at first seemed to execute every step three times. The report
+now gives the step count with and without selections. A single WebAssembly execution of each sampled step took 2.1 times the
+native time in `two-pass`, probably because it included a thread's first use of the module. Short samples now run twice, and the
+faster counts. The ratio is then 1.18, but that figure also has a release build and a larger graph.
 
 ## e766293
 
