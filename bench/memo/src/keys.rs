@@ -3,7 +3,8 @@
 use crate::steps::RECORDS_PER_EXECUTION;
 use anyhow::Result;
 use hashfold_model::{
-    Evidence, Handle, Hash, JobId, Kind, Origin, Outcome, StepRecord, TenantId, Usage,
+    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Limits, Origin, Outcome, PricedExecution,
+    StatementId, StepRecord, TenantId, Usage,
 };
 use rand::{Rng, RngExt};
 use rand_distr::{Distribution, Zipf};
@@ -38,15 +39,18 @@ pub fn derive_record(number: u64) -> (Hash, StepRecord) {
     let execution = number / RECORDS_PER_EXECUTION;
     let job = JobId(*derive_hash(execution / STEPS_PER_JOB, 3).0.first_chunk().expect("32 bytes"));
     let (outcome, node) = (Outcome::Value(derive_result(execution)), (execution % 1000) as u32);
+    let statement = StatementId(1 + execution / STEPS_PER_JOB);
     let mut record = StepRecord {
         evidence: [Evidence { outcome, node }].into(),
         origins: [Origin::new(TenantId(0), job, true)].into(),
+        claims: [Claim { tenant: TenantId(0), statement }].into(),
         ..StepRecord::default()
     };
     if !number.is_multiple_of(RECORDS_PER_EXECUTION) {
         let (fuel, memory_bytes) = (1 << 32, 1 << 27);
-        record.usage = Usage { fuel, input_bytes: 1 << 26, output_bytes: 1 << 20, memory_bytes };
-        record.claims.push(job);
+        let usage = Usage { fuel, input_bytes: 1 << 26, output_bytes: 1 << 20, memory_bytes };
+        let priced = PricedExecution { procedure_prefix: u64::MAX, usage };
+        record.cost = Some(Cost::new(Some(priced), Vec::new(), Limits::default()));
         record.parents.push(derive_hash(number - 1, 4));
     }
     (derive_hash(number, 4), record)

@@ -2,7 +2,7 @@
 //!
 //! A command can be applied more than once, so each is idempotent.
 
-use crate::{NodeDescriptor, ReviewCommand};
+use crate::{NodeDescriptor, ReviewCommand, Settlement};
 use bytes::Bytes;
 use hashfold_model::{Coverage, Evidence, Handle, Hash, JobId, NodeIndex, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,12 @@ pub enum Command {
     },
     Review(ReviewCommand),
     UpdateDiskLedger(crate::LedgerUpdate),
+    /// Rejected if the job has ended, one of its statements is not open, or a rival is settled.
+    /// Guards a `Publish` in the same batch.
+    ExpectSettlement(Settlement),
+    /// Like `ExpectSettlement`, and then settles the statements and voids the rivals. The job's
+    /// `Finish` follows in the same batch.
+    Settle(Settlement),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -40,6 +40,8 @@ pub enum Rejection {
     QuotaExceeded { limit: u32 },
     #[error("tenant {} started a job or a deletion concurrently", .0.0)]
     StaleDeletionState(TenantId),
+    #[error("job {0} has ended, or a concurrent job has paid for one of its steps")]
+    StaleSettlement(JobId),
     #[error("invalid command: {0}")]
     InvalidCommand(String),
 }

@@ -42,3 +42,4 @@ pub use record::Publication;
 pub use shared::ControlStatus;
 pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, ReviewCommand};
+pub use state::{Settlement, StatementState};

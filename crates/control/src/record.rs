@@ -2,10 +2,11 @@
 //!
 //! The table is synced only at checkpoints, and a snapshot copies it while it changes. So it can
 //! be ahead of the entry being applied. Two rules keep replay deterministic: a publication only
-//! grows, and a job record is invisible to the entry that wrote it and to earlier ones.
+//! grows, and the record of a job or a statement is invisible to the entry that wrote it and to
+//! earlier ones.
 
-use crate::JobEntry;
-use hashfold_model::{Hash, JobId, NodeIndex, Outcome, TenantId, wire};
+use crate::{JobEntry, StatementState};
+use hashfold_model::{Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
 use hashfold_store::{Error, Result, Table, Update};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,6 +41,7 @@ pub enum Value {
     /// The local table holds the effects of every entry through `log_index`.
     Marker,
     DiskLedger(Box<crate::DiskLedger>),
+    Statement(StatementState),
 }
 
 fn derive_key(fields: &impl Serialize) -> Hash {
@@ -60,6 +62,10 @@ pub fn derive_job_key(job: JobId) -> Hash {
 
 pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
     derive_key(&(2u8, tenant, ordinal))
+}
+
+pub fn derive_statement_key(tenant: TenantId, statement: StatementId) -> Hash {
+    derive_key(&(16u8, tenant, statement))
 }
 
 impl Record {

@@ -140,10 +140,10 @@ fn every_route_needs_a_token_and_reveals_nothing_of_another_tenant() {
     }
     cluster.run_with_token(&alpha.token, &["get", &alpha.input]).expect_status(0);
 
-    // Uploading the same bytes grants them, and the memo table is global.
+    // Uploading the same bytes grants them. The tenant is charged as if it had been the first.
     let output = cluster.run_with_token(&other_token, &["run", "graph.jsonl"]).expect_status(0);
     assert_eq!(output.find_record("secret-name")["result"], alpha.result);
-    assert_eq!(output.get_last_record()["execution_count"], 0);
+    assert_eq!(output.get_last_record()["execution_count"], 1);
     assert_eq!(
         cluster.run_with_token(&other_token, &["get", &alpha.result]).stdout,
         b"confidential!"

@@ -4,6 +4,7 @@
 
 mod answer;
 mod canonical;
+mod cost;
 mod coverage;
 mod execution;
 mod graph;
@@ -24,6 +25,7 @@ mod witness;
 
 pub use answer::{Answer, AnswerStatus};
 pub use canonical::EncodingError;
+pub use cost::{Claim, Cost, PricedExecution, StatementId};
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{
     Abort, CodeCache, CodeVariant, Completion, Engine, Execution, Host, Limit, Limits, Request,

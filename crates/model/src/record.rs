@@ -3,7 +3,7 @@
 mod version_1;
 
 use crate::wire::{self, DecodeError};
-use crate::{DiskId, Hash, JobId, NodeIndex, Outcome, TenantId, Usage, Witness};
+use crate::{Claim, Cost, DiskId, Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, Witness};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -70,10 +70,11 @@ pub struct StepRecord {
     pub latest_producer: Option<LatestProducer>,
     /// The greatest witnesses, one for each executor and outcome. Format version 1 had none.
     pub witnesses: SmallVec<[Witness; 1]>,
-    /// Zero under the computation hash of a step whose resolved key differs, unless it is claimed.
-    pub usage: Usage,
-    /// The jobs that executed the step. Two are kept, since only a sole claimant pays.
-    pub claims: SmallVec<[JobId; 1]>,
+    /// Under a computation hash that is no resolved key, it has only the limits.
+    pub cost: Option<Cost>,
+    pub claims: SmallVec<[Claim; 1]>,
+    /// The jobs that were charged for the key while records had format version 1.
+    pub version_1_payers: Vec<JobId>,
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,
     /// Keys that are faulted with this one: computation hashes that resolved to it, and the
@@ -110,7 +111,10 @@ impl StepRecord {
         self.parents.extend_from_slice(&other.parents);
         self.witnesses.extend_from_slice(&other.witnesses);
         self.latest_producer = self.latest_producer.max(other.latest_producer);
-        self.usage = self.usage.max(other.usage);
+        self.version_1_payers.extend_from_slice(&other.version_1_payers);
+        if other.cost.is_some() && (self.cost.is_none() || other.cost < self.cost) {
+            self.cost.clone_from(&other.cost);
+        }
         if self.diagnostic < other.diagnostic {
             self.diagnostic.clone_from(&other.diagnostic);
         }
@@ -123,8 +127,11 @@ impl StepRecord {
         self.evidence.sort_unstable_by_key(|evidence| (evidence.outcome, evidence.node));
         self.evidence.dedup_by_key(|evidence| evidence.outcome);
         self.claims.sort_unstable();
-        self.claims.dedup();
-        self.claims.truncate(2);
+        self.claims.dedup_by(|claim, first| {
+            claim == first || (claim.tenant, StatementId::PAID) == (first.tenant, first.statement)
+        });
+        self.version_1_payers.sort_unstable();
+        self.version_1_payers.dedup();
         self.origins.sort_unstable_by_key(|origin| (origin.tenant, Reverse(*origin)));
         self.origins.dedup_by_key(|origin| origin.tenant);
         self.parents.sort_unstable();
@@ -181,10 +188,6 @@ impl StepRecord {
 
     pub fn has_conflict(&self) -> bool {
         self.evidence.len() > 1
-    }
-
-    pub fn is_claimed_only_by(&self, job: JobId) -> bool {
-        self.claims[..] == [job]
     }
 
     pub fn find_origin(&self, tenant: TenantId) -> Option<Origin> {

@@ -1,8 +1,8 @@
 //! Step records converge in any order of merges, and earlier formats still decode.
 
 use hashfold_model::{
-    Evidence, Failure, Hash, JobId, LatestProducer, Origin, Outcome, StepRecord, TenantId, Usage,
-    Witness,
+    Claim, Cost, Evidence, Failure, Hash, JobId, LatestProducer, Origin, Outcome, StatementId,
+    StepRecord, TenantId, Witness,
 };
 use proptest::{collection::vec, prelude::*};
 
@@ -11,8 +11,9 @@ prop_compose! {
     fn generate_record()(
         evidence in vec((0..3u32, 0..4u32), 0..4),
         latest_producer in proptest::option::of((0..3u64, 0..4u32)),
-        (fuel, input_bytes) in (0..3u64, 0..3u64),
-        claims in vec(0..4u8, 0..3),
+        duration_us in proptest::option::of(0..3u64),
+        claims in vec((0..2u32, 0..4u64), 0..4),
+        payers in vec(0..4u8, 0..3),
         origins in vec((0..3u32, 0..3u32, 0..3u8), 0..4),
         witnesses in vec((0..2u32, any::<bool>(), 0..3u32, 0..2u32), 0..5),
         parents in vec(0..5u8, 0..4),
@@ -30,12 +31,17 @@ prop_compose! {
         let create_witness = |(suspect_count, is_self_contained, executor, outcome_checksum)| {
             Witness { suspect_count, is_self_contained, executor, code: None, outcome_checksum }
         };
+        let create_claim = |(tenant, statement)| Claim {
+            tenant: TenantId(tenant),
+            statement: StatementId(statement),
+        };
         let record = StepRecord {
             evidence: evidence.into_iter().map(create_evidence).collect(),
             latest_producer: latest_producer
                 .map(|(recorded_at_ms, node)| LatestProducer { recorded_at_ms, node }),
-            usage: Usage { fuel, input_bytes, ..Usage::default() },
-            claims: claims.into_iter().map(|job| JobId([job; 16])).collect(),
+            cost: duration_us.map(|duration_us| Cost { duration_us, ..Cost::default() }),
+            claims: claims.into_iter().map(create_claim).collect(),
+            version_1_payers: payers.into_iter().map(|job| JobId([job; 16])).collect(),
             origins: origins.into_iter().map(create_origin).collect(),
             parents: parents.into_iter().map(|parent| Hash([parent; 32])).collect(),
             witnesses: witnesses.into_iter().map(create_witness).collect(),
@@ -113,8 +119,8 @@ fn version_1_decodes() {
     let outcome = Outcome::Failure(Failure::Exit(7));
     assert_eq!(record.find_hit(&[]), Some(Evidence { outcome, node: 3 }));
     assert_eq!(record.find_hit(&[(0, 0)]), None, "any node may have compiled or supplied it");
-    let usage = Usage { fuel: 10, input_bytes: 20, output_bytes: 30, memory_bytes: 40 };
-    assert_eq!(record.usage, usage);
+    assert_eq!(record.claims[..], [Claim { tenant: TenantId(2), statement: StatementId::PAID }]);
+    assert_eq!((&record.version_1_payers[..], &record.cost), (&[JobId([4; 16])][..], &None));
     assert_eq!(record.origins[..], [Origin::new(TenantId(2), JobId([5; 16]), false)]);
     assert_eq!((&record.parents[..], &record.diagnostic[..]), (&[Hash([6; 32])][..], "no"));
 }

@@ -3,10 +3,10 @@
 use crate::jobs::{JobError, LiveStatus};
 use bytes::Bytes;
 use hashfold_control::Doubts;
-use hashfold_model::{Handle, Hash, JobId, Location, TenantId};
+use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Ticket,
-    WorkerStatus,
+    Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Standing,
+    Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -86,12 +86,14 @@ define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
 pub struct RecordBatch {
     pub context: RunContext,
     pub records: Vec<ComputationRecord>,
+    pub claims: Vec<(Hash, StatementId)>,
 }
 
-/// The reply is true once three replicas have every record, and none has two outcomes.
+/// The reply has the standings of the claims once three replicas have every record, unless one has
+/// two outcomes.
 #[derive(Serialize, Deserialize)]
 pub struct DelegateRecords(pub Arc<RecordBatch>);
-define_rpc!(DelegateRecords, 410, bool);
+define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, Standing)>>);
 
 /// The reply is true once three nodes have the blob, and the tenant has its grant.
 #[derive(Serialize, Deserialize)]

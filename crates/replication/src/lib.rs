@@ -28,8 +28,7 @@ pub use types::{
 use bytes::Bytes;
 use futures::Stream;
 use hashfold_model::{
-    ClusterView, Handle, Hash, Location, Map, MemberRole, NodeList, Object, Position,
-    REPLICA_COUNT, Set, StepRecord, TenantId,
+    ClusterView, Handle, Hash, Location, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
 };
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};
@@ -138,14 +137,23 @@ impl Replication {
         self.begin_foreground_work().write_step_records(records).await
     }
 
-    /// Whether all three voters that normally hold the record of `key` are out of reach. A write
-    /// then returns a union that may lack every earlier write.
-    pub fn may_have_lost_record(&self, key: &Hash) -> bool {
-        let view = self.state.get_view();
-        let holders = view.select_nodes(key.get_prefix(), REPLICA_COUNT, |member| {
-            member.role == MemberRole::Voter
+    /// Like a thorough read, with an error for each record of which silent nodes may have a part.
+    pub async fn search_step_records(
+        &self,
+        keys: &[Hash],
+    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
+        self.begin_foreground_work().search_records(keys, |_| false).await
+    }
+
+    /// The indexes of the `keys` whose first three voters have all failed or joined recently. The
+    /// union that a write of such a key returns may lack every earlier write.
+    pub fn list_displaced_records<'a>(&self, keys: impl Iterator<Item = &'a Hash>) -> Vec<usize> {
+        let router = self.state.create_router();
+        let mut segments = placement::SegmentCache::new(router.view(), |position| {
+            !router.has_stable_holder(position)
         });
-        !holders.into_iter().any(|node| view.is_up(node) && self.state.transport.is_reachable(node))
+        let displaced = keys.enumerate().filter(|(_, key)| *segments.get(key.get_prefix()));
+        displaced.map(|(index, _)| index).collect()
     }
 
     /// Finds durable objects. With a `tenant`, only those that are granted to it.

@@ -1,19 +1,30 @@
-//! The executions that a job pays for.
+//! A job's bill: the keys whose answers it obtained, less those that its tenant has paid for.
+//!
+//! The bill does not depend on who executed a key, or how often. The ledger takes the keys in the
+//! order in which they were answered, reads the costs that no report carried, and claims each key
+//! after its children. The claims count once the control log settles their statements.
 
-use hashfold_model::{Set, Usage};
+use hashfold_model::{Cost, Hash, Kind, Map, NodeIndex, PricedExecution, Set, StatementId, wire};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// An execution of which the job is the sole claimant. Hash prefixes keep reports small; a
-/// collision could only omit a charge.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Charge {
-    pub key_prefix: u64,
-    pub procedure_prefix: u64,
-    pub usage: Usage,
+/// Bounds the claims that are repeated when a concurrent job pays for one of them.
+const MAX_STATEMENT_KEY_COUNT: usize = 8192;
+
+/// An answer that a job has obtained. Repeating one changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Charge {
+    /// A key with an acknowledged record. Without a `cost`, the ledger reads that record.
+    Reduction { key: Hash, cost: Option<Cost> },
+    /// A settled step. It follows the charges of its demands and of its execution.
+    Step {
+        computation: Hash,
+        /// The resolved key, unless the run executed the step.
+        shared_key: Option<Hash>,
+    },
 }
 
-/// What a step has used so far, apart from a report of its outcome.
+/// What a run or a step has obtained and used.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Spending {
     pub charges: Vec<Charge>,
@@ -21,7 +32,30 @@ pub struct Spending {
     pub aborted_price: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+impl Spending {
+    pub fn append(&mut self, other: Self) {
+        self.charges.extend(other.charges);
+        self.aborted_price = self.aborted_price.saturating_add(other.aborted_price);
+    }
+}
+
+/// What the record of a key says about one tenant.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub is_paid: bool,
+    /// The tenant's open statements that claim the key.
+    pub rivals: Vec<StatementId>,
+}
+
+/// The result of reading the record of `key`.
+pub struct RecordedCost {
+    pub key: Hash,
+    pub is_paid: bool,
+    pub cost: Option<Cost>,
+    pub executor: Option<NodeIndex>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ProcedureTotals {
     pub execution_count: u64,
     pub fuel: u64,
@@ -30,63 +64,306 @@ pub struct ProcedureTotals {
     pub price: u64,
 }
 
-/// Counts each resolved key once, so retries and copies never raise the price.
+/// Executions on one node that the job obtained from the memo table, but had not paid for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SharedWork {
+    pub execution_count: u64,
+    pub executing_us: u64,
+}
+
+enum Entry {
+    Reading {
+        reported_cost: Option<Box<Cost>>,
+        is_shared: bool,
+    },
+    Unclaimed(Box<Cost>),
+    /// Its children are being claimed.
+    Visiting,
+    Claimed {
+        statement_index: u32,
+        execution: Option<PricedExecution>,
+    },
+    /// Nothing is owed for it.
+    Free,
+}
+
+struct Statement {
+    id: StatementId,
+    keys: Vec<Hash>,
+    rivals: BTreeSet<StatementId>,
+    is_withdrawn: bool,
+}
+
 #[derive(Default)]
 pub struct Ledger {
-    keys: Set<u64>,
-    procedures: BTreeMap<u64, ProcedureTotals>,
+    budget: Option<u64>,
+    /// Makes statement identifiers differ from those of every other coordinator and job.
+    seed: Hash,
+    entries: Map<Hash, Entry>,
+    /// The keys to claim, in order, each with whether it is a step's computation hash.
+    queue: VecDeque<(Hash, bool)>,
+    /// The path from the last key taken from `queue`, with the index of each one's next child.
+    stack: Vec<(Hash, Box<Cost>, usize)>,
+    statements: Vec<Statement>,
+    reads: Vec<Hash>,
+    claims: Vec<(Hash, StatementId)>,
+    /// A key did not fit in the budget, so no later one is claimed.
+    is_exhausted: bool,
+    /// The first this many statements take no further keys.
+    sealed_count: usize,
+    /// The computation hashes that have left `queue`.
+    covered_steps: Set<Hash>,
+    execution_count: u64,
     price: u64,
     aborted_price: u64,
-    /// Kept only by a nested run, which passes its charges on.
-    charges: Option<Vec<Charge>>,
+    shared_work: BTreeMap<NodeIndex, SharedWork>,
 }
 
 impl Ledger {
-    pub fn new(keeps_charges: bool) -> Self {
-        Self { charges: keeps_charges.then(Vec::new), ..Self::default() }
-    }
-
-    pub fn add_charge(&mut self, charge: Charge) {
-        if !self.keys.insert(charge.key_prefix) {
-            return;
-        }
-        let price = charge.usage.compute_price();
-        let totals = self.procedures.entry(charge.procedure_prefix).or_default();
-        totals.execution_count += 1;
-        totals.fuel = totals.fuel.saturating_add(charge.usage.fuel);
-        totals.input_bytes += charge.usage.input_bytes;
-        totals.output_bytes += charge.usage.output_bytes;
-        totals.price += price;
-        self.price += price;
-        if let Some(charges) = &mut self.charges {
-            charges.push(charge);
-        }
+    pub fn new(budget: Option<u64>, seed: Hash) -> Self {
+        Self { budget, seed, ..Self::default() }
     }
 
     pub fn add_spending(&mut self, spending: Spending) {
-        spending.charges.into_iter().for_each(|charge| self.add_charge(charge));
         self.aborted_price = self.aborted_price.saturating_add(spending.aborted_price);
+        if self.is_exhausted {
+            return;
+        }
+        for charge in spending.charges {
+            match charge {
+                Charge::Reduction { key, cost } => {
+                    self.add_key(key, cost, false);
+                    self.queue.push_back((key, false));
+                }
+                Charge::Step { computation, shared_key } => {
+                    if let Some(key) = shared_key {
+                        self.add_key(key, None, true);
+                        self.queue.push_back((key, false));
+                    }
+                    self.queue.push_back((computation, true));
+                }
+            }
+        }
+        self.claim_queued_keys();
     }
 
-    pub fn exceeds_budget(&self, budget: Option<u64>) -> bool {
-        budget.is_some_and(|budget| self.price.saturating_add(self.aborted_price) > budget)
+    /// A claim cannot be taken back, so under a budget every key is read before it is claimed.
+    fn add_key(&mut self, key: Hash, cost: Option<Cost>, is_shared: bool) {
+        if self.entries.contains_key(&key) {
+            return;
+        }
+        match cost.map(Box::new) {
+            Some(cost) if self.budget.is_none() => self.set_cost(key, cost),
+            reported_cost => {
+                self.entries.insert(key, Entry::Reading { reported_cost, is_shared });
+                self.reads.push(key);
+            }
+        }
+    }
+
+    fn set_cost(&mut self, key: Hash, cost: Box<Cost>) {
+        cost.children.iter().for_each(|child| self.add_key(*child, None, false));
+        let is_free = cost.execution.is_none() && cost.children.is_empty();
+        self.entries.insert(key, if is_free { Entry::Free } else { Entry::Unclaimed(cost) });
+    }
+
+    /// Keys whose records must be passed to [`Self::handle_reads`].
+    pub fn take_reads(&mut self) -> Vec<Hash> {
+        std::mem::take(&mut self.reads)
+    }
+
+    pub fn handle_reads(&mut self, records: Vec<RecordedCost>) {
+        for RecordedCost { key, is_paid, cost, executor } in records {
+            let Some(Entry::Reading { reported_cost, is_shared }) = self.entries.get_mut(&key)
+            else {
+                continue;
+            };
+            match reported_cost.take().or(cost.map(Box::new)).filter(|_| !is_paid) {
+                Some(cost) => {
+                    if let Some(node) = executor.filter(|_| *is_shared) {
+                        let work = self.shared_work.entry(node).or_default();
+                        work.execution_count += 1;
+                        work.executing_us += cost.duration_us;
+                    }
+                    self.set_cost(key, cost);
+                }
+                None => drop(self.entries.insert(key, Entry::Free)),
+            }
+        }
+        self.claim_queued_keys();
+    }
+
+    /// Claims keys in depth-first post-order, until one is still being read or exceeds the budget.
+    fn claim_queued_keys(&mut self) {
+        while !self.is_exhausted {
+            let key = match (self.stack.last(), self.queue.front().copied()) {
+                (Some((_, cost, index)), _) if *index < cost.children.len() => {
+                    cost.children[*index]
+                }
+                (Some(_), _) => {
+                    let (key, cost, _) = self.stack.pop().expect("the stack has an entry");
+                    self.charge_key(key, &cost);
+                    continue;
+                }
+                (None, Some((computation, true))) => {
+                    self.queue.pop_front();
+                    self.cover_step(computation);
+                    continue;
+                }
+                (None, Some((key, false))) => key,
+                (None, None) => return,
+            };
+            let entry = self.entries.get_mut(&key).expect("a queued key has an entry");
+            if matches!(entry, Entry::Reading { .. }) {
+                return;
+            }
+            match self.stack.last_mut() {
+                Some((.., index)) => *index += 1,
+                None => drop(self.queue.pop_front()),
+            }
+            match std::mem::replace(entry, Entry::Visiting) {
+                Entry::Unclaimed(cost) => self.stack.push((key, cost, 0)),
+                other => *entry = other,
+            }
+        }
+    }
+
+    fn charge_key(&mut self, key: Hash, cost: &Cost) {
+        let price = self.price.saturating_add(cost.compute_price());
+        if self.budget.is_some_and(|budget| price > budget) {
+            self.is_exhausted = true;
+            self.reads.clear();
+            return;
+        }
+        self.price = price;
+        self.execution_count += u64::from(cost.execution.is_some());
+        self.claim_key(key, cost.execution);
+    }
+
+    /// The claim under the computation hash lets a later job skip the step and its ancestors.
+    fn cover_step(&mut self, computation: Hash) {
+        if self.covered_steps.insert(computation) && !self.is_charged(&computation) {
+            self.claim_key(computation, None);
+        }
+    }
+
+    fn claim_key(&mut self, key: Hash, execution: Option<PricedExecution>) {
+        let is_full = |s: &Statement| s.is_withdrawn || s.keys.len() >= MAX_STATEMENT_KEY_COUNT;
+        if self.statements[self.sealed_count..].last().is_none_or(is_full) {
+            let fields = wire::encode(&(self.seed, self.statements.len()));
+            let hash = Kind::Blob.hash_bytes(&fields);
+            let (id, keys, rivals) = (StatementId(hash.get_prefix() | 1), Vec::new(), [].into());
+            self.statements.push(Statement { id, keys, rivals, is_withdrawn: false });
+        }
+        let index = self.statements.len() - 1;
+        self.statements[index].keys.push(key);
+        self.claims.push((key, self.statements[index].id));
+        self.entries.insert(key, Entry::Claimed { statement_index: index as u32, execution });
+    }
+
+    /// Claims to write. The replies that show other claims go to [`Self::handle_standings`].
+    pub fn take_claims(&mut self) -> Vec<(Hash, StatementId)> {
+        std::mem::take(&mut self.claims)
+    }
+
+    pub fn handle_standings(&mut self, standings: Vec<(Hash, Standing)>) {
+        for (key, Standing { is_paid, rivals }) in standings {
+            let Some(&Entry::Claimed { statement_index, execution }) = self.entries.get(&key)
+            else {
+                continue;
+            };
+            if !is_paid {
+                self.statements[statement_index as usize].rivals.extend(rivals);
+                continue;
+            }
+            if let Some(execution) = execution {
+                self.price -= execution.usage.compute_price();
+                self.execution_count -= 1;
+            }
+            self.entries.insert(key, Entry::Free);
+        }
+    }
+
+    /// The job's statements and their rivals. Every read and claim must have been answered.
+    /// A later claim gets a new statement, so the control log settles exactly the present ones.
+    pub fn seal_statements(&mut self) -> (Vec<StatementId>, Vec<StatementId>) {
+        self.sealed_count = self.statements.len();
+        let current = self.statements.iter().filter(|statement| !statement.is_withdrawn);
+        let mut rivals: BTreeSet<_> = current.clone().flat_map(|s| &s.rivals).copied().collect();
+        self.statements.iter().for_each(|statement| _ = rivals.remove(&statement.id));
+        (current.map(|statement| statement.id).collect(), rivals.into_iter().collect())
+    }
+
+    /// Claims again, under a new statement, the keys of each statement for which `is_stale` holds,
+    /// given its rivals.
+    pub fn renew_statements(
+        &mut self,
+        mut is_stale: impl FnMut(StatementId, &BTreeSet<StatementId>) -> bool,
+    ) {
+        let mut keys = Vec::new();
+        for statement in self.statements.iter_mut().filter(|statement| !statement.is_withdrawn) {
+            if is_stale(statement.id, &statement.rivals) {
+                statement.is_withdrawn = true;
+                keys.append(&mut statement.keys);
+            }
+        }
+        for key in keys {
+            if let Some(&Entry::Claimed { execution, .. }) = self.entries.get(&key) {
+                self.claim_key(key, execution);
+            }
+        }
+    }
+
+    pub fn exceeds_budget(&self) -> bool {
+        let total = self.price.saturating_add(self.aborted_price);
+        self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
+    }
+
+    /// Whether the step is paid for once the job's statements are settled.
+    pub fn covers_step(&self, computation: &Hash) -> bool {
+        self.covered_steps.contains(computation)
+    }
+
+    pub fn count_covered_steps(&self) -> u64 {
+        self.covered_steps.len() as u64
+    }
+
+    fn is_charged(&self, key: &Hash) -> bool {
+        matches!(self.entries.get(key), Some(Entry::Claimed { .. }))
+    }
+
+    /// The keys that no earlier job has paid for, with their executions.
+    pub fn iterate_charges(&self) -> impl Iterator<Item = (Hash, Option<PricedExecution>)> + '_ {
+        self.entries.iter().filter_map(|(key, entry)| match entry {
+            Entry::Claimed { execution, .. } => Some((*key, *execution)),
+            _ => None,
+        })
     }
 
     pub fn execution_count(&self) -> u64 {
-        self.keys.len() as u64
+        self.execution_count
     }
 
     pub fn price(&self) -> u64 {
         self.price
     }
 
-    /// Totals by the prefix of the module's hash.
-    pub fn procedures(&self) -> &BTreeMap<u64, ProcedureTotals> {
-        &self.procedures
+    pub fn shared_work(&self) -> &BTreeMap<NodeIndex, SharedWork> {
+        &self.shared_work
     }
 
-    pub fn take_spending(&mut self) -> Spending {
-        let aborted_price = std::mem::take(&mut self.aborted_price);
-        Spending { charges: self.charges.take().unwrap_or_default(), aborted_price }
+    /// Totals by the prefix of the module's hash.
+    pub fn sum_procedures(&self) -> BTreeMap<u64, ProcedureTotals> {
+        let mut procedures: BTreeMap<u64, ProcedureTotals> = BTreeMap::new();
+        for execution in self.iterate_charges().filter_map(|(_, execution)| execution) {
+            let PricedExecution { procedure_prefix, usage } = execution;
+            let totals = procedures.entry(procedure_prefix).or_default();
+            totals.execution_count += 1;
+            totals.fuel = totals.fuel.saturating_add(usage.fuel);
+            totals.input_bytes += usage.input_bytes;
+            totals.output_bytes += usage.output_bytes;
+            totals.price += usage.compute_price();
+        }
+        procedures
     }
 }

@@ -15,7 +15,7 @@ mod progress;
 mod queue;
 mod topology;
 
-pub use ledger::{Charge, Ledger, ProcedureTotals, Spending};
+pub use ledger::{Charge, Ledger, ProcedureTotals, RecordedCost, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Report,
     RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,

@@ -39,7 +39,7 @@ pub struct RunContext {
     pub thunk_holders: NodeList,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
-    /// In a nested run, the described step that pays for its executions.
+    /// In a nested run, the described step to which it reports its charges.
     pub payer: Option<Ticket>,
     /// If the run's step was moved to its data, the bytes that it found there.
     pub relocated_bytes: u64,
@@ -113,7 +113,7 @@ pub struct KnownValue {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExecutionMode {
-    /// The outcome is unknown. The memo table may answer, and the job pays for an execution.
+    /// The outcome is unknown. The memo table may answer.
     First,
     /// The outcome is known but its bytes are lost. If `is_deep`, awaited thunks are executed too.
     Recompute { is_deep: bool },
@@ -179,6 +179,7 @@ pub struct FinishedStep {
     pub duration_us: u64,
     /// Three nodes have synced the value.
     pub is_durable: bool,
+    /// The step's executions, and the answers of its thunks unless they were reported already.
     pub charges: SmallVec<[Charge; 1]>,
     pub diagnostic: String,
 }
@@ -192,6 +193,7 @@ pub struct MissingInput {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every result is `Finished`")]
 pub enum StepResult {
     Finished(FinishedStep),
     /// The step exceeded a limit of its job, or an awaited thunk has no outcome.

@@ -62,6 +62,10 @@ impl Topology {
         &self.order
     }
 
+    pub fn is_demanded(&self, step: StepIndex) -> bool {
+        self.ranks[step as usize] != UNDEMANDED
+    }
+
     #[inline]
     pub fn get_rank(&self, step: StepIndex) -> u32 {
         self.ranks[step as usize]

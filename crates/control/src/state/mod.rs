@@ -12,6 +12,7 @@ mod membership;
 mod model_check;
 mod publications;
 mod reviews;
+mod statements;
 mod tenants;
 mod version_1;
 
@@ -19,13 +20,14 @@ pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use reviews::{Doubts, ReviewCommand};
+pub use statements::{Settlement, StatementState};
 pub use version_1::StateV1;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::Records;
 use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, Tenant, Token};
 use hashfold_model::wire::{self, DecodeError};
-use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, StatementId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -81,6 +83,8 @@ struct Transaction<'a, R> {
     log_index: u64,
     /// The jobs that this entry finished, whose records it cannot see.
     finished_jobs: BTreeMap<JobId, JobEntry>,
+    /// The same for statements.
+    statements: BTreeMap<(TenantId, StatementId), StatementState>,
 }
 
 impl State {
@@ -107,9 +111,9 @@ impl State {
         let mut results = Vec::new();
         match entry.decode_payload()? {
             Payload::Commands(proposals) => {
-                let finished_jobs = BTreeMap::new();
+                let (finished_jobs, statements) = Default::default();
                 let mut transaction =
-                    Transaction { state: self, records, log_index, finished_jobs };
+                    Transaction { state: self, records, log_index, finished_jobs, statements };
                 for proposal in proposals {
                     let command = wire::decode(&proposal.command)?;
                     let result = match transaction.apply_command(command, proposal.proposer) {
@@ -171,6 +175,8 @@ impl<R: Records> Transaction<'_, R> {
                 self.start_job(job, spec, coordinator, coverage)?;
             }
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
+            Command::ExpectSettlement(settlement) => _ = self.check_settlement(&settlement)?,
+            Command::Settle(settlement) => self.settle_statements(settlement)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::ExpirePacks { before_ms } => self.state.expire_packs(before_ms),

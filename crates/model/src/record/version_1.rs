@@ -1,14 +1,15 @@
 //! Format version 1 of step records. A replica rewrites such a record when it next merges into it.
 
 use super::{Evidence, Origin, StepRecord};
-use crate::{Hash, JobId, TenantId, Usage};
+use crate::{Claim, Hash, JobId, StatementId, TenantId, Usage};
 use serde::Deserialize;
 use smallvec::SmallVec;
 
 #[derive(Deserialize)]
 pub(super) struct StepRecordV1 {
     evidence: SmallVec<[Evidence; 1]>,
-    usage: Usage,
+    /// It omits the thunks that the step created, so it cannot become a cost.
+    _usage: Usage,
     claims: SmallVec<[JobId; 1]>,
     /// Each tenant's first job that described the step, whether or not it settled there.
     origins: SmallVec<[(TenantId, JobId); 1]>,
@@ -18,15 +19,21 @@ pub(super) struct StepRecordV1 {
 
 impl From<StepRecordV1> for StepRecord {
     fn from(record: StepRecordV1) -> Self {
-        let StepRecordV1 { evidence, usage, claims, origins, parents, diagnostic } = record;
+        let StepRecordV1 { evidence, claims: payers, origins, parents, diagnostic, .. } = record;
+        // A tenant with an origin had the answer, even if another tenant had paid for it.
+        let answered = origins.iter().filter(|_| !evidence.is_empty());
+        let claims =
+            answered.map(|(tenant, _)| Claim { tenant: *tenant, statement: StatementId::PAID });
+        let (claims, version_1_payers) = (claims.collect(), payers.into_vec());
         let origins = origins.iter().map(|(tenant, job)| Origin::new(*tenant, *job, false));
         let origins = origins.collect();
         Self {
             evidence,
             latest_producer: None,
             witnesses: SmallVec::new(),
-            usage,
+            cost: None,
             claims,
+            version_1_payers,
             origins,
             parents,
             diagnostic,

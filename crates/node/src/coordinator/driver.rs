@@ -5,7 +5,7 @@ use super::records::RecordQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex};
-use hashfold_scheduler::{Progress, Report, RunId, Spending, WorkerStatus};
+use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
 use hashfold_store::PinGuard;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
@@ -29,7 +29,8 @@ pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
     AssignmentReply { node: NodeIndex, status: Option<WorkerStatus>, is_provisional: bool },
     Spending(StepIndex, Spending),
-    RecordsWritten,
+    RecordsWritten(Vec<(Hash, Standing)>),
+    CostsRead(Vec<RecordedCost>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
     Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
 }
@@ -95,6 +96,7 @@ impl RunDriver {
             is_locating: false,
             location_attempt_count: 0,
         };
+        driver.open_ledger();
         driver.update_workers(true);
         driver.apply_faults();
         driver
@@ -113,6 +115,7 @@ impl RunDriver {
             if now >= self.next_tick {
                 self.tick(now);
             }
+            self.post_charges();
             if should_stop(&mut self.progress) {
                 return false;
             }
@@ -120,6 +123,7 @@ impl RunDriver {
             self.send_assignments(false);
             self.persist_outputs();
             self.locate_objects();
+            self.read_costs();
             self.write_records(now, false);
             if self.progress.is_finished() && self.records.is_empty() {
                 if !self.reconfirm_outputs() {
@@ -132,10 +136,17 @@ impl RunDriver {
         }
     }
 
-    /// Waits until every settled outcome is acknowledged under its computation hash (I4).
+    /// Waits until every settled outcome is acknowledged under its computation hash (I4), and the
+    /// ledger has claimed it.
     pub async fn flush_records(&mut self) {
-        self.write_records(Instant::now(), true);
-        while !self.records.is_empty() {
+        self.post_charges();
+        self.renew_statements();
+        loop {
+            self.read_costs();
+            self.write_records(Instant::now(), true);
+            if self.records.is_empty() && self.records.pending_read_count == 0 {
+                return;
+            }
             let event = self.receiver.recv().await.expect("the driver holds a sender");
             self.handle_event(event, Instant::now());
         }
@@ -180,7 +191,14 @@ impl RunDriver {
                 self.has_failed_call |= status.is_none();
             }
             Event::Spending(step, spending) => self.progress.add_spending(step, spending),
-            Event::RecordsWritten => self.records.pending_write_count -= 1,
+            Event::RecordsWritten(standings) => {
+                self.records.pending_write_count -= 1;
+                self.progress.ledger_mut().handle_standings(standings);
+            }
+            Event::CostsRead(costs) => {
+                self.records.pending_read_count -= 1;
+                self.progress.ledger_mut().handle_reads(costs);
+            }
             Event::Persisted(node, results) => self.handle_persistence(node, results),
             Event::Located { locations, lost_hashes } => {
                 self.is_locating = false;

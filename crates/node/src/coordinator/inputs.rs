@@ -2,6 +2,7 @@
 
 use super::driver::{Event, RunDriver};
 use crate::Node;
+use crate::billing::Payments;
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex, StepRecord, TenantId};
 use hashfold_replication::{Effort, LocateError};
@@ -145,43 +146,21 @@ impl Node {
         progress: &mut Progress,
         lookups: PendingParts<(StepIndex, StepRecord)>,
     ) {
-        let mut parts = join_all(lookups).await;
-        self.confirm_claims(progress, &mut parts).await;
+        let parts = join_all(lookups).await;
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
         self.run_in_place(parts.iter().map(Vec::len).sum(), || {
+            let mut payments = Payments::new(self, progress.context().tenant);
+            for (step, _) in parts.iter().flatten().filter(|(_, record)| payments.is_paid(record)) {
+                match progress.context().depth {
+                    0 => progress.apply_payment(*step),
+                    // A nested run must name every key beneath its thunks, so it prunes none.
+                    _ => progress.lift_limits(*step),
+                }
+            }
             for (step, record) in parts.iter().flatten() {
                 progress.apply_record(*step, record, has_faults);
             }
         });
-    }
-
-    /// One replica can hold the job's claim without an earlier one, so only the union that a write
-    /// returns shows who pays. This concerns the steps without demands: their computation hash is
-    /// the resolved key, which a worker claims before it knows of other claimants.
-    async fn confirm_claims(
-        &self,
-        progress: &Progress,
-        parts: &mut [Vec<(StepIndex, StepRecord)>],
-    ) {
-        let (mut writes, mut records) = (Vec::new(), Vec::new());
-        for (step, record) in parts.iter_mut().flatten() {
-            if record.is_claimed_only_by(progress.context().job)
-                && progress.graph().iterate_demands(*step).next().is_none()
-            {
-                let key = progress.hashes()[*step as usize];
-                writes.push((key, record.clone()));
-                records.push((key, record));
-            }
-        }
-        if writes.is_empty() {
-            return;
-        }
-        // If the write fails, the steps are free.
-        let mut unions = self.replication.write_step_records(writes).await.into_iter().flatten();
-        for (key, record) in records {
-            let union = unions.next().filter(|_| !self.replication.may_have_lost_record(&key));
-            record.claims = union.unwrap_or_default().claims;
-        }
     }
 
     /// Like `Replication::locate_objects`, in parallel parts.

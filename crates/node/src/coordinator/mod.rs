@@ -6,6 +6,7 @@ mod nested;
 mod persistence;
 mod records;
 mod selections;
+mod settlement;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};

@@ -2,7 +2,7 @@
 
 use super::{RunDriver, RunGoal};
 use crate::Node;
-use crate::jobs::{describe_budget_stop, describe_step_error};
+use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending};
 use crate::worker::{Stop, WorkerJob};
 use futures::future::join_all;
@@ -11,7 +11,7 @@ use hashfold_model::{
     StepIndex, StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Charge, Progress, RunContext, StepError, StepResolution};
+use hashfold_scheduler::{Charge, Progress, RunContext, Spending, StepError, StepResolution};
 use std::sync::Arc;
 
 /// The holders of a smaller object are not worth a lookup before planning.
@@ -37,6 +37,8 @@ pub(crate) struct NestedRequest {
 pub(crate) struct Evaluated {
     /// Each thunk with its acknowledged outcome and the holders of its value.
     pub outcomes: Vec<(Hash, Outcome, NodeList)>,
+    /// The resolved keys of the applications that the outcomes used.
+    pub answered_keys: Vec<Hash>,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
 }
@@ -150,19 +152,30 @@ impl Node {
 
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         // The waiting step has no outcome after any abort, and only it can replace a lost input.
-        let should_stop = |progress: &mut Progress| {
+        let mut spending = Spending::default();
+        let mut should_stop = |progress: &mut Progress| {
+            spending.append(progress.take_spending());
+            // If the message is lost, the awaiting step's cost still leads to these keys.
+            if let Some(payer) = request.context.payer.filter(|_| request.context.budget.is_some())
+                && spending.charges.len() >= MIN_REPORTED_CHARGE_COUNT
+            {
+                let report = ReportSpending { payer, spending: std::mem::take(&mut spending) };
+                let transport = self.transport.clone();
+                self.tasks.spawn(async move {
+                    drop(transport.call(payer.run.coordinator, report, CALL_TIMEOUT).await)
+                });
+            }
             progress.find_abort().is_some()
                 || progress.find_irreplaceable_object().is_some()
                 || !progress.unlocated_objects().is_empty()
-                || progress.ledger().exceeds_budget(request.context.budget)
         };
-        let (mut is_complete, _) = tokio::join!(biased; driver.drive(should_stop), linking);
+        let (mut is_complete, _) = tokio::join!(biased; driver.drive(&mut should_stop), linking);
         while is_complete && request.context.executes_twice {
             driver.progress.apply_checked_outcomes(&request.job.checked_outcomes.lock());
             if !driver.progress.request_all_checks() {
                 break;
             }
-            is_complete = driver.drive(should_stop).await;
+            is_complete = driver.drive(&mut should_stop).await;
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
@@ -170,7 +183,7 @@ impl Node {
         if is_complete && result.is_ok() {
             request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
         }
-        let spending = driver.progress.ledger().take_spending();
+        spending.append(driver.progress.take_spending());
         drop(driver);
 
         // A budget needs a current total, and a step without an outcome passes no charges up.
@@ -241,10 +254,6 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         // If the input is a tree, the job must restore the entry that is missing.
         return Err(Stop::Missing(progress.take_missing_objects().pop_first().unwrap_or(input)));
     }
-    let budget = progress.context().budget;
-    if progress.ledger().exceeds_budget(budget) && !progress.is_finished() {
-        return Err(Stop::Aborted(describe_budget_stop(budget)));
-    }
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
     for step in progress.outputs() {
         let holders = progress.find_value(*step).map(|value| value.holders.clone());
@@ -260,5 +269,6 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     }
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
-    Ok(Evaluated { outcomes, charges: Vec::new(), transferred_bytes })
+    let answered_keys = progress.list_answered_keys();
+    Ok(Evaluated { outcomes, answered_keys, charges: Vec::new(), transferred_bytes })
 }

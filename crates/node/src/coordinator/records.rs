@@ -1,13 +1,14 @@
-//! Writes the records of settled steps under their computation hashes (I7).
+//! Writes the records of settled steps under their computation hashes (I7), and the job's claims.
 //!
 //! Every batch goes to nearly every node, three times over. In a large cluster the coordinator
 //! therefore sends each batch once, to a neighbor in the grid, which writes it.
 
 use super::driver::{Event, RunDriver};
 use crate::Node;
+use crate::billing::create_claim_record;
 use crate::rpc::{DelegateRecords, RecordBatch};
-use hashfold_model::{Hash, NodeIndex, StepRecord};
-use hashfold_scheduler::ComputationRecord;
+use hashfold_model::{Hash, Map, NodeIndex, StatementId, StepRecord};
+use hashfold_scheduler::{ComputationRecord, Standing};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -22,20 +23,43 @@ const DELEGATE_TIMEOUT: Duration = Duration::from_secs(3);
 const DELEGATE_ATTEMPT_COUNT: usize = 2;
 
 impl RecordBatch {
+    /// The claimed keys come first, in order. A key that has a claim and a record is written once.
     fn create_step_records(&self) -> Vec<(Hash, StepRecord)> {
-        self.records.iter().map(|record| record.to_step_record(&self.context)).collect()
+        let create_claim =
+            |(key, id): &(Hash, _)| (*key, create_claim_record(self.context.tenant, *id));
+        let mut records: Vec<_> = self.claims.iter().map(create_claim).collect();
+        let mut indexes: Map<Hash, usize> =
+            self.claims.iter().map(|(key, _)| *key).zip(0..).collect();
+        for (key, record) in self.records.iter().map(|record| record.to_step_record(&self.context))
+        {
+            match indexes.remove(&key).map(|index| &mut records[index].1) {
+                Some(slot) => {
+                    *slot = StepRecord { claims: std::mem::take(&mut slot.claims), ..record }
+                }
+                None => records.push((key, record)),
+            }
+        }
+        records
     }
 }
 
 pub(super) struct RecordQueue {
     records: Vec<ComputationRecord>,
+    claims: Vec<(Hash, StatementId)>,
     last_write: Instant,
+    pub pending_read_count: u32,
     pub pending_write_count: u32,
 }
 
 impl RecordQueue {
     pub fn new(now: Instant) -> Self {
-        Self { records: Vec::new(), last_write: now, pending_write_count: 0 }
+        Self {
+            records: Vec::new(),
+            claims: Vec::new(),
+            last_write: now,
+            pending_read_count: 0,
+            pending_write_count: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,9 +68,15 @@ impl RecordQueue {
 }
 
 impl Node {
-    pub(super) async fn write_delegated_records(&self, batch: Arc<RecordBatch>) -> bool {
-        let records = self.write_records_once(batch.create_step_records()).await;
-        records.is_ok_and(|records| !records.iter().any(StepRecord::has_conflict))
+    pub(super) async fn write_delegated_records(
+        &self,
+        batch: Arc<RecordBatch>,
+    ) -> Option<Vec<(Hash, Standing)>> {
+        let records = self.write_records_once(batch.create_step_records()).await.ok()?;
+        if records.iter().any(StepRecord::has_conflict) {
+            return None;
+        }
+        Some(self.list_standings(batch.context.tenant, &batch.claims, records).await)
     }
 
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
@@ -65,18 +95,23 @@ impl Node {
     }
 
     /// After a conflict this node writes the batch too, so that it has applied the fault on return.
-    async fn write_batch(&self, batch: RecordBatch, delegates: &[NodeIndex]) {
+    async fn write_batch(
+        &self,
+        batch: RecordBatch,
+        delegates: &[NodeIndex],
+    ) -> Vec<(Hash, Standing)> {
         let batch = Arc::new(batch);
         let first = self.runs.create_serial() as usize % delegates.len().max(1);
         for delegate in delegates.iter().cycle().skip(first).take(DELEGATE_ATTEMPT_COUNT) {
             let request = DelegateRecords(batch.clone());
             match self.transport.call(*delegate, request, DELEGATE_TIMEOUT).await {
-                Ok(true) => return,
-                Ok(false) => break,
+                Ok(Some(standings)) => return standings,
+                Ok(None) => break,
                 Err(_) => {}
             }
         }
-        self.write_records(|| batch.create_step_records()).await;
+        let records = self.write_records(|| batch.create_step_records()).await;
+        self.list_standings(batch.context.tenant, &batch.claims, records).await
     }
 }
 
@@ -85,31 +120,38 @@ impl RunDriver {
     pub(super) fn write_records(&mut self, now: Instant, is_forced: bool) {
         let queue = &mut self.records;
         queue.records.append(&mut self.progress.take_records());
+        queue.claims.append(&mut self.progress.ledger_mut().take_claims());
+        let count = queue.records.len().max(queue.claims.len());
         let assigned_count = self.progress.count_assigned_steps();
         // The last batch delays the publication, so it should contact few nodes.
-        let is_near_end = queue.records.len() >= MIN_EARLY_BATCH_SIZE.max(4 * assigned_count);
+        let is_near_end = count >= MIN_EARLY_BATCH_SIZE.max(4 * assigned_count);
         let is_due = is_forced
-            || queue.records.len() >= BATCH_SIZE
+            || count >= BATCH_SIZE
             || now >= queue.last_write + BATCH_DELAY
             || assigned_count == 0
             || is_near_end && self.node.transport.has_relays();
-        if queue.records.is_empty() || !is_due {
+        if count == 0 || !is_due {
             return;
         }
         queue.last_write = now;
-        let mut records = std::mem::take(&mut queue.records);
-        let delegates: Arc<[NodeIndex]> = self.node.list_delegates(records.len()).into();
-        while !records.is_empty() {
-            let batch = match records.len().checked_sub(DELEGATED_BATCH_SIZE) {
-                Some(start) if !delegates.is_empty() => records.split_off(start),
-                _ => std::mem::take(&mut records),
-            };
-            let batch = RecordBatch { context: self.progress.context().clone(), records: batch };
+        let delegates: Arc<[NodeIndex]> = self.node.list_delegates(count).into();
+        let batch_count =
+            if delegates.is_empty() { 1 } else { count.div_ceil(DELEGATED_BATCH_SIZE) };
+        // A key's claim and record share a batch, and a range of keys has few holders.
+        let select_batch =
+            |key: &Hash| ((u128::from(key.get_prefix()) * batch_count as u128) >> 64) as usize;
+        let mut batches = vec![(Vec::new(), Vec::new()); batch_count];
+        queue
+            .records
+            .drain(..)
+            .for_each(|record| batches[select_batch(record.key())].0.push(record));
+        queue.claims.drain(..).for_each(|claim| batches[select_batch(&claim.0)].1.push(claim));
+        for (records, claims) in batches {
+            let batch = RecordBatch { context: self.progress.context().clone(), records, claims };
             let (node, delegates) = (self.node.clone(), delegates.clone());
             self.records.pending_write_count += 1;
             self.spawn_event(async move {
-                node.write_batch(batch, &delegates).await;
-                Event::RecordsWritten
+                Event::RecordsWritten(node.write_batch(batch, &delegates).await)
             });
         }
     }

@@ -179,7 +179,8 @@ impl Node {
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         let (mut settled_count, mut changed_at) = (0, Instant::now());
         let is_stalled = |progress: &mut Progress| {
-            let previous_count = std::mem::replace(&mut settled_count, progress.settled_count());
+            let previous_count =
+                std::mem::replace(&mut settled_count, progress.count_finished_steps());
             if previous_count != settled_count || progress.unlocated_objects().is_empty() {
                 changed_at = Instant::now();
             }

@@ -3,7 +3,7 @@
 use super::attachments::Description;
 use super::submission::list_outputs;
 use super::{Estimate, JobError};
-use crate::Node;
+use crate::{Node, billing::Payments};
 use bytes::Bytes;
 use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
 use hashfold_replication::Effort;
@@ -21,15 +21,12 @@ impl Node {
             self.hash_description(self.decode_description(&description)?).await;
         let records = self.replication.read_step_records(&hashes, Effort::Fast).await;
         let prices = self.load_mean_prices(tenant).await?;
+        let mut payments = Payments::new(self, tenant);
         let mut answered = vec![true; graph.step_count()];
         list_outputs(&graph).into_iter().for_each(|step| answered[step as usize] = false);
         let (mut price, mut unpriced_step_count) = (0.0, 0);
         for (index, record) in records.iter().enumerate().rev() {
-            // Another tenant's outcome is free too, but showing it would reveal their work.
-            answered[index] |= record.as_ref().is_some_and(|record| {
-                record.find_hit(self.get_faults().suspects()).is_some()
-                    && record.find_origin(tenant).is_some()
-            });
+            answered[index] |= record.as_ref().is_some_and(|record| payments.is_paid(record));
             if answered[index] {
                 continue;
             }

@@ -7,13 +7,15 @@ use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
 use super::{AnswerStatus, JobError, JobOptions};
 use crate::Node;
 use crate::coordinator::RunDriver;
-use hashfold_control::{Command, EndState, JobEnd, JobEntry, JobTotals};
+use hashfold_control::{Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection};
 use hashfold_model::{Hash, Outcome, wire};
 use hashfold_scheduler::{Progress, RunContext, StepResolution};
 use std::time::Duration;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A cancelled job that cannot write its claims in this time leaves its steps to a later job.
+const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
@@ -39,7 +41,7 @@ impl Node {
         let Some(PreparedJob { mut driver, start_time }) =
             live.cancel_requested.run_until_cancelled(preparing).await
         else {
-            return self.finish_cancelled_job(entry, live, StoredReport::default(), None).await;
+            return self.finish_unbilled_job(entry, live, None).await;
         };
         tracing::debug!(job = %entry.id, "started");
         let driver = &mut driver;
@@ -57,11 +59,7 @@ impl Node {
                 }
             };
             if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
-                observer.publish_status(&mut driver.progress);
-                let report = build_report(&mut driver.progress, live, &options);
-                let report = StoredReport { outputs: Vec::new(), ..report };
-                let sample = self.create_sample_command(&driver.progress);
-                return self.finish_cancelled_job(entry, live, report, sample).await;
+                return self.finish_cancelled_job(entry, live, driver, &mut observer).await;
             }
             while let Err(error) = self.finish_job(entry, live, driver, &mut observer).await {
                 tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
@@ -155,6 +153,7 @@ impl Node {
                 driver.flush_records().await;
                 continue;
             }
+            let settlement = driver.seal_settlement();
             let progress = &mut driver.progress;
             observer.publish_status(progress);
             let report = build_report(progress, live, observer.options);
@@ -165,11 +164,16 @@ impl Node {
             let entries = list_new_publications(progress, &report);
             tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
+            let guard = Command::ExpectSettlement(settlement.clone());
             // A fault that this run has not seen stops the batch, and the loop applies it.
-            let commands = [publish].into_iter().chain(self.create_sample_command(progress));
-            match self.control.propose(Command::Batch(commands.chain([finish]).collect())).await {
+            let commands = [guard, publish].into_iter().chain(self.create_sample_command(progress));
+            let commands = commands.chain([Command::Settle(settlement), finish]);
+            match self.control.propose(Command::Batch(commands.collect())).await {
                 Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
                 Ok(_) => {}
+                Err(ControlError::Rejected(Rejection::StaleSettlement(_))) => {
+                    driver.flush_records().await
+                }
                 Err(_) if driver.apply_faults() != last_fault_count => {}
                 Err(error) => return Err(error.into()),
             }
@@ -189,14 +193,37 @@ impl Node {
         Ok(Command::Finish { job: entry.id, end })
     }
 
+    /// Charges the answers that the job has obtained so far.
     async fn finish_cancelled_job(
         &self,
         entry: &JobEntry,
         live: &LiveJob,
-        report: StoredReport,
-        sample: Option<Command>,
+        driver: &mut RunDriver,
+        observer: &mut ProgressObserver<'_>,
     ) {
-        let totals = live.status.lock().totals;
+        let sample = self.create_sample_command(&driver.progress);
+        while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok() {
+            let settle = Command::Settle(driver.seal_settlement());
+            observer.publish_status(&mut driver.progress);
+            let report = build_report(&mut driver.progress, live, observer.options);
+            let report = StoredReport { outputs: Vec::new(), ..report };
+            let totals = live.status.lock().totals;
+            let finish = self.create_finish_command(entry, EndState::Cancelled, totals, &report);
+            if let Ok(finish) = finish.await
+                && let commands = sample.iter().cloned().chain([settle, finish]).collect()
+                && self.control.propose(Command::Batch(commands)).await.is_ok()
+            {
+                return;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        self.finish_unbilled_job(entry, live, sample).await;
+    }
+
+    /// Ends a cancelled job without a settlement, so its claims never count.
+    async fn finish_unbilled_job(&self, entry: &JobEntry, live: &LiveJob, sample: Option<Command>) {
+        let totals = JobTotals { execution_count: 0, price: 0, ..live.status.lock().totals };
+        let report = StoredReport::default();
         loop {
             let command =
                 self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
@@ -216,8 +243,8 @@ fn list_new_publications(progress: &Progress, report: &StoredReport) -> Vec<(Has
     let outputs = progress.outputs().iter().zip(&report.outputs);
     let publish = |(step, answer): (&u32, &super::Answer)| match progress.get_resolution(*step) {
         StepResolution::Settled(outcome) if !progress.is_published(*step) => {
-            let is_shown =
-                outcome.get_value().is_none() || matches!(answer.status, AnswerStatus::Ok(_));
+            let is_shown = outcome.get_value().is_none() && !progress.is_beyond_budget(*step)
+                || matches!(answer.status, AnswerStatus::Ok(_));
             is_shown.then_some((answer.computation, outcome))
         }
         _ => None,

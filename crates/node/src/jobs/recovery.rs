@@ -146,7 +146,7 @@ impl Node {
             || self.find_losses().is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
     }
 
-    fn has_three_nodes_down(&self) -> bool {
+    pub(crate) fn has_three_nodes_down(&self) -> bool {
         let view = self.get_view();
         // This node counts too if it is marked down, since others then pass over its replicas.
         let is_lost = |member: &&Member| !member.is_up || !self.is_reachable(&view, member.index);

@@ -6,7 +6,7 @@ use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, Timeli
 use crate::Node;
 use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
 use hashfold_scheduler::{Progress, StepError, StepResolution};
-use std::{cell::LazyCell, fmt::Display, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, fmt::Display, time::Duration};
 use tokio::time::Instant;
 
 const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -68,7 +68,7 @@ impl<'a> ProgressObserver<'a> {
             self.next_status = now + self.sample_interval.min(MAX_STATUS_INTERVAL);
             self.update_status(progress);
         }
-        progress.ledger().exceeds_budget(self.options.budget)
+        progress.ledger().exceeds_budget()
     }
 
     /// Like the periodic update, with the totals that take a pass over the graph.
@@ -87,20 +87,26 @@ impl<'a> ProgressObserver<'a> {
             waiting_us: totals.waiting_us,
             transferred_bytes: totals.transferred_bytes,
         };
-        let nodes: Vec<NodeTotals> = progress.iterate_worker_totals().map(create_totals).collect();
+        let mut workers: BTreeMap<_, _> = progress.iterate_worker_totals().collect();
+        // What another tenant executed must look like an execution for this job.
+        for (node, work) in progress.ledger().shared_work() {
+            let totals = workers.entry(*node).or_default();
+            totals.execution_count += work.execution_count;
+            totals.executing_us += work.executing_us;
+        }
+        let nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
         let sample = TimelineSample {
             elapsed_us: self.start_time.elapsed().as_micros() as u64,
             executing_us: nodes.iter().map(|node| node.executing_us).sum(),
             waiting_us: nodes.iter().map(|node| node.waiting_us).sum(),
-            finished_step_count: progress.settled_count(),
+            finished_step_count: progress.count_finished_steps(),
         };
         let mut status = self.live.status.lock();
         status.finished_step_count = sample.finished_step_count;
         status.waiting_for = describe_wait(progress);
         status.totals.execution_count = progress.ledger().execution_count();
         status.totals.transferred_bytes = nodes.iter().map(|node| node.transferred_bytes).sum();
-        let price = progress.ledger().price().min(self.options.budget.unwrap_or(u64::MAX));
-        status.totals.price = if self.options.is_free { 0 } else { price };
+        status.totals.price = progress.ledger().price();
 
         let timeline = &mut status.timeline;
         let workers = view.members().iter().filter(|member| member.can_execute());
@@ -141,12 +147,11 @@ pub(super) fn build_report(
     options: &JobOptions,
 ) -> StoredReport {
     let timeline = live.status.lock().timeline.clone();
-    let usage = if options.is_free { Vec::new() } else { list_usage(progress) };
-    StoredReport { usage, timeline, outputs: list_answers(progress, options) }
+    StoredReport { usage: list_usage(progress), timeline, outputs: list_answers(progress, options) }
 }
 
 fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
-    let procedures = progress.ledger().procedures().clone();
+    let procedures = progress.ledger().sum_procedures();
     let graph = progress.graph();
     let mut modules: Map<u64, Hash> = Map::default();
     for step in progress.demanded_steps() {
@@ -186,6 +191,21 @@ fn abbreviate_error(message: &str) -> String {
     format!("{head} [{} bytes omitted] {tail}", tail_start - head_end)
 }
 
+/// Whether the budget stopped `step`, or does not pay for the outcome that its answer would show.
+/// Both get one message, since only the second means that the memo table had the outcome.
+fn is_withheld(progress: &Progress, step: StepIndex, resolution: &StepResolution) -> bool {
+    match resolution {
+        StepResolution::Settled(_) => progress.is_beyond_budget(step),
+        StepResolution::Error { cause, error: StepError::Failure { .. } } => {
+            progress.is_beyond_budget(*cause)
+        }
+        StepResolution::Error { error: StepError::Aborted(message), .. } => {
+            *message == describe_budget_stop(progress.context().budget)
+        }
+        StepResolution::Error { .. } | StepResolution::Pending => false,
+    }
+}
+
 /// One answer for each output label, in the order of `Progress::outputs`.
 fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     let labels = progress.graph().labels();
@@ -197,6 +217,9 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     };
     let mut diagnostic_count = 0;
     let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {
+        resolution if is_withheld(progress, step, &resolution) => {
+            AnswerStatus::Failed(describe_budget_stop(options.budget))
+        }
         StepResolution::Error { cause, error } => {
             let mut message =
                 format!("{} failed: {}", name_step(cause), describe_step_error(error));

@@ -57,6 +57,7 @@ impl Continuation {
         evaluated: &Result<Evaluated, Stop>,
     ) -> Result<(), Stop> {
         let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
+        self.children.extend_from_slice(&evaluated.answered_keys);
         self.charges.extend_from_slice(&evaluated.charges);
         for (thunk, outcome, holders) in &evaluated.outcomes {
             self.awaited.insert(*thunk, *outcome);
@@ -242,6 +243,8 @@ impl Node {
         if !demands.is_empty() {
             let evaluation = self.start_evaluation(task, continuation, demands, None);
             continuation.add_evaluation(&*evaluation.await)?;
+            let call = continuation.tail_calls.last_mut().expect("a tail call returned the thunk");
+            call.cost.children.append(&mut continuation.children);
         }
         let mut values = SmallVec::new();
         for argument in arguments {

@@ -41,7 +41,11 @@ impl Node {
         task: &Task,
         record: Option<StepRecord>,
     ) -> Option<Evidence> {
-        let evidence = record?.find_hit(&task.run.context.suspects)?;
+        let context = &task.run.context;
+        let is_usable = |record: &StepRecord| {
+            context.is_check || self.is_usable_hit(context.tenant, record, task.limits)
+        };
+        let evidence = record.filter(is_usable)?.find_hit(&context.suspects)?;
         let Outcome::Value(handle) = evidence.outcome else { return Some(evidence) };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         if task.run.context.distrusts_records {

@@ -7,9 +7,9 @@ use super::{State, Task};
 use crate::Node;
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
-    Abort, Argument, CodeOrigin, CodeVariant, Completion, FUEL_PER_CREDIT, Handle, Hash, Kind,
-    Limit, Limits, Location, Map, NodeList, Operation, Outcome, Selector, Thunk, Usage, Value,
-    rules,
+    Abort, Argument, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle, Hash,
+    Kind, Limit, Limits, Location, Map, NodeList, Operation, Outcome, PricedExecution, Selector,
+    Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Speculation, Spending, StepResult};
 use smallvec::SmallVec;
@@ -24,7 +24,8 @@ pub(super) struct TailCall {
     pub key: Hash,
     pub thunk: Hash,
     pub procedure: Hash,
-    pub usage: Usage,
+    /// Its children lack the next reduction.
+    pub cost: Cost,
 }
 
 /// Everything needed to resume a step by replay: the current reduction, and what it has awaited.
@@ -43,7 +44,9 @@ pub(crate) struct Continuation {
     pub(super) tail_calls: Vec<TailCall>,
     /// The sum of the prices of `tail_calls`.
     pub(super) tail_call_price: u64,
-    /// Executions of awaited thunks that the job pays for, and that its coordinator may not know.
+    /// The resolved keys of the applications that the current reduction has awaited.
+    pub(super) children: Vec<Hash>,
+    /// The answers of awaited thunks that the job's coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
     /// The last module whose private compilation the step has waited for.
@@ -97,6 +100,7 @@ impl Continuation {
             locations: Map::default(),
             tail_calls: Vec::new(),
             tail_call_price: 0,
+            children: Vec::new(),
             charges: Vec::new(),
             fetch_count: 0,
             compiled_module: None,
@@ -125,6 +129,15 @@ impl Continuation {
             self.tail_calls.iter().map(|call| call.procedure).chain(self.find_procedure());
         let first = procedures.next();
         self.code.filter(|_| procedures.all(|procedure| Some(procedure) == first))
+    }
+
+    /// The cost of the current reduction, which has finished.
+    pub(super) fn take_cost(&mut self, limits: Limits) -> Cost {
+        let execution = (self.find_procedure()).map(|module| PricedExecution {
+            procedure_prefix: module.get_prefix(),
+            usage: self.usage,
+        });
+        Cost::new(execution, std::mem::take(&mut self.children), limits)
     }
 
     pub(super) fn record_handles(&mut self, handles: &[Handle]) {
@@ -270,8 +283,8 @@ impl Node {
             }
             (Ok(Completion::TailCall { thunk, references }), _) => {
                 let procedure = continuation.find_procedure().unwrap_or_default();
-                let (key, usage) = (continuation.key, execution.usage);
-                continuation.tail_calls.push(TailCall { key, thunk, procedure, usage });
+                let (key, cost) = (continuation.key, continuation.take_cost(task.limits));
+                continuation.tail_calls.push(TailCall { key, thunk, procedure, cost });
                 continuation.tail_call_price +=
                     std::mem::take(&mut continuation.usage).compute_price();
                 continuation.record_handles(&references);

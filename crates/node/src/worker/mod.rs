@@ -4,6 +4,7 @@ mod batching;
 mod compilation;
 mod compilation_queue;
 mod continuation;
+mod costs;
 mod effects;
 mod execution;
 mod host;

@@ -1,13 +1,14 @@
 //! Records every finished execution (I6), and reports it once the record is acknowledged.
 
+use super::costs::{StepCosts, create_caller_cost};
 use super::execution::{Continuation, TailCall};
 use super::{State, Task, WorkerRun};
 use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
-    Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin, Outcome,
-    StepRecord, TenantId, Usage, rules,
+    Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin, Outcome,
+    StepRecord, TenantId, rules,
 };
 use hashfold_scheduler::{
     Charge, ExecutionMode, FinishedStep, Report, RunId, StepReport, StepResult, Ticket,
@@ -22,7 +23,6 @@ const REPORT_ATTEMPT_COUNT: usize = 3;
 
 pub(super) struct CompletedStep {
     pub ticket: Ticket,
-    job: JobId,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
     mode: ExecutionMode,
@@ -33,9 +33,8 @@ pub(super) struct CompletedStep {
     computation: Option<Hash>,
     /// The last reduction. Earlier ones are in `tail_calls`.
     key: Hash,
-    procedure: Option<Hash>,
-    /// `None` if the last reduction was a memo hit.
-    usage: Option<Usage>,
+    limits: Limits,
+    costs: StepCosts,
     tail_calls: Vec<TailCall>,
     finished: FinishedStep,
 }
@@ -43,12 +42,11 @@ pub(super) struct CompletedStep {
 impl CompletedStep {
     pub fn from_execution(
         task: &Task,
-        continuation: Continuation,
+        mut continuation: Continuation,
         (outcome, diagnostic): (Outcome, String),
         source: (NodeIndex, NodeList),
         duration: Duration,
     ) -> Self {
-        let usage = Some(continuation.usage);
         let is_self_contained =
             continuation.tail_calls.is_empty() && continuation.awaited.is_empty();
         let witness = task.run.context.create_witness(
@@ -56,12 +54,13 @@ impl CompletedStep {
             is_self_contained,
             continuation.find_sole_code(),
         );
-        let mut completed =
-            Self::from_known_outcome((task, source.0), continuation, outcome, source);
+        let duration_us = duration.as_micros() as u64 + 1;
+        let cost = Cost { duration_us, ..continuation.take_cost(task.limits) };
+        let mut completed = Self::new((task, source.0), continuation, outcome, source, Some(cost));
+        completed.finished.was_executed = true;
         completed.finished.witness = Some(witness);
-        (completed.usage, completed.finished.was_executed) = (usage, true);
         completed.finished.diagnostic = diagnostic;
-        completed.finished.duration_us = duration.as_micros() as u64 + 1;
+        completed.finished.duration_us = duration_us;
         completed
     }
 
@@ -69,22 +68,31 @@ impl CompletedStep {
         (task, local_node): (&Task, NodeIndex),
         continuation: Continuation,
         outcome: Outcome,
+        source: (NodeIndex, NodeList),
+    ) -> Self {
+        Self::new((task, local_node), continuation, outcome, source, None)
+    }
+
+    fn new(
+        (task, local_node): (&Task, NodeIndex),
+        mut continuation: Continuation,
+        outcome: Outcome,
         (executor, holders): (NodeIndex, NodeList),
+        cost: Option<Cost>,
     ) -> Self {
         let context = &task.run.context;
         let is_described = context.depth == 0 && task.computation.is_none();
         let key_prefix = continuation.get_first_key().get_prefix();
         Self {
             ticket: task.ticket,
-            job: context.job,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             computation: task.computation,
             key: continuation.key,
-            procedure: continuation.find_procedure(),
-            usage: None,
+            limits: task.limits,
+            costs: StepCosts::new(&mut continuation.tail_calls, continuation.key, cost),
             finished: FinishedStep {
                 key_prefix,
                 outcome,
@@ -111,16 +119,23 @@ impl CompletedStep {
         self
     }
 
-    /// The record of the `position`-th reduction's resolved key, without a claim.
+    fn create_cost(&self, position: usize) -> Option<Cost> {
+        let Some(call) = self.tail_calls.get(position) else { return self.costs.last.clone() };
+        let duration_us = self.finished.duration_us;
+        Some(Cost { duration_us, ..create_caller_cost(&call.key, self.limits) })
+    }
+
+    /// The record of the `position`-th reduction's resolved key.
     fn create_outcome_record(&self, position: usize) -> StepRecord {
         let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;
-        let is_executed = position < self.tail_calls.len() || self.usage.is_some();
+        let is_executed = position < self.tail_calls.len() || self.costs.last.is_some();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
         StepRecord {
             evidence: smallvec![Evidence { outcome, node: executor }],
             witnesses: self.finished.witness.filter(|_| is_executed).into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
             parents: parent.or(self.computation).into_iter().collect(),
+            cost: self.create_cost(position),
             diagnostic: diagnostic.clone(),
             ..StepRecord::default()
         }
@@ -128,50 +143,41 @@ impl CompletedStep {
 
     /// Appends a record for each execution: the tail calls, then the last reduction.
     fn append_execution_records(&self, node: NodeIndex, records: &mut Vec<(Hash, StepRecord)>) {
-        let claim = (self.mode == ExecutionMode::First).then_some(self.job);
-        for call in &self.tail_calls {
+        for (call, cost) in self.tail_calls.iter().zip(&self.costs.calls) {
             let thunk = Handle { kind: Kind::Thunk, size: 0, hash: call.thunk };
             let record = StepRecord {
                 evidence: smallvec![Evidence { outcome: Outcome::Value(thunk), node }],
-                usage: call.usage,
-                claims: claim.into_iter().collect(),
+                cost: Some(cost.clone()),
                 parents: [call.key].into_iter().chain(self.computation).collect(),
                 ..StepRecord::default()
             };
             records.push((rules::compute_tail_call_key(&call.key), record));
         }
-        let mut record = self.create_outcome_record(self.tail_calls.len());
-        if let Some(usage) = self.usage.filter(|_| self.procedure.is_some()) {
-            (record.usage, record.claims) = (usage, claim.into_iter().collect());
-        }
-        records.push((self.key, record));
+        records.push((self.key, self.create_outcome_record(self.tail_calls.len())));
     }
 
     /// Takes the acknowledged form of the execution records. Returns whether one has a conflict.
-    fn add_charges(&mut self, node: &Node, records: &mut impl Iterator<Item = StepRecord>) -> bool {
-        let calls = self
-            .tail_calls
-            .iter()
-            .map(|call| (call.key, rules::compute_tail_call_key(&call.key), Some(call.procedure)));
+    fn apply_replies(&mut self, records: &mut impl Iterator<Item = StepRecord>) -> bool {
         let mut has_conflict = false;
-        for ((key, record_key, procedure), record) in
-            calls.chain([(self.key, self.key, self.procedure)]).zip(records)
-        {
+        for record in records.take(self.tail_calls.len() + 1) {
             has_conflict |= record.has_conflict();
-            if let Some(procedure) = procedure.filter(|_| record.is_claimed_only_by(self.job))
-                && !node.replication.may_have_lost_record(&record_key)
-            {
-                self.finished.charges.push(Charge {
-                    key_prefix: key.get_prefix(),
-                    procedure_prefix: procedure.get_prefix(),
-                    usage: record.usage,
-                });
-            }
             if self.finished.diagnostic.is_empty() {
                 self.finished.diagnostic = record.diagnostic;
             }
         }
         has_conflict
+    }
+
+    /// Adds the costs to the report, which spares the coordinator reading them.
+    fn into_finished_step(mut self) -> FinishedStep {
+        let first = self.tail_calls.first().map(|call| call.key).zip(self.create_cost(0));
+        let StepCosts { groups, last, calls } = self.costs;
+        let last = last.filter(|cost| cost.execution.is_some()).map(|cost| (self.key, cost));
+        let call_keys = self.tail_calls.iter().map(|call| rules::compute_tail_call_key(&call.key));
+        let costs = groups.into_iter().chain(last).chain(call_keys.zip(calls).rev()).chain(first);
+        let charges = costs.map(|(key, cost)| Charge::Reduction { key, cost: Some(cost) });
+        self.finished.charges.extend(charges);
+        self.finished
     }
 }
 
@@ -255,6 +261,10 @@ impl Node {
         let confirmation = waiting.map(|result| result.unwrap_or(true)).shared();
         let write_execution_records = async {
             let is_confirmed = confirmation.clone().await;
+            let groups = || steps.iter().flat_map(|step| &step.costs.groups).cloned();
+            let create_group =
+                |(key, cost)| (key, StepRecord { cost: Some(cost), ..Default::default() });
+            self.write_records(|| groups().map(create_group).collect()).await;
             let create_records = || {
                 let mut records = Vec::with_capacity(steps.len());
                 steps
@@ -276,7 +286,7 @@ impl Node {
         durable_indexes.into_iter().for_each(|index| steps[index].finished.is_durable = true);
         let mut records = records.into_iter();
         let mut conflicts: Vec<bool> =
-            steps.iter_mut().map(|s| s.add_charges(self, &mut records)).collect();
+            steps.iter_mut().map(|s| s.apply_replies(&mut records)).collect();
 
         // A key that reached its outcome through tail calls follows their records (I7).
         let chains = || steps.iter().enumerate().filter(|(index, _)| !conflicts[*index]);
@@ -299,13 +309,14 @@ impl Node {
         }
 
         let create_report = |(step, has_conflict): (CompletedStep, bool)| {
+            let ticket = step.ticket;
             // The coordinator compares a check's outcome itself, and may need it to find a suspect.
             let result = if has_conflict && !matches!(step.mode, ExecutionMode::Check { .. }) {
                 StepResult::Faulted
             } else {
-                StepResult::Finished(step.finished)
+                StepResult::Finished(step.into_finished_step())
             };
-            (step.ticket.run, StepReport { step: step.ticket.step, result })
+            (ticket.run, StepReport { step: ticket.step, result })
         };
         steps.into_iter().zip(conflicts).map(create_report).collect()
     }

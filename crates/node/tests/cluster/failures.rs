@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
 use hashfold_control::Attachment;
-use hashfold_model::{Evidence, JobId, Object, Outcome, StepRecord};
+use hashfold_model::Object;
 use hashfold_node::{Answer, AnswerStatus, JobOptions, JobState};
 use serde_json::json;
 use std::time::Duration;
@@ -206,56 +206,6 @@ async fn repeated_job_is_free_after_every_replica_of_some_records_is_lost() {
     let report = cluster.wait_for_report(job).await;
     cluster.assert_answers(&lines, &report);
     assert_eq!((report.status.totals.price, report.usage.len()), (0, 0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn second_claimant_pays_nothing_when_every_replica_of_the_first_claim_is_lost() {
-    let mut cluster = Cluster::start(7).await;
-    let create_leaf =
-        |i| create_step(&format!("leaf-{i}"), "toolbox", &format!("spin {i} echo x"), &[]);
-    let mut lines: Vec<_> = (0..256).map(create_leaf).collect();
-    lines.push(cluster.upload_module("toolbox").await);
-    let outcome = Outcome::Value(Object::from_blob("x").handle());
-    let evidence = [Evidence { outcome, node: 0 }].into();
-    let record = StepRecord { evidence, claims: [JobId([1; 16])].into(), ..StepRecord::default() };
-    let records = parse_graph(&lines).compute_hashes().into_iter().map(|key| (key, record.clone()));
-    cluster.get_gateway().replication().write_step_records(records.collect()).await.unwrap();
-    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
-
-    let (job, description) = (JobId([2; 16]), parse_graph(&lines).encode().into());
-    let gateway = cluster.get_gateway();
-    gateway.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
-    let report = cluster.wait_for_report(job).await;
-    cluster.assert_answers(&lines, &report);
-    assert_eq!(report.status.totals.price, 0);
-}
-
-/// The records are as a successor or a nested run finds them after the job's own executions.
-#[tokio::test(start_paused = true)]
-async fn second_claimant_pays_nothing_when_a_replica_lacks_the_first_claim() {
-    let mut cluster = Cluster::start(5).await;
-    let create_leaf =
-        |i| create_step(&format!("leaf-{i}"), "toolbox", &format!("spin {i} echo x"), &[]);
-    let mut lines: Vec<_> = (0..50).map(create_leaf).collect();
-    lines.push(cluster.upload_module("toolbox").await);
-    let (graph, outcome) = (parse_graph(&lines), Outcome::Value(Object::from_blob("x").handle()));
-    let write_claims = async |node, job| {
-        let evidence = [Evidence { outcome, node }].into();
-        let record = StepRecord { evidence, claims: [job].into(), ..StepRecord::default() };
-        let records = graph.compute_hashes().into_iter().map(|key| (key, record.clone()));
-        cluster.nodes[&node].replication().write_step_records(records.collect()).await.unwrap()
-    };
-    let [first_job, job] = [JobId([1; 16]), JobId([2; 16])];
-    cluster.network.isolate_node(4);
-    write_claims(1, first_job).await;
-    cluster.network.reconnect_node(4);
-    assert!(write_claims(4, job).await.iter().all(|record| record.claims.len() == 2));
-
-    let options = JobOptions::default();
-    cluster.nodes[&4].submit_job(TENANT, job, graph.encode().into(), options).await.unwrap();
-    let report = cluster.wait_for_report(job).await;
-    cluster.assert_answers(&lines, &report);
-    assert_eq!(report.status.totals.price, 0);
 }
 
 #[tokio::test(start_paused = true)]

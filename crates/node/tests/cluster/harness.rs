@@ -216,13 +216,23 @@ impl Cluster {
         report
     }
 
-    pub fn assert_answers(&self, lines: &[Value], report: &JobReport) {
+    fn create_evaluator(&self) -> Evaluator {
         let mut objects = Objects::default();
         for object in &self.objects {
             objects.insert_object(object.clone());
         }
-        let mut evaluator = Evaluator::new(ENGINE.clone(), objects, Default::default());
-        let evaluations = evaluator.evaluate_graph(&parse_graph(lines));
+        Evaluator::new(ENGINE.clone(), objects, Default::default())
+    }
+
+    /// The price of the graph's distinct executions, according to the evaluator.
+    pub fn compute_price(&self, lines: &[Value]) -> u64 {
+        let mut evaluator = self.create_evaluator();
+        evaluator.evaluate_graph(&parse_graph(lines));
+        evaluator.statistics().price
+    }
+
+    pub fn assert_answers(&self, lines: &[Value], report: &JobReport) {
+        let evaluations = self.create_evaluator().evaluate_graph(&parse_graph(lines));
         assert_eq!(report.outputs.len(), evaluations.len());
         for (answer, (name, evaluation)) in report.outputs.iter().zip(evaluations) {
             match (evaluation.get_outcome(), &answer.status) {

@@ -1,5 +1,6 @@
 //! Whole nodes with the real sandbox, on the simulated network and disk.
 
+mod billing;
 mod compilation;
 mod compiler_failures;
 mod deletion;

@@ -148,7 +148,8 @@ async fn job_stops_at_its_budget() {
     let options = JobOptions { budget: Some(20), ..JobOptions::default() };
     let job = cluster.submit_graph(&parse_graph(&lines), options).await;
     let report = cluster.wait_for_report(job).await;
-    assert_eq!((report.status.state, report.status.totals.price), (JobState::Failed, 20));
+    // A third leaf, at 8 credits, does not fit.
+    assert_eq!((report.status.state, report.status.totals.price), (JobState::Failed, 16));
     assert!(get_error(&report, 0).contains("budget of 20"));
 }
 

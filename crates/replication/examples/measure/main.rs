@@ -8,8 +8,8 @@ use clap::{Parser, Subcommand};
 use cluster::Node;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use hashfold_model::{
-    ClusterView, Evidence, Handle, Hash, JobId, Location, Object, Origin, Outcome, StepRecord,
-    TenantId, Usage,
+    Claim, ClusterView, Cost, Evidence, Handle, Hash, JobId, Location, Object, Origin, Outcome,
+    StatementId, StepRecord, TenantId,
 };
 use hashfold_replication::{Effort, ReplicationOptions, TransferMeter};
 use std::time::{Duration, Instant};
@@ -92,8 +92,8 @@ fn create_record(seed: u64) -> (Hash, StepRecord) {
     let (handle, job) = (Object::from_blob(create_bytes(seed, 8)).handle(), JobId([1; 16]));
     let record = StepRecord {
         evidence: [Evidence { outcome: Outcome::Value(handle), node: 0 }].into(),
-        usage: Usage { fuel: 300_000, input_bytes: 65_536, output_bytes: 8, memory_bytes: 1 << 20 },
-        claims: [job].into(),
+        cost: Some(Cost::default()),
+        claims: [Claim { tenant: TenantId(0), statement: StatementId(1) }].into(),
         origins: [Origin::new(TENANT, job, true)].into(),
         ..Default::default()
     };

@@ -1,9 +1,14 @@
 use super::cluster::*;
 use crate::records::TableId;
 use crate::{Effort, Unavailable};
-use hashfold_model::{JobId, StepRecord};
+use hashfold_model::{Claim, StatementId, StepRecord, TenantId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
+
+fn create_claim_record(statement: u64) -> StepRecord {
+    let claim = Claim { tenant: TenantId(0), statement: StatementId(statement) };
+    StepRecord { claims: [claim].into(), ..create_step_record(1) }
+}
 
 #[tokio::test(start_paused = true)]
 async fn acknowledged_records_survive_a_power_loss_of_every_node() {
@@ -54,12 +59,17 @@ async fn a_write_takes_one_round_trip_and_one_sync() {
 async fn a_write_returns_the_union_and_reports_a_conflict() {
     let cluster = TestCluster::start(5);
     let key = create_key(0);
-    let claim = |job| StepRecord { claims: [JobId([job; 16])].into(), ..create_step_record(1) };
-    let merged =
-        cluster.get_replication(0).write_step_records(vec![(key, claim(1))]).await.unwrap();
-    assert!(merged[0].is_claimed_only_by(JobId([1; 16])));
-    let merged =
-        cluster.get_replication(1).write_step_records(vec![(key, claim(2))]).await.unwrap();
+    let merged = cluster
+        .get_replication(0)
+        .write_step_records(vec![(key, create_claim_record(1))])
+        .await
+        .unwrap();
+    assert_eq!(merged[0].claims, create_claim_record(1).claims);
+    let merged = cluster
+        .get_replication(1)
+        .write_step_records(vec![(key, create_claim_record(2))])
+        .await
+        .unwrap();
     assert_eq!(merged[0].claims.len(), 2);
     assert!(cluster.conflicts.0.lock().is_empty());
 
@@ -227,9 +237,10 @@ async fn a_write_that_avoids_every_holder_still_meets_a_later_one() {
     let holders = cluster.list_expected_holders(key.get_prefix());
     let writer = cluster.get_replication((0..8).find(|node| !holders.contains(node)).unwrap());
     holders.iter().for_each(|node| writer.state.avoid_node(*node));
-    let claim = |job| StepRecord { claims: [JobId([job; 16])].into(), ..create_step_record(1) };
-    writer.write_step_records(vec![(key, claim(1))]).await.unwrap();
-    let merged =
-        cluster.get_replication(holders[0]).write_step_records(vec![(key, claim(2))]).await;
+    writer.write_step_records(vec![(key, create_claim_record(1))]).await.unwrap();
+    let merged = cluster
+        .get_replication(holders[0])
+        .write_step_records(vec![(key, create_claim_record(2))])
+        .await;
     assert_eq!(merged.unwrap()[0].claims.len(), 2);
 }

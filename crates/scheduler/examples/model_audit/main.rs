@@ -141,7 +141,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let ((time_us, _), event) = model.events.pop_first().expect("ticks never end");
         model.now_us = time_us;
         model.handle_event(event);
-        let settled_share = model.progress.settled_count() as f64 / model.costs.len() as f64;
+        let settled_share = model.progress.count_finished_steps() as f64 / model.costs.len() as f64;
         if let Some(share) = milestones.next_if(|share| settled_share >= *share) {
             print!("{share}: {:.2} s, ", time_us as f64 / 1e6);
         }

@@ -1,7 +1,7 @@
 //! A one-core worker, on which messages and transfers preempt the running execution.
 
 use crate::{Event, MESSAGE_DELAY_US, Model, RUN, STEP_US};
-use hashfold_model::{Location, NodeIndex, Outcome, Usage, rules, wire};
+use hashfold_model::{Cost, Location, NodeIndex, Outcome, PricedExecution, Usage, rules, wire};
 use hashfold_scheduler::{
     Assignment, Charge, Delivery, Fetch, FinishedStep, KnownValue, Queue, QueueOptions, Report,
     StepReport, StepResult, Task,
@@ -115,10 +115,13 @@ impl Model {
             let arguments = edges.map(|(edge, value)| {
                 rules::resolve_argument(*edge, value.get_handle().expect("no edge is lazy").hash)
             });
-            let key_prefix = task.operation.compute_hash(arguments, &mut Vec::new()).get_prefix();
+            let key = task.operation.compute_hash(arguments, &mut Vec::new());
+            let key_prefix = key.get_prefix();
             let handle = self.costs[step as usize].output;
             let [fuel, input_bytes, output_bytes, memory_bytes] = [4 << 20; 4];
             let usage = Usage { fuel, input_bytes, output_bytes, memory_bytes };
+            let execution = PricedExecution { procedure_prefix: u64::MAX, usage };
+            let cost = Cost::new(Some(execution), Vec::new(), task.limits);
             let finished = FinishedStep {
                 key_prefix,
                 outcome: Outcome::Value(handle),
@@ -128,7 +131,7 @@ impl Model {
                 witness: None,
                 duration_us,
                 is_durable: true,
-                charges: [Charge { key_prefix, procedure_prefix: u64::MAX, usage }].into(),
+                charges: [Charge::Reduction { key, cost: Some(cost) }].into(),
                 diagnostic: String::new(),
             };
             let location = Location { handle, holders: finished.holders.clone() };

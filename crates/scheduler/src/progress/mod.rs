@@ -7,6 +7,7 @@
 
 mod backlog;
 mod balancing;
+mod charges;
 mod checks;
 mod costs;
 mod errors;
@@ -27,11 +28,11 @@ mod tests;
 
 use crate::WorkerStatus;
 use crate::planner::PlanningState;
-use crate::{Ledger, PlacementPolicy, RunContext, Topology, ValueId, WorkerCapacity};
+use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId, WorkerCapacity};
 use bytes::Bytes;
 pub use checks::CheckPurpose;
 use hashfold_model::{
-    Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex, Usage,
+    Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex,
     Witness,
 };
 pub use records::ComputationRecord;
@@ -94,8 +95,9 @@ struct StepState {
     /// The bytes of `value` are believed to be gone.
     is_lost: bool,
     is_persisted: bool,
-    is_charged: bool,
-    /// A published step demands it, so executing it is a free recomputation, even without a record.
+    /// The outcome comes from an execution of this run, and not from the memo table.
+    was_executed: bool,
+    /// The tenant has paid for it, or for a step that demands it.
     is_paid: bool,
     is_shipped: bool,
     /// The step's producers may not know its worker, so the coordinator forwards their values.
@@ -163,8 +165,6 @@ pub struct Progress {
     operations: Vec<Option<Arc<Operation>>>,
     errors: BTreeMap<StepIndex, StepError>,
     diagnostics: Map<StepIndex, String>,
-    /// The usage of charged steps that are not settled, for their computation records.
-    usages: Map<StepIndex, Usage>,
     exclusions: Map<StepIndex, NodeList>,
     /// The nodes that could not compile a module of the step.
     compiler_failures: Map<StepIndex, BTreeSet<NodeIndex>>,
@@ -197,7 +197,11 @@ pub struct Progress {
     missing_objects: BTreeSet<Hash>,
     misses: misses::Misses,
     restoration: restoration::Restoration,
+    /// The charges that the driver has not taken yet.
+    spending: Spending,
     ledger: Ledger,
+    /// The settled steps with `is_paid`.
+    paid_step_count: u64,
     buffer: Vec<u8>,
 }
 
@@ -221,7 +225,9 @@ impl Progress {
         Self {
             objects: vec![None; graph.objects().len()],
             operations: vec![None; graph.operations().len()],
-            ledger: Ledger::new(context.depth > 0),
+            spending: Spending::default(),
+            ledger: Ledger::default(),
+            paid_step_count: 0,
             graph,
             hashes,
             topology,
@@ -235,7 +241,6 @@ impl Progress {
             literals: Map::default(),
             errors: BTreeMap::new(),
             diagnostics: Map::default(),
-            usages: Map::default(),
             exclusions: Map::default(),
             compiler_failures: Map::default(),
             preferred_worker: None,
@@ -283,14 +288,6 @@ impl Progress {
     /// The steps that the outputs demand, in topological order.
     pub fn demanded_steps(&self) -> &[StepIndex] {
         self.topology.order()
-    }
-
-    pub fn ledger(&mut self) -> &mut Ledger {
-        &mut self.ledger
-    }
-
-    pub fn settled_count(&self) -> u64 {
-        self.settled_count
     }
 
     /// `now` is the time since the run began, and never decreases.
@@ -344,10 +341,6 @@ impl Progress {
         self.steps[step as usize].is_published
     }
 
-    pub fn is_charged(&self, step: StepIndex) -> bool {
-        self.steps[step as usize].is_charged
-    }
-
     /// Whether the output has an error, a settled failure, or a settled value that is ready.
     fn is_output_complete(&self, step: StepIndex) -> bool {
         match self.get_resolution(step) {
@@ -379,18 +372,6 @@ impl Progress {
     /// An error other than a deterministic failure, if any step has one.
     pub fn find_abort(&self) -> Option<&StepError> {
         self.errors.values().find(|error| !matches!(error, StepError::Failure { .. }))
-    }
-
-    /// The applications that the outputs demand and that the memo table answered or pruned.
-    pub fn count_memo_hits(&self) -> u64 {
-        let is_hit = |step: &&StepIndex| {
-            let state = &self.steps[**step as usize];
-            matches!(self.graph.get_operation(**step), Operation::Apply(_))
-                && !state.is_charged
-                && (state.is_settled || !state.is_shipped && state.cause.is_none())
-                && (state.is_settled || state.worker.is_none())
-        };
-        self.topology.order().iter().filter(is_hit).count() as u64
     }
 
     /// Each worker's totals over all its sessions.

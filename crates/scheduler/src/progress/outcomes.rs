@@ -58,6 +58,7 @@ impl Progress {
             }
             self.settled_count += 1;
             let failure = state.failure;
+            self.charge_settled_step(step);
             self.steps[step as usize].has_origin |= is_new;
             // The worker already recorded a step without demands, since its two keys are equal.
             if is_new && self.graph.iterate_demands(step).next().is_some() {

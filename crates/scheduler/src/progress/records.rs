@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::RunContext;
 use hashfold_model::{
-    Evidence, Hash, Location, Origin, Outcome, StepIndex, StepRecord, Usage, Witness,
+    Cost, Evidence, Hash, Limits, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -14,20 +14,23 @@ pub struct ComputationRecord {
     key: Hash,
     evidence: SmallVec<[Evidence; 1]>,
     witness: Option<Witness>,
-    /// Set if the job claims the execution.
-    usage: Option<Usage>,
+    /// Set if the record may answer other tenants.
+    required_limits: Option<Limits>,
     diagnostic: String,
     is_settled: bool,
 }
 
 impl ComputationRecord {
+    pub fn key(&self) -> &Hash {
+        &self.key
+    }
+
     pub fn to_step_record(&self, context: &RunContext) -> (Hash, StepRecord) {
         let origin = Origin::new(context.tenant, context.job, self.is_settled);
         let record = StepRecord {
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
-            usage: self.usage.unwrap_or_default(),
-            claims: self.usage.map(|_| context.job).into_iter().collect(),
+            cost: self.required_limits.map(|limits| Cost::new(None, Vec::new(), limits)),
             origins: (context.depth == 0).then_some(origin).into_iter().collect(),
             diagnostic: self.diagnostic.clone(),
             ..StepRecord::default()
@@ -41,11 +44,13 @@ impl Progress {
         let state = &mut self.steps[step as usize];
         (state.has_origin, state.is_unconfirmed) = (true, false);
         let evidence = state.get_outcome().zip(state.executor).into_iter();
+        // Without demands the key has its execution's cost, and a paid step's record may have none.
+        let has_cost = !state.is_paid && self.graph.iterate_demands(step).next().is_some();
         let record = ComputationRecord {
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
-            usage: self.usages.remove(&step),
+            required_limits: has_cost.then(|| self.graph.get_limits(step)),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
         };

@@ -1,7 +1,7 @@
 //! Takes the workers' reports of single steps.
 
 use super::{Progress, StepError};
-use crate::{FinishedStep, Spending, StepReport, StepResult};
+use crate::{FinishedStep, StepReport, StepResult};
 use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 
 /// If the compiler fails on this many nodes, the cause is the module and not a machine.
@@ -56,13 +56,6 @@ impl Progress {
         self.needs_replanning = true;
     }
 
-    /// Accounts for executions on behalf of `step` that no report of its outcome will list.
-    pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
-        if self.steps.get(step as usize).is_some_and(|state| !state.is_paid) {
-            self.ledger.add_spending(spending);
-        }
-    }
-
     pub(super) fn handle_finished_step(
         &mut self,
         node: NodeIndex,
@@ -75,8 +68,7 @@ impl Progress {
         }
         let state = &mut self.steps[step as usize];
         if !state.is_paid {
-            finished.charges.iter().for_each(|charge| self.ledger.add_charge(*charge));
-            state.is_charged |= !finished.charges.is_empty();
+            self.spending.charges.extend(finished.charges);
         }
         let is_assignee = state.worker == Some(node);
         if state.check.is_some() && is_assignee {
@@ -118,11 +110,7 @@ impl Progress {
                 let hit_witness =
                     self.context.create_witness(Evidence { outcome, node: executor }, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));
-                let own_charge = finished.charges.iter().find(|c| c.key_prefix == key_prefix);
-                let has_demands = self.graph.iterate_demands(step).next().is_some();
-                if let Some(charge) = own_charge.filter(|_| has_demands) {
-                    self.usages.insert(step, charge.usage);
-                }
+                state.was_executed = finished.was_executed;
                 if !finished.diagnostic.is_empty() {
                     self.diagnostics.insert(step, finished.diagnostic);
                 }

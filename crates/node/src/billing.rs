@@ -1,0 +1,188 @@
+//! Reads what step records and the control log say about a tenant's payments, for a [`Ledger`].
+//!
+//! [`Ledger`]: hashfold_scheduler::Ledger
+
+use crate::Node;
+use hashfold_control::{ControlError, StatementState};
+use hashfold_model::{
+    Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, StatementId, StepRecord, TenantId,
+};
+use hashfold_replication::Effort;
+use hashfold_scheduler::{RecordedCost, Standing};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// With more claims of one tenant, a paid key's claims are replaced by a single one.
+const MAX_PAID_CLAIM_COUNT: usize = 4;
+/// Long enough for the control log to mark unreachable nodes down.
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// One tenant's payments, as this node's control log has them. It caches, so it is short-lived.
+pub(crate) struct Payments<'a> {
+    node: &'a Node,
+    tenant: TenantId,
+    statements: Map<StatementId, Option<StatementState>>,
+    is_own_job: Map<JobId, bool>,
+}
+
+impl<'a> Payments<'a> {
+    pub fn new(node: &'a Node, tenant: TenantId) -> Self {
+        Self { node, tenant, statements: Map::default(), is_own_job: Map::default() }
+    }
+
+    pub fn get_state(&mut self, id: StatementId) -> Result<Option<StatementState>, ControlError> {
+        if let Some(state) = self.statements.get(&id) {
+            return Ok(*state);
+        }
+        let state = self.node.control.get_statement_state(self.tenant, id)?;
+        self.statements.insert(id, state);
+        Ok(state)
+    }
+
+    fn get_standing(&mut self, record: &StepRecord) -> Result<Standing, ControlError> {
+        let (mut standing, tenant) = (Standing::default(), self.tenant);
+        for claim in record.claims.iter().filter(|claim| claim.tenant == tenant) {
+            match self.get_state(claim.statement)? {
+                Some(StatementState::Settled) => standing.is_paid = true,
+                Some(StatementState::Void) => {}
+                None => standing.rivals.push(claim.statement),
+            }
+        }
+        for job in &record.version_1_payers {
+            if !self.is_own_job.contains_key(job) {
+                let entry = self.node.control.get_job(*job)?;
+                self.is_own_job.insert(*job, entry.is_some_and(|e| e.spec.tenant == tenant));
+            }
+            standing.is_paid |= self.is_own_job[job];
+        }
+        Ok(standing)
+    }
+
+    /// False is safe: the claim that follows finds the payment.
+    pub fn is_paid(&mut self, record: &StepRecord) -> bool {
+        self.get_standing(record).is_ok_and(|standing| standing.is_paid)
+    }
+}
+
+pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> StepRecord {
+    StepRecord { claims: [Claim { tenant, statement }].into(), ..StepRecord::default() }
+}
+
+impl Node {
+    /// Whether `record` may answer a reduction of `tenant`. An answer beyond `limits` would reveal
+    /// that another tenant has computed it, and one without a cost could not be billed.
+    pub(crate) fn is_usable_hit(
+        &self,
+        tenant: TenantId,
+        record: &StepRecord,
+        limits: Limits,
+    ) -> bool {
+        record.cost.as_ref().is_some_and(|cost| {
+            cost.is_within(limits) || Payments::new(self, tenant).is_paid(record)
+        })
+    }
+
+    /// Merges all replicas if `is_exact`, and otherwise only for a key whose first has no cost.
+    pub(crate) async fn read_costs(
+        &self,
+        tenant: TenantId,
+        keys: Vec<Hash>,
+        is_exact: bool,
+    ) -> Vec<RecordedCost> {
+        let mut records = match is_exact {
+            true => vec![None; keys.len()],
+            false => self.replication.read_step_records(&keys, Effort::Fast).await,
+        };
+        let lacks_cost = |index: &usize| records[*index].as_ref().is_none_or(|r| r.cost.is_none());
+        let indexes: Vec<usize> = (0..keys.len()).filter(lacks_cost).collect();
+        let missed_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
+        let found = self.replication.read_step_records(&missed_keys, Effort::Thorough).await;
+        indexes.into_iter().zip(found).for_each(|(index, record)| records[index] = record);
+
+        let mut payments = Payments::new(self, tenant);
+        let describe = |(key, record): (Hash, Option<StepRecord>)| {
+            let record = record.unwrap_or_default();
+            let executor = record.evidence.first().map(|evidence| evidence.node);
+            RecordedCost { key, is_paid: payments.is_paid(&record), executor, cost: record.cost }
+        };
+        keys.into_iter().zip(records).map(describe).collect()
+    }
+
+    /// `records` are what the write of `claims` returned. Returns the standing of each key
+    /// that is paid or has a rival.
+    pub(crate) async fn list_standings(
+        &self,
+        tenant: TenantId,
+        claims: &[(Hash, StatementId)],
+        mut records: Vec<StepRecord>,
+    ) -> Vec<(Hash, Standing)> {
+        self.add_displaced_claims(tenant, claims, &mut records).await;
+        loop {
+            match self.compute_standings(tenant, claims, &records) {
+                Ok(standings) => return standings,
+                Err(error) => tracing::warn!(%error, "cannot read the state of a statement"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// After three failures or joins, a write may share no replica with an earlier one.
+    async fn add_displaced_claims(
+        &self,
+        tenant: TenantId,
+        claims: &[(Hash, StatementId)],
+        records: &mut [StepRecord],
+    ) {
+        let indexes = self.replication.list_displaced_records(claims.iter().map(|(key, _)| key));
+        let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
+        let mut results = self.replication.search_step_records(&keys).await;
+        let count_down_members = || self.get_view().members().iter().filter(|m| !m.is_up).count();
+        // This node may be cut off itself, which must not lower the bill.
+        let deadline = Instant::now() + PARTITION_TIMEOUT;
+        while results.iter().any(|(_, conclusion)| conclusion.is_err())
+            && self.has_three_nodes_down()
+            && count_down_members() < REPLICA_COUNT
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+            results = self.replication.search_step_records(&keys).await;
+        }
+        let may_have_lost_payment = count_down_members() >= REPLICA_COUNT
+            && self.control.get_tenant(tenant).is_some_and(|tenant| tenant.totals.price > 0);
+        for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
+            records[index].merge(&found.unwrap_or_default());
+            if conclusion.is_err() && may_have_lost_payment {
+                records[index].merge(&create_claim_record(tenant, StatementId::PAID));
+            }
+        }
+    }
+
+    fn compute_standings(
+        &self,
+        tenant: TenantId,
+        claims: &[(Hash, StatementId)],
+        records: &[StepRecord],
+    ) -> Result<Vec<(Hash, Standing)>, ControlError> {
+        let mut payments = Payments::new(self, tenant);
+        let (mut standings, mut compactions) = (Vec::new(), Vec::new());
+        for ((key, statement), record) in claims.iter().zip(records) {
+            let mut standing = payments.get_standing(record)?;
+            standing.rivals.retain(|rival| rival != statement);
+            let claim_count = record.claims.iter().filter(|claim| claim.tenant == tenant).count();
+            if standing.is_paid && claim_count > MAX_PAID_CLAIM_COUNT {
+                compactions.push((*key, create_claim_record(tenant, StatementId::PAID)));
+            }
+            if standing.is_paid || !standing.rivals.is_empty() {
+                standings.push((*key, standing));
+            }
+        }
+        if !compactions.is_empty() {
+            let replication = self.replication.clone();
+            // If the write fails, the next job that claims the key repeats it.
+            self.tasks
+                .spawn(async move { drop(replication.write_step_records(compactions).await) });
+        }
+        Ok(standings)
+    }
+}

@@ -1,0 +1,237 @@
+//! A tenant pays once for each answer, whatever other tenants, concurrent jobs and faults do.
+
+use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
+use hashfold_control::Command;
+use hashfold_model::{JobId, NodeIndex, Object, TenantId};
+use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState};
+use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const OTHER_TENANT: TenantId = TenantId(1);
+const RECURSIONS: [&str; 4] =
+    ["await-nested 40", "await-all 600", "await-each 20", "countdown 300"];
+
+/// Starts a cluster in which both tenants have the modules. Returns the modules' lines.
+async fn start_cluster(node_count: u32) -> (Cluster, Vec<Value>) {
+    let mut cluster = Cluster::start(node_count).await;
+    let command = Command::CreateTenant { name: "other".into() };
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    let mut lines = Vec::new();
+    for name in ["toolbox", "recursion"] {
+        lines.push(cluster.upload_module(name).await);
+        let path = format!("{}/../../procedures/modules/{name}.wasm", env!("CARGO_MANIFEST_DIR"));
+        let objects = vec![Object::from_blob(std::fs::read(path).unwrap())];
+        cluster.get_gateway().replication().store_objects(OTHER_TENANT, 0, objects).await.unwrap();
+    }
+    (cluster, lines)
+}
+
+fn create_mixed_graph(modules: &[Value]) -> Vec<Value> {
+    let mut lines = create_reduction(64, |index| format!("spin 200000 sum {}", index % 50));
+    lines.extend(RECURSIONS.map(|command| create_step(command, "recursion", command, &[])));
+    [modules, &lines].concat()
+}
+
+async fn submit_lines(
+    cluster: &Cluster,
+    (node, tenant): (NodeIndex, TenantId),
+    lines: &[Value],
+    budget: Option<u64>,
+) -> JobId {
+    let gateway = &cluster.nodes[&node];
+    gateway.control().wait_for_read_barrier().await.unwrap();
+    let ordinal = gateway.control().get_tenant(tenant).unwrap().job_count;
+    let job = JobId((u128::from(ordinal) << 64 | u128::from(tenant.0)).to_be_bytes());
+    let options = JobOptions { budget, ..JobOptions::default() };
+    gateway.submit_job(tenant, job, parse_graph(lines).encode().into(), options).await.unwrap();
+    job
+}
+
+async fn run_as(
+    cluster: &Cluster,
+    tenant: TenantId,
+    lines: &[Value],
+    budget: Option<u64>,
+) -> JobReport {
+    let job = submit_lines(cluster, (0, tenant), lines, budget).await;
+    cluster.get_gateway().wait_for_report(tenant, job).await.unwrap()
+}
+
+/// The price and the execution count of all of the tenant's jobs.
+async fn sum_bills(cluster: &Cluster, tenant: TenantId) -> (u64, u64) {
+    let control = cluster.get_gateway().control();
+    control.wait_for_read_barrier().await.unwrap();
+    let totals = control.get_tenant(tenant).unwrap().totals;
+    (totals.price, totals.execution_count)
+}
+
+/// The bill of one job that has a cluster to itself.
+async fn compute_expected_bill(lines: &[Value]) -> (u64, u64) {
+    let (mut cluster, _) = start_cluster(1).await;
+    let price = cluster.run_checked(lines).await.status.totals.price;
+    assert_eq!(price, cluster.compute_price(lines));
+    sum_bills(&cluster, TENANT).await
+}
+
+/// Everything in a report that does not depend on timing.
+fn describe_report(report: &JobReport) -> String {
+    let totals = hashfold_control::JobTotals { transferred_bytes: 0, ..report.status.totals };
+    let finished_count = report.timeline.samples.last().unwrap().finished_step_count;
+    format!("{totals:?} {finished_count} {:?} {:?}", report.usage, report.outputs)
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_tenant_gets_the_same_bill_without_an_execution() {
+    let (cluster, modules) = start_cluster(5).await;
+    let lines = create_mixed_graph(&modules);
+    let first = run_as(&cluster, TENANT, &lines, None).await;
+    assert_eq!(first.status.totals.price, cluster.compute_price(&lines));
+    sleep(Duration::from_secs(10)).await;
+    let execution_count = cluster.sum_loads(|load| load.execution_count);
+
+    let second = run_as(&cluster, OTHER_TENANT, &lines, None).await;
+    assert_eq!(cluster.sum_loads(|load| load.execution_count), execution_count);
+    assert_eq!(describe_report(&second), describe_report(&first));
+    assert!(second.timeline.samples.last().unwrap().executing_us > 0);
+    let third = run_as(&cluster, OTHER_TENANT, &lines, None).await.status.totals;
+    assert_eq!((third.price, third.execution_count), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_budgets_and_undemanded_steps_do_not_reveal_another_tenants_step() {
+    let create_probes = |modules: &[Value]| {
+        let step = create_step("step", "toolbox", "spin 3000000 echo secret", &[]);
+        let failing = create_step("step", "toolbox", "spin 3000000 exit 1", &[]);
+        let (mut limited, mut output) = (step.clone(), create_step("out", "toolbox", "sum 1", &[]));
+        (limited["limits"], output["output"]) = (json!({"fuel": 1000}), json!(true));
+        let probes = [
+            (vec![limited], None),
+            (vec![step.clone()], Some(2)),
+            (vec![failing.clone()], Some(2)),
+            (vec![step.clone(), output], None),
+            (vec![step], None),
+            (vec![failing], None),
+        ];
+        probes.map(|(lines, budget)| ([modules, &lines].concat(), budget))
+    };
+    let mut transcripts = Vec::new();
+    for is_computed in [false, true] {
+        let (cluster, modules) = start_cluster(5).await;
+        let probes = create_probes(&modules);
+        for (lines, _) in probes[4..].iter().filter(|_| is_computed) {
+            run_as(&cluster, OTHER_TENANT, lines, None).await;
+        }
+        let mut transcript = Vec::new();
+        for (lines, budget) in &probes {
+            let (gateway, graph) = (cluster.get_gateway(), parse_graph(lines));
+            let estimate = gateway.estimate_job(TENANT, graph.encode().into()).await.unwrap();
+            let report = run_as(&cluster, TENANT, lines, *budget).await;
+            let lookups = gateway.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
+            transcript.push(format!("{estimate:?} {} {lookups:?}", describe_report(&report)));
+        }
+        transcripts.push(transcript);
+    }
+    assert_eq!(transcripts[0], transcripts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn evaluation_pays_once_for_a_step_that_no_output_demanded() {
+    let (cluster, mut lines) = start_cluster(5).await;
+    lines.push(create_step("costly", "toolbox", "spin 3000000 echo costly", &[]));
+    let (expected, computation) =
+        (compute_expected_bill(&lines).await, parse_graph(&lines).compute_hashes()[0]);
+    lines.push(
+        json!({"name": "cheap", "select": "toolbox", "offset": 0, "length": 1, "output": true}),
+    );
+    assert_eq!(run_as(&cluster, TENANT, &lines, Some(1)).await.status.totals.price, 0);
+    for _ in 0..2 {
+        let answer = cluster.get_gateway().verify_step(TENANT, computation, true).await.unwrap();
+        assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
+        assert_eq!(sum_bills(&cluster, TENANT).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_that_stop_at_their_budgets_leave_the_rest_to_later_ones() {
+    let (cluster, modules) = start_cluster(5).await;
+    let lines = create_mixed_graph(&modules);
+    let expected = compute_expected_bill(&lines).await;
+    for tenant in [TENANT, OTHER_TENANT] {
+        for budget in [0, 1, 50, expected.0 / 2] {
+            let report = run_as(&cluster, tenant, &lines, Some(budget)).await;
+            assert_eq!(report.status.state, JobState::Failed);
+            let index = report.outputs.iter().position(|a| a.get_result().is_none()).unwrap();
+            assert!(get_error(&report, index).contains("budget"), "{report:?}");
+            assert!(report.status.totals.price <= budget, "{:?}", report.status);
+        }
+        let remainder = expected.0 - sum_bills(&cluster, tenant).await.0;
+        cluster.assert_answers(&lines, &run_as(&cluster, tenant, &lines, Some(remainder)).await);
+        assert_eq!(sum_bills(&cluster, tenant).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_identical_jobs_pay_once_for_each_tenant() {
+    let (cluster, modules) = start_cluster(5).await;
+    let lines = create_mixed_graph(&modules);
+    let expected = compute_expected_bill(&lines).await;
+    let submitters = (0..10u8).map(|index| (index, TenantId(u32::from(index / 5))));
+    let runs = submitters.map(async |(index, tenant)| {
+        let (node, job) = (&cluster.nodes[&u32::from(index % 5)], JobId([index; 16]));
+        node.control().wait_for_read_barrier().await.unwrap();
+        let description = parse_graph(&lines).encode().into();
+        node.submit_job(tenant, job, description, JobOptions::default()).await.unwrap();
+        node.wait_for_report(tenant, job).await.unwrap().status.state
+    });
+    assert_eq!(futures::future::join_all(runs).await, [JobState::Succeeded; 10]);
+    assert_eq!(sum_bills(&cluster, TENANT).await, expected);
+    assert_eq!(sum_bills(&cluster, OTHER_TENANT).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellations_and_failed_coordinators_do_not_change_the_total() {
+    let (mut cluster, modules) = start_cluster(5).await;
+    let lines = create_mixed_graph(&modules);
+    let expected = compute_expected_bill(&lines).await;
+    for (finished_count, is_crashed, is_cancelled) in
+        [(5, false, true), (20, true, true), (40, true, false)]
+    {
+        let job = submit_lines(&cluster, (4, TENANT), &lines, None).await;
+        let gateway = cluster.get_gateway().clone();
+        while gateway.get_job_status(TENANT, job).await.unwrap().finished_step_count
+            < finished_count
+        {
+            sleep(Duration::from_millis(1)).await;
+        }
+        if is_crashed {
+            cluster.crash_node(4);
+            cluster.start_node(4).await;
+        }
+        if is_cancelled {
+            gateway.cancel_job(TENANT, job).await.unwrap();
+        }
+        cluster.wait_for_report(job).await;
+        cluster.wait_until_ready().await;
+    }
+    assert_eq!(sum_bills(&cluster, TENANT).await, expected);
+}
+
+/// With three of seven nodes lost, one key in 35 has no replica of its record.
+#[tokio::test(start_paused = true)]
+async fn loss_of_a_minority_repeats_no_charge() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let create_graph = |leaf_count| {
+        let leaves = (0..leaf_count)
+            .map(|i| create_step(&format!("{i}"), "toolbox", &format!("sum {i}"), &[]));
+        let names: Vec<String> = (0..leaf_count).map(|index| index.to_string()).collect();
+        let names: Vec<&str> = names.iter().map(String::as_str).collect();
+        let total = create_step("total", "toolbox", "sum", &names);
+        modules.iter().cloned().chain(leaves).chain([total]).collect::<Vec<_>>()
+    };
+    run_as(&cluster, TENANT, &create_graph(200), None).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let report = run_as(&cluster, TENANT, &create_graph(400), None).await;
+    assert!(report.status.totals.execution_count <= 201, "{:?}", report.status);
+}

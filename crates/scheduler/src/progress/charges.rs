@@ -1,0 +1,118 @@
+//! Tells the ledger which answers the run has obtained, and hides what other tenants computed.
+
+use super::Progress;
+use crate::{Charge, Ledger, Spending};
+use hashfold_model::{Hash, Operation, Set, StepIndex, StepRecord};
+
+impl Progress {
+    /// Notes that the tenant has paid for `step`, and therefore for the steps that it demands.
+    /// Call it before `apply_record`.
+    pub fn apply_payment(&mut self, step: StepIndex) {
+        if self.steps[step as usize].is_paid {
+            return;
+        }
+        self.lift_limits(step);
+        let (mut next, mut stack) = (Some(step), Vec::new());
+        while let Some(step) = next {
+            let state = &mut self.steps[step as usize];
+            if !std::mem::replace(&mut state.is_paid, true) {
+                let is_unpaid = |demand: &StepIndex| !self.steps[*demand as usize].is_paid;
+                stack.extend(self.graph.iterate_demands(step).filter(is_unpaid));
+            }
+            next = stack.pop();
+        }
+    }
+
+    /// An answer that the tenant has not paid for is a hit only where executing the step would have
+    /// given it too. Its demands are hits then, so its resolved key leads to its price.
+    pub(super) fn admits_hit(&self, step: StepIndex, record: &StepRecord) -> bool {
+        let (state, limits) = (&self.steps[step as usize], self.get_limits(step));
+        state.is_paid
+            || self.context.is_check
+            || self.topology.is_demanded(step)
+                && state.unsettled_input_count == 0
+                && record.cost.as_ref().is_some_and(|cost| cost.is_within(limits))
+    }
+
+    pub(super) fn charge_settled_step(&mut self, step: StepIndex) {
+        let state = &self.steps[step as usize];
+        if state.is_paid || self.context.is_check {
+            self.paid_step_count += 1;
+            return;
+        }
+        let shared_key = if state.was_executed { None } else { self.compute_resolved_key(step) };
+        if let Some(key) = shared_key {
+            self.steps[step as usize].key_prefix = key.get_prefix();
+        }
+        self.spending.charges.extend(match self.context.depth {
+            0 => Some(Charge::Step { computation: self.hashes[step as usize], shared_key }),
+            _ => shared_key.map(|key| Charge::Reduction { key, cost: None }),
+        });
+    }
+
+    /// Accounts for what was obtained or used on behalf of `step`.
+    pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
+        if self.steps.get(step as usize).is_some_and(|state| !state.is_paid) {
+            self.spending.append(spending);
+        }
+    }
+
+    /// What the run has obtained since the last call.
+    pub fn take_spending(&mut self) -> Spending {
+        std::mem::take(&mut self.spending)
+    }
+
+    /// It is empty unless the run's driver passes it the results of `take_spending`.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    /// The resolved keys of the settled applications, which are the children of an awaiting step.
+    pub fn list_answered_keys(&mut self) -> Vec<Hash> {
+        let mut keys = Vec::new();
+        for step in self.topology.clone().order() {
+            if self.steps[*step as usize].is_settled && self.is_application(*step) {
+                keys.extend(self.compute_resolved_key(*step));
+            }
+        }
+        keys
+    }
+
+    fn is_application(&self, step: StepIndex) -> bool {
+        matches!(self.graph.get_operation(step), Operation::Apply(_))
+    }
+
+    fn is_covered(&self, step: StepIndex) -> bool {
+        self.steps[step as usize].is_paid || self.ledger.covers_step(&self.hashes[step as usize])
+    }
+
+    /// Whether the step's outcome must be withheld, because the budget does not pay for it.
+    pub fn is_beyond_budget(&self, step: StepIndex) -> bool {
+        self.context.budget.is_some() && !self.is_covered(step)
+    }
+
+    /// The settled steps, without those that the budget may not pay for.
+    pub fn count_finished_steps(&self) -> u64 {
+        match self.context.budget {
+            Some(_) => self.paid_step_count + self.ledger.count_covered_steps(),
+            None => self.settled_count,
+        }
+    }
+
+    /// The demanded applications whose answers the tenant had paid for, in this job or earlier.
+    pub fn count_memo_hits(&self) -> u64 {
+        let mut charged_prefixes: Set<u64> =
+            self.ledger.iterate_charges().map(|(key, _)| key.get_prefix()).collect();
+        let is_hit = |step: &&StepIndex| {
+            let state = &self.steps[**step as usize];
+            self.is_application(**step)
+                && self.is_covered(**step)
+                && (state.is_paid || !charged_prefixes.remove(&state.key_prefix))
+        };
+        self.topology.order().iter().filter(is_hit).count() as u64
+    }
+}
