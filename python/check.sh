@@ -14,5 +14,5 @@ pip install --quiet './python[test]'
 ruff format --check .
 ruff check .
 mypy --config-file python/pyproject.toml python/{hashfold,tests,examples} bench \
-    crates/sandbox/conformance
+    crates/sandbox/conformance crates/hashfold/tests/upgrade
 pytest python/tests "$@"

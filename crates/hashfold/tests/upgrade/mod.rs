@@ -192,7 +192,7 @@ fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
     let fixture = Fixture::extract();
     let query = fixture.expected.queries.iter().find(|query| query.arguments == ["receipt-key"]);
     let key = get_text(&query.unwrap().records[0], "public_key");
-    for name in ["logged-next", "logged-total"] {
+    for name in ["logged-large", "logged-total"] {
         fixture.cluster.expect_success(&["replay", &format!("{name}.bundle"), "--public-key", key]);
     }
 }

@@ -52,7 +52,9 @@ class FixtureWriter:
         command = [str(self.binary), "--json", *arguments]
         process = subprocess.run(command, env=environment, capture_output=True, text=True)
         if process.returncode != status:
-            sys.exit(f"{arguments} exited with {process.returncode}: {process.stdout}{process.stderr}")
+            sys.exit(
+                f"{arguments} exited with {process.returncode}: {process.stdout}{process.stderr}"
+            )
         return [json.loads(line) for line in process.stdout.splitlines()]
 
     def add_query(self, token: str | None, *arguments: str, status: int = 0) -> None:
@@ -122,14 +124,14 @@ class FixtureWriter:
         steps = self.run_graph(name, write_graph(f"{name}-high", limited, consumer))
         # The receipt has the limit of the failed job. It makes the result of `large` durable.
         if name == "logged":
-            computation = steps[-1]["computation"]
-            self.run_command(name, "export", computation, "--ancestry", "-o", "logged-next.bundle")
+            self.run_command(name, "export", steps[0]["computation"], "-o", "logged-large.bundle")
 
         # The first job of `inner` returns nothing, and names an upload that is then deleted.
         inner = create_step("inner", "increment", "seven")
         aborted = create_step("aborted", "spin forever", "inner", limits={"fuel": 1000})
         upload = {"name": "seven", "file": f"{name}/seven"}
-        self.run_command(name, "run", write_graph(f"{name}-upload", upload, inner, aborted), status=1)
+        path = write_graph(f"{name}-upload", upload, inner, aborted)
+        self.run_command(name, "run", path, status=1)
         literal = {"name": "seven", "text": Path(f"{name}/seven").read_text()}
         outer = create_step("outer", f"sum {len(name)}", "inner")
         self.run_graph(name, write_graph(f"{name}-literal", literal, inner, outer))
