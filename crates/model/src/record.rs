@@ -73,7 +73,7 @@ pub struct StepRecord {
     /// Under a computation hash that is no resolved key, it has only the limits.
     pub cost: Option<Cost>,
     pub claims: SmallVec<[Claim; 1]>,
-    /// The jobs that were charged for the key while records had format version 1.
+    /// The jobs that obtained the answer while records had format version 1.
     pub version_1_payers: Vec<JobId>,
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,

@@ -119,8 +119,8 @@ fn version_1_decodes() {
     let outcome = Outcome::Failure(Failure::Exit(7));
     assert_eq!(record.find_hit(&[]), Some(Evidence { outcome, node: 3 }));
     assert_eq!(record.find_hit(&[(0, 0)]), None, "any node may have compiled or supplied it");
-    assert_eq!(record.claims[..], [Claim { tenant: TenantId(2), statement: StatementId::PAID }]);
-    assert_eq!((&record.version_1_payers[..], &record.cost), (&[JobId([4; 16])][..], &None));
+    assert_eq!(record.version_1_payers, [JobId([4; 16]), JobId([5; 16])]);
+    assert_eq!((record.claims.len(), &record.cost), (0, &None));
     assert_eq!(record.origins[..], [Origin::new(TenantId(2), JobId([5; 16]), false)]);
     assert_eq!((&record.parents[..], &record.diagnostic[..]), (&[Hash([6; 32])][..], "no"));
 }

@@ -23,12 +23,12 @@ pub(crate) struct Payments<'a> {
     node: &'a Node,
     tenant: TenantId,
     statements: Map<StatementId, Option<StatementState>>,
-    is_own_job: Map<JobId, bool>,
+    has_paid: Map<JobId, bool>,
 }
 
 impl<'a> Payments<'a> {
     pub fn new(node: &'a Node, tenant: TenantId) -> Self {
-        Self { node, tenant, statements: Map::default(), is_own_job: Map::default() }
+        Self { node, tenant, statements: Map::default(), has_paid: Map::default() }
     }
 
     pub fn get_state(&mut self, id: StatementId) -> Result<Option<StatementState>, ControlError> {
@@ -49,12 +49,16 @@ impl<'a> Payments<'a> {
                 None => standing.rivals.push(claim.statement),
             }
         }
+        // A job that was running at the upgrade claims its steps like any other.
         for job in &record.version_1_payers {
-            if !self.is_own_job.contains_key(job) {
+            if !self.has_paid.contains_key(job) {
                 let entry = self.node.control.get_job(*job)?;
-                self.is_own_job.insert(*job, entry.is_some_and(|e| e.spec.tenant == tenant));
+                self.has_paid.insert(
+                    *job,
+                    entry.is_some_and(|e| e.spec.tenant == tenant && e.end.is_some()),
+                );
             }
-            standing.is_paid |= self.is_own_job[job];
+            standing.is_paid |= self.has_paid[job];
         }
         Ok(standing)
     }

@@ -1,7 +1,7 @@
 //! Format version 1 of step records. A replica rewrites such a record when it next merges into it.
 
 use super::{Evidence, Origin, StepRecord};
-use crate::{Claim, Hash, JobId, StatementId, TenantId, Usage};
+use crate::{Hash, JobId, TenantId, Usage};
 use serde::Deserialize;
 use smallvec::SmallVec;
 
@@ -21,10 +21,8 @@ impl From<StepRecordV1> for StepRecord {
     fn from(record: StepRecordV1) -> Self {
         let StepRecordV1 { evidence, claims: payers, origins, parents, diagnostic, .. } = record;
         // A tenant with an origin had the answer, even if another tenant had paid for it.
-        let answered = origins.iter().filter(|_| !evidence.is_empty());
-        let claims =
-            answered.map(|(tenant, _)| Claim { tenant: *tenant, statement: StatementId::PAID });
-        let (claims, version_1_payers) = (claims.collect(), payers.into_vec());
+        let answered = origins.iter().filter(|_| !evidence.is_empty()).map(|(_, job)| *job);
+        let version_1_payers = payers.into_iter().chain(answered).collect();
         let origins = origins.iter().map(|(tenant, job)| Origin::new(*tenant, *job, false));
         let origins = origins.collect();
         Self {
@@ -32,7 +30,7 @@ impl From<StepRecordV1> for StepRecord {
             latest_producer: None,
             witnesses: SmallVec::new(),
             cost: None,
-            claims,
+            claims: SmallVec::new(),
             version_1_payers,
             origins,
             parents,
