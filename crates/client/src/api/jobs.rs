@@ -157,6 +157,9 @@ pub struct JobUsage {
     #[serde(flatten)]
     pub status: JobStatus,
     pub procedures: Vec<ProcedureUsage>,
+    /// Why `procedures` is empty although the job has a price, or may yet get one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub procedures_error: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -66,7 +66,12 @@ async fn estimate_job(
 
 /// The totals are in the control log, so a job whose report is unreachable only lacks its items.
 async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
-    let items = gateway.node.load_job_usage(&entry).await.unwrap_or_default();
+    let status = convert_status(node::JobStatus::from_entry(&entry));
+    let (items, procedures_error) = match gateway.node.load_job_usage(&entry).await {
+        _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
+        Ok(items) => (items, None),
+        Err(error) => (Vec::new(), (status.price > 0).then(|| error.to_string())),
+    };
     let procedures = items.into_iter().map(|item| ProcedureUsage {
         procedure: item.procedure,
         execution_count: item.execution_count,
@@ -75,8 +80,7 @@ async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
         output_bytes: item.output_bytes,
         price: item.price,
     });
-    let status = convert_status(node::JobStatus::from_entry(&entry));
-    JobUsage { status, procedures: procedures.collect() }
+    JobUsage { status, procedures: procedures.collect(), procedures_error }
 }
 
 /// Get one page of the tenant's bill, newest job first

@@ -24,7 +24,7 @@ const CSV_COLUMNS: [&str; 9] = [
 fn write_csv(usage: &[JobUsage], output: impl Write) -> csv::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
     writer.write_record(CSV_COLUMNS)?;
-    for JobUsage { status, procedures } in usage {
+    for JobUsage { status, procedures, .. } in usage {
         let JobStatus { execution_count, price, .. } = *status;
         let totals = [ProcedureUsage { execution_count, price, ..ProcedureUsage::default() }];
         for item in if procedures.is_empty() { &totals[..] } else { procedures } {
@@ -54,6 +54,11 @@ fn format_usage(usage: &JobUsage) -> String {
 impl Context {
     pub(super) async fn print_usage(&mut self, is_csv: bool, is_json: bool) -> anyhow::Result<()> {
         let usage = self.client.get_usage().await?;
+        for JobUsage { status, procedures_error, .. } in &usage {
+            if let Some(error) = procedures_error {
+                eprintln!("warning: the bill has no items for job {}: {error}", status.job);
+            }
+        }
         if is_csv {
             return Ok(write_csv(&usage, &mut self.output)?);
         }

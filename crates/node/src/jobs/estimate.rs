@@ -50,7 +50,8 @@ impl Node {
         let paid =
             jobs.iter().filter(|job| job.end.as_ref().is_some_and(|end| end.totals.price > 0));
         for entry in paid.take(RECENT_JOB_COUNT) {
-            for usage in self.load_job_usage(entry).await? {
+            // An unreachable report only leaves more steps in `unpriced_step_count`.
+            for usage in self.load_job_usage(entry).await.unwrap_or_default() {
                 if let Ok(module) = usage.procedure.parse() {
                     let total = totals.entry(module).or_default();
                     *total = (total.0 + usage.price, total.1 + usage.execution_count);
