@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field, fields
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -100,6 +101,13 @@ class Job:
 
     def cancel(self) -> JobStatus:
         return JobStatus._from_record(json.loads(self._client._connection.cancel_job(self.id)))
+
+    def release(self) -> int:
+        """Gives up the finished job's results and its hold on its inputs.
+
+        Returns the total size of the blobs that this removed.
+        """
+        return self._client._connection.release_job(self.id)
 
     def _wait_for_outputs(self) -> list[dict[str, Any]]:
         if self._report is None:
@@ -226,28 +234,39 @@ class Client:
         return uploaded
 
     def _start_job(
-        self, graph: Graph, waits_for_end: bool, execute_twice: bool, budget: int | None
+        self, graph: Graph, waits_for_end: bool, options: tuple[bool, int | None, timedelta | None]
     ) -> Job:
         uploaded = self._upload_graph(graph)
         with self._create_progress_bars() as bars:
-            encoded_report = self._connection.submit_graph(
-                uploaded, waits_for_end, execute_twice, budget, bars
-            )
+            encoded_report = self._connection.submit_graph(uploaded, waits_for_end, options, bars)
         report = _decode_report(*encoded_report)
         self.last_job = Job(self, report["job"], report if waits_for_end else None)
         return self.last_job
 
     def submit_graph(
-        self, graph: Graph, *, execute_twice: bool = False, budget: int | None = None
+        self,
+        graph: Graph,
+        *,
+        execute_twice: bool = False,
+        budget: int | None = None,
+        expire_after: timedelta | None = None,
     ) -> Job:
-        """Uploads what the tenant lacks, and returns once the job is accepted."""
-        return self._start_job(graph, False, execute_twice, budget)
+        """Uploads what the tenant lacks, and returns once the job is accepted.
+
+        The job is released `expire_after` it finishes, and by default never.
+        """
+        return self._start_job(graph, False, (execute_twice, budget, expire_after))
 
     def run_graph(
-        self, graph: Graph, *, execute_twice: bool = False, budget: int | None = None
+        self,
+        graph: Graph,
+        *,
+        execute_twice: bool = False,
+        budget: int | None = None,
+        expire_after: timedelta | None = None,
     ) -> Job:
         """Like `submit_graph`, but returns once the job has ended."""
-        return self._start_job(graph, True, execute_twice, budget)
+        return self._start_job(graph, True, (execute_twice, budget, expire_after))
 
     def estimate_price(self, graph: Graph) -> int:
         """The price of the steps that would execute now. One of unknown cost counts as 1."""
@@ -275,6 +294,11 @@ class Client:
         """Stores files and directories durably, and returns their hashes."""
         paths = [paths] if isinstance(paths, str | os.PathLike) else paths
         return self._connection.put_paths([os.fspath(path) for path in paths])
+
+    def delete_objects(self, hashes: Iterable[str], *, recursive: bool = False) -> dict[str, str]:
+        """Deletes uploads, and returns "deleted", "kept" or "not_found" for each object."""
+        records = json.loads(self._connection.delete_objects(list(hashes), recursive))
+        return {record["hash"]: record["status"] for record in records}
 
     def find_missing_objects(self, hashes: Iterable[str]) -> set[str]:
         return set(self._connection.find_missing_objects(list(hashes)))

@@ -65,7 +65,7 @@ impl Client {
         options: &JobOptions,
         milestone: Milestone,
     ) -> Result<JobReport> {
-        let JobOptions { execute_twice, budget } = options;
+        let JobOptions { execute_twice, budget, expire_after } = options;
         let (job, body) = (create_job_id(), Bytes::from(graph.encode()));
         // A large graph is awaited by a second request, which detects a silent node sooner and is
         // cheap to repeat.
@@ -73,7 +73,11 @@ impl Client {
             if body.len() > MAX_SMALL_BODY_BYTES { Duration::ZERO } else { self.poll_timeout };
         let wait = milestone.format_query(timeout);
         let budget = budget.map_or_else(String::new, |budget| format!("&budget={budget}"));
-        let path = format!("/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}");
+        let expiry = expire_after.map_or_else(String::new, |duration| {
+            format!("&expire_after_ms={}", u64::try_from(duration.as_millis()).unwrap_or(u64::MAX))
+        });
+        let path =
+            format!("/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}{expiry}");
         self.poll_job(Request::new_binary(Method::POST, path, body), milestone).await
     }
 

@@ -25,6 +25,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const BATCH_BYTES: u64 = 4 << 20;
 const BATCH_LENGTH: usize = 4096;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
 const STREAM_CHUNK_BYTES: u64 = 1 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 3;
 
@@ -188,6 +189,23 @@ impl Client {
     ) -> Result<()> {
         let mut hashes = Set::default();
         objects.retain(|object| hashes.insert(object.handle.hash));
+        for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
+            match self.store_missing_objects(&objects, confirms_copies).await {
+                // A deletion took an entry before its tree was stored.
+                Err(ClientError::Rejected(body))
+                    if body.code == ErrorCode::UnknownObjects
+                        && body.hashes.iter().all(|hash| hashes.contains(hash)) => {}
+                result => return result,
+            }
+        }
+        self.store_missing_objects(&objects, confirms_copies).await
+    }
+
+    async fn store_missing_objects(
+        &self,
+        objects: &[LocalObject],
+        confirms_copies: bool,
+    ) -> Result<()> {
         let hashes: Vec<_> = objects.iter().map(|object| object.handle.hash).collect();
         let missing_hashes = self.query_missing_objects(&hashes, confirms_copies).await?;
         if missing_hashes.is_empty() {
@@ -202,7 +220,7 @@ impl Client {
         let total_bytes = objects.iter().filter(|object| is_missing(object)).map(get_length).sum();
         self.report_progress(Progress::UploadStarted { total_bytes });
         let (blobs, trees): (Vec<_>, Vec<_>) =
-            objects.into_iter().partition(|object| object.handle.kind == Kind::Blob);
+            objects.iter().cloned().partition(|object| object.handle.kind == Kind::Blob);
         let positions = plan_positions(&blobs, &view);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
         let batches = create_batches(blobs, &view, reaches_members);

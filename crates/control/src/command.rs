@@ -2,7 +2,7 @@
 //!
 //! A command can be applied more than once, so each is idempotent.
 
-use crate::{NodeDescriptor, ReviewCommand, Settlement};
+use crate::{NodeDescriptor, RetentionCommand, ReviewCommand, Settlement};
 use bytes::Bytes;
 use hashfold_model::{Coverage, Evidence, Handle, Hash, JobId, NodeIndex, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
@@ -80,19 +80,18 @@ pub enum Command {
     ExpirePacks {
         before_ms: u64,
     },
-    /// Starts a deletion of uploads. Rejected if one is pending, or if the tenant has started a
-    /// job since it had `job_count` jobs.
+    /// Only in stored entries, where it decides which `Start` was rejected.
     BeginDeletion {
         tenant: TenantId,
         job_count: u64,
         items: Bytes,
     },
-    /// Ends the pending deletion if it has `deletion_epoch`.
+    /// Only in stored entries.
     EndDeletion {
         tenant: TenantId,
         deletion_epoch: u64,
     },
-    /// Rejected unless the tenant has `deletion_epoch`. Guards a `Start` in the same batch.
+    /// Rejected unless the tenant has `deletion_epoch`. Guards the rest of its batch.
     ExpectDeletionEpoch {
         tenant: TenantId,
         deletion_epoch: u64,
@@ -111,6 +110,11 @@ pub enum Command {
     /// Like `ExpectSettlement`, and then settles the statements and voids the rivals. The job's
     /// `Finish` follows in the same batch.
     Settle(Settlement),
+    Retention(TenantId, RetentionCommand),
+    /// Adds one step to the expiry clock if it reads `from_ms`.
+    AdvanceClock {
+        from_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -225,9 +229,9 @@ pub struct Tenant {
     pub job_count: u64,
     /// The sum over finished jobs.
     pub totals: JobTotals,
-    /// The number of deletions that have begun.
+    /// The number of removals that have begun.
     pub deletion_epoch: u64,
-    /// The items of the deletion in progress. Opaque to the control log.
+    /// Set only by the replay of `BeginDeletion`. Nothing completes such a deletion.
     pub pending_deletion: Option<Bytes>,
 }
 

@@ -125,12 +125,16 @@ impl Control {
         if count_publications(&command) <= MAX_PUBLISH_ENTRY_COUNT {
             return self.propose_whole(command).await;
         }
-        let mut applied = Applied::default();
+        // Consecutive other commands stay in one entry, so that a precondition still guards them.
+        let (mut applied, mut batch) = (Applied::default(), Vec::new());
         for command in flatten_command(command) {
             let Command::Publish { tenant, last_fault_count, entries } = command else {
-                self.propose_whole(command).await?;
+                batch.push(command);
                 continue;
             };
+            if !batch.is_empty() {
+                self.propose_whole(Command::Batch(std::mem::take(&mut batch))).await?;
+            }
             let starts = (0..entries.len()).step_by(MAX_PUBLISH_ENTRY_COUNT);
             let proposals = stream::iter(starts).map(|start| {
                 let entries =
@@ -142,8 +146,11 @@ impl Control {
                 applied.faulted_keys.extend(part.faulted_keys);
             }
             if !applied.faulted_keys.is_empty() {
-                break;
+                return Ok(applied);
             }
+        }
+        if !batch.is_empty() {
+            self.propose_whole(Command::Batch(batch)).await?;
         }
         Ok(applied)
     }

@@ -38,7 +38,7 @@ pub enum Rejection {
     UnknownNode(NodeIndex),
     #[error("the tenant has reached its quota of {limit} unfinished jobs")]
     QuotaExceeded { limit: u32 },
-    #[error("tenant {} started a job or a deletion concurrently", .0.0)]
+    #[error("tenant {} began or ended a removal concurrently", .0.0)]
     StaleDeletionState(TenantId),
     #[error("job {0} has ended, or a concurrent job has paid for one of its steps")]
     StaleSettlement(JobId),

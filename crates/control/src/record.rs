@@ -5,7 +5,7 @@
 //! grows, and the record of a job or a statement is invisible to the entry that wrote it and to
 //! earlier ones.
 
-use crate::{JobEntry, StatementState};
+use crate::{JobEntry, RootSet, StatementState, TreeRoot};
 use hashfold_model::{Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
 use hashfold_store::{Error, Result, Table, Update};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,29 @@ pub enum Value {
     Marker,
     DiskLedger(Box<crate::DiskLedger>),
     Statement(StatementState),
+    /// The epoch in which a tenant last removed an object.
+    Tombstone(u64),
+    /// The objects that a removal announced.
+    Removal(Vec<Hash>),
+    Release,
+    TreeRoot(TreeRoot),
+    PinRoots(RootSet),
+}
+
+/// Names a tenant's row with the [`Value`] of the same name.
+#[derive(Serialize)]
+pub enum RetentionKey {
+    Tombstone(Hash),
+    Removal(u64),
+    Release(JobId),
+    TreeRoot(u64),
+    Pin(u64),
+}
+
+impl RetentionKey {
+    pub fn derive_key(&self, tenant: TenantId) -> Hash {
+        derive_key(&(b'r', tenant, self))
+    }
 }
 
 fn derive_key(fields: &impl Serialize) -> Hash {

@@ -77,6 +77,9 @@ impl ApiError {
                 ..Self::new(ErrorCode::Overloaded, "the cluster is overloaded")
             },
             JobError::Lost(message) => Self::new(ErrorCode::Lost, message),
+            JobError::StorageQuotaExceeded(message) => Self::new(ErrorCode::QuotaExceeded, message),
+            JobError::Released(_) => Self::new(ErrorCode::NotFound, format!("{subject}: {error}")),
+            JobError::Unfinished(_) => Self::new(ErrorCode::Conflict, error),
             JobError::TooLarge(message) => Self::new(ErrorCode::TooLarge, message),
             JobError::Unavailable(message) => Self::from_unavailability(message),
         }

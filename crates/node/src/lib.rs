@@ -16,8 +16,8 @@ mod worker;
 
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{
-    Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,
-    NodeTotals, ProcedureUsage, Timeline, TimelineSample, extract_ancestry,
+    Answer, AnswerStatus, DeletionStatus, Estimate, JobError, JobOptions, JobReport, JobState,
+    JobStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample, extract_ancestry,
 };
 pub use maintenance::{HealthReport, HealthSurvey};
 pub use options::NodeOptions;
@@ -104,8 +104,9 @@ impl Node {
             let control = barrier_control.clone();
             Box::pin(async move { control.wait_for_read_barrier().await.is_ok() })
         }));
+        let tombstones = Some(Arc::new(jobs::LoggedTombstones(control.clone())) as _);
         let replication = Replication::start(
-            ReplicationOptions { read_barrier, ..options.replication.clone() },
+            ReplicationOptions { read_barrier, tombstones, ..options.replication.clone() },
             disk.clone(),
             Arc::new(store.clone()),
             transport.clone(),
@@ -147,6 +148,7 @@ impl Node {
         node.start_worker()?;
         node.start_coordinator();
         node.start_job_supervisor();
+        node.start_retention_tasks();
         node.start_maintenance();
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.clone().commit_conflicts(conflicts));

@@ -4,6 +4,7 @@ use crate::jobs::{JobError, LiveStatus};
 use bytes::Bytes;
 use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
+use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Standing,
     Ticket, WorkerStatus,
@@ -68,7 +69,7 @@ pub enum Persistence {
 
 #[derive(Serialize, Deserialize)]
 pub struct Persist {
-    pub tenant: TenantId,
+    pub grant: Grant,
     pub values: Vec<Location>,
 }
 define_rpc!(Persist, 404, Vec<Persistence>);
@@ -98,7 +99,7 @@ define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, Standing)>>);
 /// The reply is true once three nodes have the blob, and the tenant has its grant.
 #[derive(Serialize, Deserialize)]
 pub struct DelegateAttachment {
-    pub tenant: TenantId,
+    pub grant: Grant,
     #[serde(deserialize_with = "hashfold_model::wire::deserialize_payload")]
     pub bytes: Bytes,
     pub hash: Hash,

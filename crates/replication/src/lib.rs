@@ -17,18 +17,19 @@ mod tests;
 mod transfer;
 mod types;
 
+pub use objects::{Grant, GrantState, UNKNOWN_PIN};
 pub use placement::SEARCH_WIDTH;
 pub use transfer::TransferMeter;
 pub use types::{
-    DeletionPlan, DeletionStatus, Effort, FaultReporter, Health, LocateError, Missing,
-    PersistError, QuotaExceeded, ReadBarrier, ReplicationOptions, Revocation, StoreError,
-    Unavailable,
+    Effort, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError, QuotaError,
+    ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
 };
 
 use bytes::Bytes;
 use futures::Stream;
 use hashfold_model::{
-    ClusterView, Handle, Hash, Location, Map, NodeList, Object, Position, Set, StepRecord, TenantId,
+    ClusterView, Handle, Hash, Location, Map, NodeList, Object, Position, Set, StepRecord,
+    TenantId, Tree,
 };
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};
@@ -74,7 +75,8 @@ impl Replication {
             reporter,
             reported_keys: Mutex::default(),
             incoming_uploads: Default::default(),
-            inventory: Default::default(),
+            accounts: Default::default(),
+            collector: Default::default(),
             upload_events: broadcast::Sender::new(UPLOAD_EVENT_CAPACITY),
             transfers: Default::default(),
             repair: Default::default(),
@@ -176,28 +178,43 @@ impl Replication {
         self.store_placed_objects(tenant, objects.collect()).await
     }
 
-    /// Stores an upload on three nodes, and grants it to `tenant` (I8). Each entry of a tree must
-    /// be granted already or be among `objects`, in any order.
+    /// [`Self::store_granted_objects`] as an upload, which is not ordered with removals.
     pub async fn store_placed_objects(
         &self,
         tenant: TenantId,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
-        self.begin_foreground_work().store_objects(tenant, objects).await
+        let grant = Grant::for_upload(tenant, self.state.get_closed_epoch(tenant));
+        self.store_granted_objects(&grant, objects).await
+    }
+
+    /// Stores objects on three nodes, and records `grant` (I8). Each entry of a tree must be
+    /// granted already or be among `objects`, in any order.
+    pub async fn store_granted_objects(
+        &self,
+        grant: &Grant,
+        objects: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        self.begin_foreground_work().store_objects(grant, objects).await
     }
 
     /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
     /// `expected_hash`.
     pub async fn store_stream(
         &self,
-        tenant: TenantId,
+        grant: &Grant,
         position: Position,
         expected_hash: Option<Hash>,
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         self.begin_foreground_work()
-            .store_stream(tenant, position, expected_hash, Box::pin(body))
+            .store_stream(grant, position, expected_hash, Box::pin(body))
             .await
+    }
+
+    /// The grant for an object of `tenant` that is decoded from a pack.
+    pub fn create_restoration_grant(&self, tenant: TenantId) -> Grant {
+        Grant::for_restoration(tenant, self.state.get_closed_epoch(tenant))
     }
 
     /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.
@@ -208,8 +225,8 @@ impl Replication {
     ) -> Result<(), StoreError> {
         let offers =
             objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
-        let state = self.begin_foreground_work();
-        state.store_offers(tenant, offers.collect(), &Map::default()).await.map(drop)
+        let (state, grant) = (self.begin_foreground_work(), self.create_restoration_grant(tenant));
+        state.store_offers(&grant, offers.collect(), &Map::default()).await.map(drop)
     }
 
     /// Replaces the lost records of objects that were granted to `tenant`, and whose holders have
@@ -227,28 +244,30 @@ impl Replication {
         self.state.upload_events.subscribe()
     }
 
-    /// Confirms each result, with everything that it reaches, on three voters, and grants it to
-    /// `tenant` permanently. An object that is not durable yet is fetched to this node first.
+    /// Confirms each result, with everything that it reaches, on three voters, and records
+    /// `grant`. An object that is not durable yet is fetched to this node first.
     pub async fn persist_objects(
         &self,
-        tenant: TenantId,
+        grant: Grant,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.persist_objects_if(tenant, objects, async { true }).await
+        self.begin_foreground_work().persist_objects(grant, objects, async { true }).await
     }
 
-    /// Like [`Self::persist_objects`], but awaits `may_grant` between the copies and their records.
-    /// If it is false, nothing is granted and every result is `Unavailable`.
+    /// Like [`Self::persist_objects`] in the epoch that this node knows, but awaits `may_grant`
+    /// between the copies and their records. If it is false, nothing is granted and every result is
+    /// `Unavailable`.
     pub async fn persist_objects_if(
         &self,
         tenant: TenantId,
         objects: Vec<Location>,
         may_grant: impl Future<Output = bool>,
     ) -> Vec<Result<(), PersistError>> {
-        self.begin_foreground_work().persist_objects(tenant, objects, true, may_grant).await
+        let grant = Grant::for_root(tenant, self.state.get_closed_epoch(tenant));
+        self.begin_foreground_work().persist_objects(grant, objects, may_grant).await
     }
 
-    /// Those of `hashes` that `tenant` need not upload. Their copies are confirmed with
+    /// Those of `hashes` that are granted to `tenant`. Their copies are confirmed with
     /// `confirms_all`, and also if a deletion may have removed them during an unfinished upload.
     pub async fn find_stored_objects(
         &self,
@@ -256,22 +275,32 @@ impl Replication {
         hashes: &[Hash],
         confirms_all: bool,
     ) -> Set<Hash> {
-        self.state.find_stored_objects(tenant, hashes, confirms_all).await
+        self.state.find_stored_objects(tenant, hashes, GrantState::HeldForRoot, confirms_all).await
     }
 
-    /// Those of `hashes` whose reachable records show that `tenant` deleted them.
+    /// Like [`Self::find_stored_objects`], without the objects that releasing a job can remove.
+    pub async fn find_uploaded_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        confirms_all: bool,
+    ) -> Set<Hash> {
+        self.state.find_stored_objects(tenant, hashes, GrantState::Uploaded, confirms_all).await
+    }
+
+    /// Those of `hashes` that `tenant` has removed, and that no reachable record grants again.
     pub async fn find_deleted_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Set<Hash> {
         self.state.find_deleted_objects(tenant, hashes).await
     }
 
-    /// Like [`Self::persist_objects`] for objects that are already granted to `tenant`, and stay
-    /// deletable. It restores three copies at once, without waiting for repair.
+    /// Like [`Self::persist_objects`] for objects that are already granted to `tenant`.
+    /// It restores three copies at once, without waiting for repair.
     pub async fn confirm_objects(
         &self,
         tenant: TenantId,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.state.persist_objects(tenant, objects, false, async { true }).await
+        self.state.persist_objects(Grant::new(tenant), objects, async { true }).await
     }
 
     /// Brings objects into the local cache, each once however many callers ask. Pin an object
@@ -332,49 +361,51 @@ impl Replication {
         Ok(self.state.read_inventory(tenant, false).await?.blob_bytes)
     }
 
-    /// Admits an upload of `size_bytes` under a quota, usually without a message. Uploads through
-    /// other nodes are counted some seconds late.
-    pub async fn reserve_storage(
+    /// Every tree that `tenant` has uploaded. It asks every node.
+    pub async fn list_uploaded_trees(&self, tenant: TenantId) -> Result<Set<Hash>, Unavailable> {
+        Ok(self.state.read_inventory(tenant, true).await?.trees.into_iter().collect())
+    }
+
+    /// Runs `upload`, which stores at most `size_bytes`, unless the tenant's stored bytes and its
+    /// uploads in progress on all nodes would then exceed `limit_bytes`.
+    pub async fn run_within_quota<T>(
         &self,
         tenant: TenantId,
         limit_bytes: u64,
         size_bytes: u64,
-    ) -> Result<(), QuotaExceeded> {
-        self.state.reserve_storage(tenant, limit_bytes, size_bytes).await
+        upload: impl Future<Output = T>,
+    ) -> Result<T, QuotaError> {
+        self.state.run_within_quota(tenant, limit_bytes, size_bytes, upload).await
     }
 
-    /// Decides which of `hashes` can be deleted, and changes nothing. `used_hashes` are the objects
-    /// that the tenant's unfinished jobs and publications name. With `is_recursive`, the entries
-    /// of trees are candidates too.
-    pub async fn plan_deletion(
+    /// Only with `merges_replicas` does a grant show every acknowledged epoch and pin.
+    pub async fn read_grants(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
-        is_recursive: bool,
-        used_hashes: &Set<Hash>,
-    ) -> Result<DeletionPlan, Unavailable> {
-        self.state.plan_deletion(tenant, hashes, is_recursive, used_hashes).await
+        merges_replicas: bool,
+    ) -> Vec<Result<GrantedObject, LocateError>> {
+        self.state.read_grants(tenant, hashes, merges_replicas).await
     }
 
-    /// Applies a plan, and removes the bytes for which no grant remains. It is idempotent.
-    pub async fn revoke_grants(
+    /// Merges `grant` into the records of `objects`, whose copies a root or a grant must be keeping.
+    pub async fn extend_grants(
         &self,
-        tenant: TenantId,
-        revocations: &[Revocation],
+        objects: Vec<GrantedObject>,
+        grant: &Grant,
     ) -> Result<(), Unavailable> {
-        self.state.revoke_grants(tenant, revocations).await
+        self.state.extend_grants(objects, grant).await
     }
 
-    /// Requires a grant, outside `pending_revocations`, for everything that `roots` reach. Unlike
-    /// [`Self::locate_objects`] it is not misled by one replica that missed a deletion, or by a
-    /// tree that was uploaded while its entry was deleted. An error names one object.
-    pub async fn authorize_closures(
-        &self,
-        tenant: TenantId,
-        roots: Vec<Location>,
-        pending_revocations: &[Revocation],
-    ) -> Result<(), (Hash, LocateError)> {
-        self.begin_foreground_work().authorize_closures(tenant, roots, pending_revocations).await
+    /// Decodes `trees`. One that no reachable node has is `None`.
+    pub async fn fetch_trees(&self, trees: &[Location]) -> Vec<Option<Tree>> {
+        self.state.fetch_trees(trees, &TransferMeter::default()).await
+    }
+
+    /// Removes the local copies of those of `hashes` whose grants are all revoked. Returns false if
+    /// that could not be decided for one.
+    pub async fn collect_objects(&self, hashes: Vec<Hash>) -> bool {
+        self.state.collect_objects(hashes).await
     }
 
     pub fn get_health(&self) -> Health {

@@ -1,6 +1,7 @@
 //! Every message of this crate. A reply of `None` is a refusal, which the caller treats as a
 //! failed call.
 
+use crate::QuotaError;
 use crate::records::{PackedEntries, PackedKeys, PositionRange, TableId};
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, Position, TenantId};
@@ -27,7 +28,8 @@ declare_rpcs! {
     212: FinishUpload => Vec<(NodeIndex, Handle)>,
     213: AbortUpload => (),
     214: ReadInventory => Inventory,
-    215: ReclaimObjects => (),
+    215: ReserveStorage => Result<(), QuotaError>,
+    216: ReleaseStorage => (),
     220: ReadObjects => Vec<Content>,
     221: ReadChunk => Bytes,
     222: FindObjects => Vec<u32>,
@@ -197,6 +199,8 @@ pub struct RequestRepair {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadInventory {
     pub tenant: TenantId,
+    /// The receiver must know the tenant's removals through this epoch.
+    pub epoch: u64,
     pub lists_trees: bool,
     pub excluded_nodes: Vec<NodeIndex>,
 }
@@ -204,14 +208,23 @@ pub struct ReadInventory {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
     pub blob_bytes: u64,
-    /// Every tree that the receiver's records grant to the tenant.
+    /// Every tree that the receiver's records show as the tenant's upload.
     pub trees: Vec<Hash>,
     /// As in [`FoundRecords`].
     pub is_incomplete: bool,
 }
 
-/// Makes the receiver remove its copies, after it has checked that no grant remains.
 #[derive(Serialize, Deserialize)]
-pub struct ReclaimObjects {
-    pub hashes: PackedKeys,
+pub struct ReserveStorage {
+    pub tenant: TenantId,
+    pub id: UploadId,
+    /// `None` renews a reservation.
+    pub limit_bytes: Option<u64>,
+    pub size_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReleaseStorage {
+    pub tenant: TenantId,
+    pub id: UploadId,
 }

@@ -1,6 +1,6 @@
 //! The state that the crate's modules share, and their common way to call and serve peers.
 
-use crate::objects::{IncomingUploads, InventoryState};
+use crate::objects::{Accounts, Collector, IncomingUploads};
 use crate::placement::{PlacementHistory, Router};
 use crate::quorum::compute_transfer_allowance;
 use crate::records::{HedgePolicy, RecordTable};
@@ -37,7 +37,8 @@ pub struct State {
     pub step_table: RecordTable,
     pub object_table: RecordTable,
     pub incoming_uploads: IncomingUploads,
-    pub inventory: InventoryState,
+    pub accounts: Accounts,
+    pub collector: Collector,
     pub upload_events: broadcast::Sender<Arc<Vec<Location>>>,
     pub transfers: TransferState,
     pub repair: RepairState,
@@ -58,12 +59,15 @@ impl State {
         self.view.borrow().clone()
     }
 
-    pub async fn is_view_current(&self, view: &ClusterView) -> bool {
-        let is_synchronized = match &self.options.read_barrier {
+    pub async fn wait_for_read_barrier(&self) -> bool {
+        match &self.options.read_barrier {
             Some(barrier) => barrier.0().await,
             None => true,
-        };
-        is_synchronized && self.get_view().version() == view.version()
+        }
+    }
+
+    pub async fn is_view_current(&self, view: &ClusterView) -> bool {
+        self.wait_for_read_barrier().await && self.get_view().version() == view.version()
     }
 
     pub fn create_router(&self) -> Router {

@@ -1,7 +1,8 @@
 //! The options, results and errors of the public interface.
 
+use crate::objects::{Grant, GrantState, ObjectRecord};
 use futures::future::BoxFuture;
-use hashfold_model::{Handle, Hash, StepRecord};
+use hashfold_model::{Handle, Hash, Location, StepRecord, TenantId};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc, time::Duration};
 
@@ -20,6 +21,8 @@ pub struct ReplicationOptions {
     pub pulls_from_holders: bool,
     /// `None` is safe only if the node's view is never outdated.
     pub read_barrier: Option<ReadBarrier>,
+    /// With `None`, no grant is ever revoked.
+    pub tombstones: Option<Arc<dyn Tombstones>>,
 }
 
 impl ReplicationOptions {
@@ -31,6 +34,7 @@ impl ReplicationOptions {
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             pulls_from_holders: false,
             read_barrier: None,
+            tombstones: None,
         }
     }
 }
@@ -50,6 +54,15 @@ impl fmt::Debug for ReadBarrier {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("ReadBarrier")
     }
+}
+
+/// What the node's copy of the control log says about removals.
+pub trait Tombstones: fmt::Debug + Send + Sync {
+    /// The number of the tenant's removals that have ended.
+    fn get_closed_epoch(&self, tenant: TenantId) -> u64;
+
+    /// The epoch in which `tenant` last removed the object, or 0.
+    fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable>;
 }
 
 pub trait FaultReporter: Send + Sync {
@@ -138,41 +151,33 @@ impl From<Unavailable> for StoreError {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "storing {size_bytes} bytes besides the tenant's {stored_bytes} exceeds the quota \
-     storage_bytes = {limit_bytes}"
-)]
-pub struct QuotaExceeded {
-    pub limit_bytes: u64,
-    pub stored_bytes: u64,
-    pub size_bytes: u64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum QuotaError {
+    #[error(
+        "storing {size_bytes} bytes besides the tenant's {stored_bytes} exceeds the quota \
+         storage_bytes = {limit_bytes}"
+    )]
+    Exceeded { limit_bytes: u64, stored_bytes: u64, size_bytes: u64 },
+    #[error("the tenant's stored bytes cannot be measured now")]
+    Unavailable,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DeletionStatus {
-    Deleted,
-    NotFound,
-    /// A job returned the object.
-    Result,
-    /// An unfinished job or a publication can reach the object.
-    UsedByJob,
-    /// This tree of the tenant stays, and contains the object.
-    EntryOf(Hash),
+/// An object that is granted to a tenant.
+#[derive(Clone, Debug)]
+pub struct GrantedObject {
+    pub hash: Hash,
+    pub state: GrantState,
+    pub(crate) tenant: TenantId,
+    pub(crate) record: ObjectRecord,
 }
 
-/// Revokes one grant. Applying it late or twice does not affect a later upload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub(crate) hash: Hash,
-    pub(crate) epoch: u32,
-}
+impl GrantedObject {
+    pub fn get_grant(&self) -> &Grant {
+        self.record.find_grant(self.tenant).expect("the state was derived from this grant")
+    }
 
-#[derive(Clone, Debug, Default)]
-pub struct DeletionPlan {
-    /// The distinct requested hashes in order, then the entries of a recursive deletion.
-    pub statuses: Vec<(Hash, DeletionStatus)>,
-    pub revocations: Vec<Revocation>,
-    /// The total size of the blobs in `revocations`.
-    pub blob_bytes: u64,
+    pub fn get_location(&self) -> Location {
+        let holders = self.record.placement.holders.clone();
+        Location { handle: self.record.get_handle(self.hash), holders }
+    }
 }

@@ -176,11 +176,10 @@ impl Connection {
         python: Python<'_>,
         graph: &UploadedGraph,
         waits_for_end: bool,
-        execute_twice: bool,
-        budget: Option<u64>,
+        (execute_twice, budget, expire_after): (bool, Option<u64>, Option<std::time::Duration>),
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<EncodedReport> {
-        let options = JobOptions { execute_twice, budget };
+        let options = JobOptions { execute_twice, budget, expire_after };
         self.run_request(python, on_progress, async |client| {
             Ok(encode_report(match waits_for_end {
                 true => client.run_graph(&graph.graph, &options).await?,
@@ -218,6 +217,26 @@ impl Connection {
     fn cancel_job(&self, python: Python<'_>, job: &str) -> PyResult<String> {
         let job = parse_identifier(job)?;
         self.run_request(python, None, async |client| client.cancel_job(job).await).map(encode_json)
+    }
+
+    fn release_job(&self, python: Python<'_>, job: &str) -> PyResult<u64> {
+        let job = parse_identifier(job)?;
+        self.run_request(python, None, async |client| {
+            Ok(client.release_job(job).await?.removed_bytes)
+        })
+    }
+
+    fn delete_objects(
+        &self,
+        python: Python<'_>,
+        hashes: Vec<String>,
+        is_recursive: bool,
+    ) -> PyResult<String> {
+        let hashes = parse_hashes(&hashes)?;
+        self.run_request(python, None, async |client| {
+            client.delete_objects(&hashes, is_recursive).await
+        })
+        .map(encode_json)
     }
 
     fn lookup_results(&self, python: Python<'_>, computations: Vec<String>) -> PyResult<String> {

@@ -11,6 +11,8 @@ pub struct JobOptions {
     pub execute_twice: bool,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
+    /// Releases the job no sooner than this long after it finishes. The default is never.
+    pub expire_after: Option<std::time::Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,6 @@
 //! Bodies of the object routes.
 
-use hashfold_model::{Handle, Hash, Kind, Position};
+use hashfold_model::{Handle, Hash, JobId, Kind, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,6 +56,19 @@ pub struct StorageRecord {
     /// The total size of the tenant's distinct blobs: uploads, results and job descriptions.
     pub stored_bytes: u64,
     pub quota_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EpochRecord {
+    pub epoch: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReleaseRecord {
+    #[schema(value_type = String)]
+    pub job: JobId,
+    /// The total size of the blobs that this request removed.
+    pub removed_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

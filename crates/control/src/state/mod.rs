@@ -11,6 +11,7 @@ mod membership;
 #[cfg(test)]
 mod model_check;
 mod publications;
+pub mod retention;
 mod reviews;
 mod statements;
 mod tenants;
@@ -49,6 +50,7 @@ pub struct State {
     pub pack_horizon_ms: u64,
     /// The jobs whose sampled checks have not ended.
     pub sampled_jobs: Arc<BTreeSet<JobId>>,
+    pub retention: Arc<retention::Retention>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -93,6 +95,7 @@ impl State {
         let position = Position { term: 1, index: 1 };
         let membership = Arc::new(Membership::new(position.index, founders));
         let mut state = Self { cluster_id, position, membership, ..Self::default() };
+        Arc::make_mut(&mut state.retention).has_only_rooted_trees = true;
         state.insert_tenant(options.tenant_name.clone());
         let principal = Principal { tenant: TenantId(0), role: Role::Admin };
         state.insert_token(options.admin_token_hash, principal, 0);
@@ -179,6 +182,8 @@ impl<R: Records> Transaction<'_, R> {
             Command::Settle(settlement) => self.settle_statements(settlement)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::Finish { job, end } => self.finish_job(job, end)?,
+            Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
+            Command::AdvanceClock { from_ms } => self.state.advance_clock(from_ms),
             Command::ExpirePacks { before_ms } => self.state.expire_packs(before_ms),
             Command::CreateTenant { name } => self.state.create_tenant(name)?,
             Command::SetQuotas { tenant, quotas } => {

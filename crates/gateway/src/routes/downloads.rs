@@ -39,7 +39,7 @@ impl GatewayState {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
-        let results = self.node.locate_or_restore_objects(tenant, hashes).await;
+        let results = self.node.locate_current_objects(tenant, hashes).await;
         let convert_result = |(result, hash)| match result {
             Ok(location) => Ok(Some(location)),
             Err(LocateError::NotFound) => Ok(None),

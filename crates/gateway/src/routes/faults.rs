@@ -106,8 +106,10 @@ async fn list_faults(
     let (mut searched_jobs, mut skip_count, mut unsearched_job_count) = (Set::default(), 0, 0);
     while !entries.is_empty() {
         skip_count += entries.len() as u64;
-        let jobs: Vec<JobId> =
-            entries.iter().map(|entry| entry.id).filter(|job| searched_jobs.insert(*job)).collect();
+        let mut jobs: Vec<JobId> = entries.iter().map(|entry| entry.id).collect();
+        jobs.retain(|job| {
+            searched_jobs.insert(*job) && control.is_job_released(caller.tenant, *job) != Ok(true)
+        });
         let mut searches = stream::iter(jobs).map(search_job).buffered(CONCURRENT_JOB_COUNT);
         while let Some(outputs) = searches.next().await {
             // A finished job's description may be lost with a minority, which must not hide the faults.

@@ -190,6 +190,8 @@ struct SubmissionParameters {
     execute_twice: Option<bool>,
     /// The price in credits at which the job stops.
     budget: Option<u64>,
+    /// Releases the job no sooner than this long after it finishes. The default is never.
+    expire_after_ms: Option<u64>,
 }
 
 /// Submit a graph
@@ -207,12 +209,26 @@ async fn submit_job(
 ) -> Result<Response> {
     caller.require_submitter()?;
     gateway.write_limiter.admit_request(caller.tenant)?;
-    let SubmissionParameters { job, wait, timeout_ms, retain, execute_twice, budget } = parameters;
+    let SubmissionParameters {
+        job,
+        wait,
+        timeout_ms,
+        retain,
+        execute_twice,
+        budget,
+        expire_after_ms,
+    } = parameters;
     let job = job.unwrap_or_else(|| JobId(rand::random()));
     let execute_twice = execute_twice.unwrap_or(false);
     let milestone = wait.unwrap_or(Milestone::Accepted);
     let requires_acceptance = milestone == Milestone::Accepted;
-    let options = JobOptions { execute_twice, budget, requires_acceptance, is_free: false };
+    let options = JobOptions {
+        execute_twice,
+        budget,
+        requires_acceptance,
+        expire_after_ms,
+        ..JobOptions::default()
+    };
     let submission = gateway.read_submission(body, formats, retain).await?;
     let description = submission.description.clone();
     if let Err(error) = gateway.node.submit_job(caller.tenant, job, description, options).await {

@@ -1,13 +1,16 @@
-//! Routes that measure and delete what a tenant stores.
+//! Routes that measure, delete and release what a tenant stores.
 
+use super::jobs::convert_error;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State};
-use hashfold_client::api::{DeletionRecord, DeletionState, ErrorCode, StorageRecord, binary};
-use hashfold_model::Hash;
-use hashfold_replication::DeletionStatus;
+use hashfold_client::api::{
+    DeletionRecord, DeletionState, EpochRecord, ErrorCode, ReleaseRecord, StorageRecord, binary,
+};
+use hashfold_model::{Hash, JobId};
+use hashfold_node::DeletionStatus;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -17,6 +20,8 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(get_storage))
         .routes(routes!(delete_object))
         .routes(routes!(delete_objects))
+        .routes(routes!(get_removal_epoch))
+        .routes(routes!(release_job))
 }
 
 /// Get the total size of the tenant's distinct blobs
@@ -40,17 +45,47 @@ struct DeletionParameters {
     /// Also delete everything that a tree reaches and nothing else needs.
     #[serde(default)]
     recursive: bool,
+    /// From `GET /v1/storage/epoch`. If every attempt of a deletion passes the same one, an attempt
+    /// that is delayed beyond the confirmed one cannot delete a later upload.
+    epoch: Option<u64>,
+}
+
+/// Get the number of the tenant's deletions and releases that have ended
+#[utoipa::path(get, path = "/v1/storage/epoch", responses((status = 200, body = EpochRecord)))]
+async fn get_removal_epoch(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+) -> Result<Json<EpochRecord>> {
+    let epoch = gateway.node.read_removal_epoch(caller.tenant).await;
+    Ok(Json(EpochRecord { epoch: epoch.map_err(ApiError::from_unavailability)? }))
+}
+
+/// Give up a finished job's results and its hold on its inputs
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/release", params(("job" = String, Path)),
+    responses((status = 200, body = ReleaseRecord))
+)]
+async fn release_job(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(job): Path<JobId>,
+) -> Result<Json<ReleaseRecord>> {
+    caller.require_submitter()?;
+    let removed_bytes =
+        gateway.node.release_job(caller.tenant, job).await.map_err(convert_error(job))?;
+    Ok(Json(ReleaseRecord { job, removed_bytes }))
 }
 
 fn create_record((hash, status): (Hash, DeletionStatus)) -> DeletionRecord {
     let (status, reason) = match status {
         DeletionStatus::Deleted => (DeletionState::Deleted, None),
         DeletionStatus::NotFound => (DeletionState::NotFound, None),
-        DeletionStatus::Result => (DeletionState::Kept, Some("a job returned it".into())),
-        DeletionStatus::UsedByJob => (
-            DeletionState::Kept,
-            Some("an unfinished job or a returned result depends on it".into()),
-        ),
+        DeletionStatus::Result(job) => {
+            (DeletionState::Kept, Some(format!("job {job} returned it")))
+        }
+        DeletionStatus::UsedByJob(job) => {
+            (DeletionState::Kept, Some(format!("job {job} depends on it")))
+        }
         DeletionStatus::EntryOf(tree) => {
             (DeletionState::Kept, Some(format!("tree {tree} contains it")))
         }
@@ -63,15 +98,15 @@ impl GatewayState {
         &self,
         caller: Caller,
         hashes: Vec<Hash>,
-        is_recursive: bool,
+        DeletionParameters { recursive, epoch }: DeletionParameters,
     ) -> Result<Vec<DeletionRecord>> {
-        let plan = self.node.delete_uploads(caller.tenant, hashes, is_recursive).await;
-        let plan = plan.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
-        Ok(plan.statuses.into_iter().map(create_record).collect())
+        let statuses = self.node.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
+        let statuses = statuses.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
+        Ok(statuses.into_iter().map(create_record).collect())
     }
 }
 
-/// Delete an upload unless a returned result, an unfinished job or a tree depends on it
+/// Delete an upload unless a job or a tree depends on it
 #[utoipa::path(
     delete, path = "/v1/objects/{hash}", params(("hash" = String, Path), DeletionParameters),
     responses((status = 200, body = Vec<DeletionRecord>, description = "The object, then its entries"))
@@ -80,10 +115,10 @@ async fn delete_object(
     State(gateway): State<Gateway>,
     caller: Caller,
     Path(hash): Path<Hash>,
-    Query(DeletionParameters { recursive }): Query<DeletionParameters>,
+    Query(parameters): Query<DeletionParameters>,
 ) -> Result<Json<Vec<DeletionRecord>>> {
     caller.require_submitter()?;
-    let records = gateway.delete_uploads(caller, vec![hash], recursive).await?;
+    let records = gateway.delete_uploads(caller, vec![hash], parameters).await?;
     match records.first() {
         Some(DeletionRecord { status: DeletionState::Deleted, .. }) => Ok(Json(records)),
         Some(DeletionRecord { reason: Some(reason), .. }) => {
@@ -102,10 +137,10 @@ async fn delete_object(
 async fn delete_objects(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(DeletionParameters { recursive }): Query<DeletionParameters>,
+    Query(parameters): Query<DeletionParameters>,
     body: Body,
 ) -> Result<Json<Vec<DeletionRecord>>> {
     caller.require_submitter()?;
     let hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
-    gateway.delete_uploads(caller, hashes, recursive).await.map(Json)
+    gateway.delete_uploads(caller, hashes, parameters).await.map(Json)
 }

@@ -7,7 +7,7 @@ use crate::extract::{Query, create_binary_response};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use bytes::Bytes;
-use hashfold_client::api::{ErrorCode, ObjectRecord, UploadEntry, binary};
+use hashfold_client::api::{ObjectRecord, UploadEntry, binary};
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_replication::{LocateError, StoreError};
 use http_body::Body as _;
@@ -52,14 +52,12 @@ async fn put_blob(
     caller.require_submitter()?;
     let size = size.or(body.size_hint().exact());
     check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
-    gateway.reserve_storage(caller.tenant, size).await?;
     let position = position.unwrap_or_else(|| {
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
     let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
-    let handle =
-        gateway.node.replication().store_stream(caller.tenant, position, hash, chunks).await?;
-    Ok(Json(handle.into()))
+    let upload = gateway.node.upload_stream(caller.tenant, position, hash, chunks);
+    Ok(Json(gateway.run_upload(caller.tenant, size, upload).await?.into()))
 }
 
 fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
@@ -95,23 +93,30 @@ async fn upload_objects(
     caller.require_submitter()?;
     let (frame, _reservation) = gateway.read_body(body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
-    let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
-    gateway.reserve_storage(caller.tenant, Some(size)).await?;
-    gateway.node.replication().store_placed_objects(caller.tenant, objects).await?;
+    let handles = objects.iter().map(|(object, _)| object.handle());
+    let size = handles.filter(|handle| handle.kind == Kind::Blob).map(|blob| blob.size).sum();
+    let upload = gateway.node.upload_objects(caller.tenant, objects);
+    gateway.run_upload(caller.tenant, Some(size), upload).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 impl GatewayState {
-    /// Checks an upload of `size` bytes against the tenant's storage quota, if it has one.
-    async fn reserve_storage(&self, tenant: TenantId, size: Option<u64>) -> Result<()> {
+    /// Runs an upload of `size` bytes within the tenant's storage quota, if it has one.
+    async fn run_upload<T>(
+        &self,
+        tenant: TenantId,
+        size: Option<u64>,
+        upload: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T> {
         let quota =
             self.node.control().get_tenant(tenant).and_then(|tenant| tenant.quotas.storage_bytes);
-        let Some(limit_bytes) = quota else { return Ok(()) };
+        let Some(limit_bytes) = quota else { return Ok(upload.await?) };
         let size = size.ok_or_else(|| {
             ApiError::from_invalid_input("under a storage quota, a chunked body needs ?size=BYTES")
         })?;
-        let reservation = self.node.replication().reserve_storage(tenant, limit_bytes, size).await;
-        reservation.map_err(|error| ApiError::new(ErrorCode::QuotaExceeded, error))
+        let result =
+            self.node.replication().run_within_quota(tenant, limit_bytes, size, upload).await;
+        Ok(result.map_err(|error| ApiError::from_job_error(error.into(), "the upload"))??)
     }
 
     pub(super) async fn read_hashes(&self, body: Body, max_count: usize) -> Result<Vec<Hash>> {
@@ -142,9 +147,8 @@ async fn find_missing_objects(
 ) -> Result<Response> {
     caller.require_submitter()?;
     let mut hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
-    let replication = gateway.node.replication();
-    let stored_hashes =
-        replication.find_stored_objects(caller.tenant, &hashes, confirm == Some(true)).await;
+    let finding = gateway.node.find_uploaded_objects(caller.tenant, &hashes, confirm == Some(true));
+    let stored_hashes = finding.await.map_err(ApiError::from_unavailability)?;
     hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))
 }
@@ -163,7 +167,7 @@ async fn protect_objects(
     caller.require_submitter()?;
     let hashes =
         gateway.read_hashes(body, gateway.options.max_batch_bytes / size_of::<Hash>()).await?;
-    let results = gateway.node.locate_or_restore_objects(caller.tenant, &hashes).await;
+    let results = gateway.node.locate_current_objects(caller.tenant, &hashes).await;
     let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
     for (hash, result) in hashes.into_iter().zip(results) {
         match result {

@@ -45,11 +45,25 @@ pub struct SubmissionArguments {
     /// Stop the job when its price reaches this many credits
     #[arg(long, value_name = "CREDITS")]
     budget: Option<u64>,
+    /// Release the job this long after it finishes, such as 90d or 12h [default: never]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    expire_after: Option<std::time::Duration>,
+}
+
+/// `M` would be months and `m` minutes, and a mistake between them removes results early.
+fn parse_duration(text: &str) -> anyhow::Result<std::time::Duration> {
+    let has_ambiguous_unit = text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M");
+    anyhow::ensure!(!has_ambiguous_unit, "the unit M is ambiguous; write min or months");
+    Ok(humantime::parse_duration(&text.trim().to_lowercase())?)
 }
 
 impl SubmissionArguments {
     fn get_options(&self) -> JobOptions {
-        JobOptions { execute_twice: self.execute_twice, budget: self.budget }
+        JobOptions {
+            execute_twice: self.execute_twice,
+            budget: self.budget,
+            expire_after: self.expire_after,
+        }
     }
 }
 

@@ -55,6 +55,8 @@ pub enum ClientCommand {
     },
     /// Stop a job
     Cancel { job: JobId },
+    /// Give up a finished job's results and its hold on its inputs
+    Release { job: JobId },
     /// List the tenant's jobs, newest first
     Jobs {
         /// The most jobs to list
@@ -76,7 +78,7 @@ pub enum ClientCommand {
         #[arg(short, long, value_name = "PATH")]
         output: Option<PathBuf>,
     },
-    /// Delete uploads on which no returned result, unfinished job or tree depends
+    /// Delete uploads on which no job or tree depends
     Delete {
         #[arg(required = true, value_name = "HASH")]
         hashes: Vec<Hash>,
@@ -200,6 +202,7 @@ impl Context {
             Status { job } => self.print_status(job).await?,
             Trace { job, output } => self.write_trace(job, output.as_deref()).await?,
             Cancel { job } => self.output.write_status(&self.client.cancel_job(job).await?)?,
+            Release { job } => self.release_job(job).await?,
             Jobs { limit, skip } => {
                 for status in self.client.list_jobs(skip, limit).await? {
                     self.output.write_record(&status, || format_dated_status(&status))?;

@@ -1,9 +1,9 @@
-//! `storage` and `delete`.
+//! `storage`, `delete` and `release`.
 
 use super::Context;
 use crate::ExitStatus;
 use hashfold_client::api::DeletionState;
-use hashfold_model::{Hash, Set};
+use hashfold_model::{Hash, JobId, Set};
 use indicatif::HumanBytes;
 
 impl Context {
@@ -15,6 +15,13 @@ impl Context {
             }
             None => format!("{}, with no quota", HumanBytes(record.stored_bytes)),
         };
+        Ok(self.output.write_record(&record, format_text)?)
+    }
+
+    pub(super) async fn release_job(&mut self, job: JobId) -> anyhow::Result<()> {
+        let record = self.client.release_job(job).await?;
+        let format_text =
+            || format!("{job}  released, {} removed", HumanBytes(record.removed_bytes));
         Ok(self.output.write_record(&record, format_text)?)
     }
 

@@ -4,7 +4,7 @@ use super::driver::{Event, RunDriver, RunGoal};
 use crate::Node;
 use crate::rpc::{Persist, Persistence};
 use hashfold_model::{ClusterView, Member, NodeIndex, StepIndex};
-use hashfold_replication::PersistError;
+use hashfold_replication::{Grant, PersistError};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
@@ -35,7 +35,7 @@ impl PersistenceQueue {
 
 impl Node {
     pub(super) async fn persist_values(&self, request: Persist) -> Vec<Persistence> {
-        let results = self.replication.persist_objects(request.tenant, request.values).await;
+        let results = self.replication.persist_objects(request.grant, request.values).await;
         let convert = |result| match result {
             Ok(()) => Persistence::Durable,
             Err(PersistError::Missing(handle)) => Persistence::Missing(handle.hash),
@@ -104,7 +104,9 @@ impl RunDriver {
     fn call_holder(&mut self, holder: NodeIndex, steps: Vec<StepIndex>) {
         *self.persistence.call_counts.entry(holder).or_default() += 1;
         let values = steps.iter().filter_map(|step| self.progress.find_value(*step).cloned());
-        let request = Persist { tenant: self.progress.context().tenant, values: values.collect() };
+        let tenant = self.progress.context().tenant;
+        let grant = Grant::for_root(tenant, self.node.get_closed_epoch(tenant));
+        let request = Persist { grant, values: values.collect() };
         let (transport, mut view) = (self.node.transport.clone(), self.node.view.clone());
         self.spawn_event(async move {
             // A node whose disk hangs still answers pings, but the control log marks it down.

@@ -103,8 +103,10 @@ impl Node {
     ) -> Result<(JobEntry, Description), JobError> {
         let _permit = self.reviews.loading_permits.acquire().await;
         let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
-        let description = self.load_job_description(&entry).await?;
-        Ok((entry, description))
+        match self.load_job_description(&entry).await {
+            Err(JobError::Released(_)) => Err(JobError::NotFound),
+            result => Ok((entry, result?)),
+        }
     }
 
     async fn review_job(&self, job: JobId, previous: Option<&Review>) -> Result<Review, JobError> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
 use hashfold_model::{Graph, Handle, Hash, Location, Object, TenantId};
-use hashfold_replication::TransferMeter;
+use hashfold_replication::{Grant, TransferMeter};
 use std::{sync::Arc, time::Duration};
 
 /// Below this size, the further hop costs more than two copies do.
@@ -33,21 +33,22 @@ impl Node {
         }
         let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
         let handle = object.handle();
-        if !self.delegate_attachment(tenant, &object).await {
-            self.replicate_attachment(tenant, object).await?;
+        let grant = Grant::for_root(tenant, self.get_closed_epoch(tenant));
+        if !self.delegate_attachment(&grant, &object).await {
+            self.replicate_attachment(&grant, object).await?;
         }
         Ok(Attachment::Stored(handle))
     }
 
-    async fn replicate_attachment(&self, tenant: TenantId, object: Object) -> Result<(), JobError> {
+    async fn replicate_attachment(&self, grant: &Grant, object: Object) -> Result<(), JobError> {
         let position = object.handle().hash.get_prefix();
-        let storing = self.replication.store_objects(tenant, position, vec![object]);
+        let storing = self.replication.store_granted_objects(grant, vec![(object, position)]);
         storing.await.map_err(|error| JobError::Unavailable(error.to_string()))
     }
 
     /// The coordinator of a large cluster sends one copy of a large description instead
     /// of three, since every worker waits for it. Returns whether a holder has stored all three.
-    async fn delegate_attachment(&self, tenant: TenantId, object: &Object) -> bool {
+    async fn delegate_attachment(&self, grant: &Grant, object: &Object) -> bool {
         let (Handle { hash, size, .. }, view) = (object.handle(), self.get_view());
         if size < MIN_DELEGATED_BYTES || !self.transport.has_relays() {
             return false;
@@ -57,15 +58,16 @@ impl Node {
         else {
             return false;
         };
-        let request = DelegateAttachment { tenant, bytes: object.bytes().clone(), hash };
+        let request =
+            DelegateAttachment { grant: grant.clone(), bytes: object.bytes().clone(), hash };
         let timeout = MIN_DELEGATE_TIMEOUT + Duration::from_micros(size / DELEGATE_BYTES_PER_US);
         self.transport.call(holder, request, timeout).await.unwrap_or(false)
     }
 
     pub(super) async fn store_delegated_attachment(self, request: DelegateAttachment) -> bool {
-        let DelegateAttachment { tenant, bytes, hash } = request;
+        let DelegateAttachment { grant, bytes, hash } = request;
         let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
-        object.handle().hash == hash && self.replicate_attachment(tenant, object).await.is_ok()
+        object.handle().hash == hash && self.replicate_attachment(&grant, object).await.is_ok()
     }
 
     pub(super) async fn load_attachment(&self, attachment: &Attachment) -> Result<Bytes, JobError> {
@@ -114,6 +116,17 @@ impl Node {
     }
 
     pub(super) async fn load_job_graph(&self, entry: &JobEntry) -> Result<Arc<Graph>, JobError> {
+        if self.control.is_job_released(entry.spec.tenant, entry.id)? {
+            return Err(JobError::Released(entry.id));
+        }
+        self.load_any_job_graph(entry).await
+    }
+
+    /// Also reads the description of a released job, until that is removed.
+    pub(super) async fn load_any_job_graph(
+        &self,
+        entry: &JobEntry,
+    ) -> Result<Arc<Graph>, JobError> {
         let attachment = &entry.spec.description;
         let mut result = self.load_attachment(attachment).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, attachment)

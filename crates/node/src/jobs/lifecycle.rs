@@ -1,6 +1,7 @@
 //! A job's coordinator, from its first plan to `Publish` and `Finish`.
 
 use super::report::{ProgressObserver, build_report};
+use super::retention::RemovalGuard;
 use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
 use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
@@ -37,6 +38,7 @@ impl Node {
     async fn run_job(&self, entry: &JobEntry, live: &LiveJob) {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
+        let mut guard = RemovalGuard::for_outputs(self, entry.spec.tenant);
         let preparing = self.obtain_prepared_job(entry, &options, live);
         let Some(PreparedJob { mut driver, start_time }) =
             live.cancel_requested.run_until_cancelled(preparing).await
@@ -61,7 +63,9 @@ impl Node {
             if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
                 return self.finish_cancelled_job(entry, live, driver, &mut observer).await;
             }
-            while let Err(error) = self.finish_job(entry, live, driver, &mut observer).await {
+            while let Err(error) =
+                self.finish_job(entry, live, driver, &mut observer, &mut guard).await
+            {
                 tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
                 live.status.lock().waiting_for = Some(format!("publication: {error}"));
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -131,6 +135,7 @@ impl Node {
         live: &LiveJob,
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
+        removal_guard: &mut RemovalGuard,
     ) -> Result<(), JobError> {
         let tenant = entry.spec.tenant;
         tracing::debug!(job = %entry.id, "the outputs are durable");
@@ -167,8 +172,19 @@ impl Node {
             let guard = Command::ExpectSettlement(settlement.clone());
             // A fault that this run has not seen stops the batch, and the loop applies it.
             let commands = [guard, publish].into_iter().chain(self.create_sample_command(progress));
-            let commands = commands.chain([Command::Settle(settlement), finish]);
-            match self.control.propose(Command::Batch(commands.collect())).await {
+            let commands = commands.chain([Command::Settle(settlement), finish]).collect();
+            let result = match self.propose_results(removal_guard, &report.outputs, commands).await
+            {
+                // A removal took an output before this job was its root.
+                Err(JobError::UnknownObjects(_)) => {
+                    driver.progress.reconfirm_outputs();
+                    driver.drive(|progress| observer.observe(progress)).await;
+                    driver.flush_records().await;
+                    continue;
+                }
+                result => result?,
+            };
+            match result {
                 Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
                 Ok(_) => {}
                 Err(ControlError::Rejected(Rejection::StaleSettlement(_))) => {

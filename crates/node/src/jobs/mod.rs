@@ -2,7 +2,6 @@
 
 mod acceptance;
 mod attachments;
-mod deletion;
 mod downloads;
 mod estimate;
 mod lifecycle;
@@ -11,6 +10,7 @@ mod origins;
 mod queries;
 mod recovery;
 mod report;
+mod retention;
 mod small_results;
 mod steps;
 mod submission;
@@ -20,6 +20,8 @@ mod types;
 pub(crate) use attachments::Description;
 pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
+pub use retention::DeletionStatus;
+pub(crate) use retention::LoggedTombstones;
 pub use steps::extract_ancestry;
 pub(crate) use submission::list_outputs;
 pub(crate) use supervisor::{JobRegistry, LiveStatus};

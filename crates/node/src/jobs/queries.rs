@@ -124,7 +124,10 @@ impl Node {
         let entry = self.wait_for_job(tenant, job, has_ended).await?;
         let mut stored = self.load_stored_report(&entry).await;
         // A job that ends now has just confirmed its outputs.
-        if had_ended && self.may_have_lost_replicas() {
+        if had_ended
+            && self.may_have_lost_replicas()
+            && !self.control.is_job_released(tenant, job)?
+        {
             stored = self.recover_report(&entry, stored).await;
         }
         let StoredReport { usage, timeline, mut outputs } = stored?;

@@ -82,7 +82,8 @@ impl Node {
         }
         // Every poll of every client joins the same job, until more nodes fail.
         let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
-        let recomputing = timeout(RECOMPUTATION_TIMEOUT, self.run_free_job(tenant, &graph, &seed));
+        let recomputing =
+            timeout(RECOMPUTATION_TIMEOUT, self.run_free_job(tenant, entry.id, &graph, &seed));
         let message = format!("the lost outputs of job {} are being recomputed", entry.id);
         let mut answers = match recomputing.await.map_err(|_| JobError::Unavailable(message))? {
             Err(JobError::UnknownObjects(_)) => return Ok(report),
@@ -119,7 +120,7 @@ impl Node {
     }
 
     /// The description and the publications give everything but usage and some error messages.
-    async fn rebuild_report(
+    pub(super) async fn rebuild_report(
         &self,
         tenant: TenantId,
         Description { graph, hashes }: &Description,

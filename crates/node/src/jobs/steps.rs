@@ -1,6 +1,7 @@
 //! Evaluates and verifies any step of an earlier job by its computation hash.
 
 use super::attachments::Description;
+use super::origins::Candidate;
 use super::report::{FAULT_MESSAGE, describe_step_error};
 use super::{Answer, AnswerStatus, JobError, JobOptions};
 use crate::Node;
@@ -31,15 +32,16 @@ impl Node {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
-        let (graph, step) = self.describe_step(tenant, computation).await?;
+        let Candidate { job: parent, graph, step, .. } =
+            self.locate_step(tenant, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
         let (mut answers, job) =
-            self.run_free_job(tenant, &ancestry, &self.create_job_seed()).await?;
+            self.run_free_job(tenant, parent, &ancestry, &self.create_job_seed()).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
-    fn create_job_seed(&self) -> Vec<u8> {
+    pub(super) fn create_job_seed(&self) -> Vec<u8> {
         [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()].concat()
     }
 
@@ -47,11 +49,12 @@ impl Node {
     pub(super) async fn run_free_job(
         &self,
         tenant: TenantId,
+        parent: JobId,
         graph: &Graph,
         seed: &[u8],
     ) -> Result<(Vec<Answer>, JobId), JobError> {
         let job = JobId(*Kind::Blob.hash_bytes(seed).0.first_chunk().expect("32 bytes"));
-        let options = JobOptions { is_free: true, ..JobOptions::default() };
+        let options = JobOptions { is_free: true, parent: Some(parent), ..JobOptions::default() };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
         let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
         match self.load_stored_report(&entry).await?.outputs {
@@ -63,7 +66,7 @@ impl Node {
     }
 
     /// Returns an answer for each of `steps`, in any order, and publishes those that are not yet.
-    /// `graph` is the tenant's, and `hashes` are its computation hashes.
+    /// `graph` is the ancestry of the first of `steps`, and `hashes` are its computation hashes.
     pub async fn publish_steps(
         &self,
         tenant: TenantId,
@@ -76,7 +79,11 @@ impl Node {
         if answers.iter().all(|answer| answer.status != AnswerStatus::NotFound) {
             return Ok(answers);
         }
-        Ok(self.run_free_job(tenant, &graph.with_outputs(steps), &self.create_job_seed()).await?.0)
+        let parent = self.locate_step(tenant, keys[0]).await?.job;
+        Ok(self
+            .run_free_job(tenant, parent, &graph.with_outputs(steps), &self.create_job_seed())
+            .await?
+            .0)
     }
 
     /// Executes the step, or every step that it depends on too, again on other nodes.

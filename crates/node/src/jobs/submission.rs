@@ -1,12 +1,15 @@
 //! From a description to a started job: admission, authorization, pruning and the first plan.
 
 use super::attachments::Description;
+use super::retention::RemovalGuard;
 use super::types::JobSettings;
 use super::{JobError, JobOptions};
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use bytes::Bytes;
-use hashfold_control::{Attachment, Command, ControlError, JobSpec, Lookup, Rejection};
+use hashfold_control::{
+    Attachment, Command, ControlError, JobSpec, Lookup, MAX_INLINE_BYTES, Rejection,
+};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Location, Set, StepIndex, TenantId};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::{Progress, RunContext, ValueId, mark_ancestors};
@@ -86,37 +89,114 @@ impl Node {
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
         let _admission = self.admit_job(tenant, step_count)?;
         self.check_job_quota(tenant, job).await?;
-        let node = self.clone();
-        let storing = self
-            .tasks
-            .spawn_with_result(async move { node.store_attachment(tenant, description).await });
-        let context = self.create_context(tenant, job, &options);
-        let mut driver = self.prepare_job(graph.clone(), context, true).await?;
-        let stopping = || JobError::Unavailable("the node is stopping".into());
-        let spec = JobSpec {
-            tenant,
-            description: storing.await.ok_or_else(stopping)??,
-            options: JobSettings { options, step_count: graph.labels().len() as u64 }
-                .encode()
-                .into(),
-            submitted_at_ms: self.read_clock_ms(),
+        let guard = RemovalGuard::for_inputs(self, tenant);
+        let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
+        let quota = quota.filter(|_| !options.is_free && description.len() > MAX_INLINE_BYTES);
+        let store_description = || {
+            let (node, bytes) = (self.clone(), description.clone());
+            let storing = self
+                .tasks
+                .spawn_with_result(async move { node.store_attachment(tenant, bytes).await });
+            async {
+                storing
+                    .await
+                    .unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
+            }
         };
-        let is_self_contained = matches!(spec.description, Attachment::Inline(_))
-            && list_stored_objects(&graph).next().is_none();
-        let coverage = is_self_contained.then_some(Coverage::Empty);
-        let precondition = self.check_deletions(tenant, &graph, &spec.description).await?;
-        if step_count <= MAX_PROVISIONAL_STEP_COUNT {
-            driver.send_assignments(true);
+        // Without a quota, storing overlaps with planning.
+        let storing = quota.is_none().then(store_description);
+        let preparing =
+            self.prepare_job(graph.clone(), self.create_context(tenant, job, &options), true);
+        let (driver, inputs) =
+            tokio::join!(biased; preparing, self.list_checked_inputs(tenant, graph.clone()));
+        let prepared = driver.and_then(|driver| Ok((PreparedJob { driver, start_time }, inputs?)));
+        let attachment = match (storing, &prepared) {
+            (Some(storing), _) => storing.await,
+            (None, Err(error)) => return Err(error.clone()),
+            (None, Ok(_)) => {
+                let (limit_bytes, size_bytes) =
+                    (quota.unwrap_or_default(), description.len() as u64);
+                let storing = async { store_description().await };
+                self.replication.run_within_quota(tenant, limit_bytes, size_bytes, storing).await?
+            }
+        };
+        let starting = async {
+            let (prepared, inputs) = prepared?;
+            let options =
+                JobSettings { options, step_count: graph.labels().len() as u64 }.encode().into();
+            let spec = JobSpec {
+                tenant,
+                description: attachment?,
+                options,
+                submitted_at_ms: self.read_clock_ms(),
+            };
+            self.commit_start(job, spec, prepared, guard, inputs, &description).await
+        };
+        let result = starting.await;
+        if result.is_err() && description.len() > MAX_INLINE_BYTES {
+            let hash = self.tasks.run_blocking(move || Kind::Blob.hash_bytes(&description)).await;
+            self.discard_description(tenant, hash).await;
         }
-        self.jobs.prepared.lock().insert(job, (spec.clone(), PreparedJob { driver, start_time }));
+        result
+    }
+
+    /// The stored objects that `graph` names. Those that only published outputs use are not
+    /// located, but the job must keep them too, so it fails if the tenant has removed one.
+    async fn list_checked_inputs(
+        &self,
+        tenant: TenantId,
+        graph: Arc<Graph>,
+    ) -> Result<Vec<Hash>, JobError> {
+        let node = self.clone();
+        let listing = self.tasks.spawn_with_result(async move {
+            let list_hashes = || list_stored_objects(&graph).map(|(_, hash)| hash).collect();
+            let hashes: Vec<Hash> = node.run_in_place(graph.step_count(), list_hashes);
+            node.check_tombstones(tenant, &hashes).await.map(|()| hashes)
+        });
+        listing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
+    }
+
+    async fn commit_start(
+        &self,
+        job: JobId,
+        spec: JobSpec,
+        mut prepared: PreparedJob,
+        mut guard: RemovalGuard,
+        mut hashes: Vec<Hash>,
+        description: &Bytes,
+    ) -> Result<(), JobError> {
+        let description_hash = match spec.description {
+            Attachment::Stored(handle) => Some(handle.hash),
+            Attachment::Inline(_) => None,
+        };
+        hashes.extend(description_hash);
+        let graph = prepared.driver.progress.graph();
+        if graph.labels().len().max(graph.step_count()) as u64 <= MAX_PROVISIONAL_STEP_COUNT {
+            prepared.driver.send_assignments(true);
+        }
+        self.jobs.prepared.lock().insert(job, (spec.clone(), prepared));
+        let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
-        let result = self.control.propose(Command::Batch(vec![precondition, command])).await;
+        let result = loop {
+            match self.propose_root(&mut guard, &hashes, vec![command.clone()]).await {
+                // An earlier job or attempt had the same description, and has just given it up.
+                Err(JobError::UnknownObjects(removed))
+                    if removed == description_hash.as_slice() =>
+                {
+                    if let Err(error) =
+                        self.store_attachment(guard.tenant, description.clone()).await
+                    {
+                        break Err(error);
+                    }
+                }
+                result => break result.and_then(|applied| Ok(applied.map(drop)?)),
+            }
+        };
         let entry = self.control.get_job(job).ok().flatten();
         if entry.is_none_or(|entry| entry.coordinator != self.index || entry.end.is_some()) {
             self.jobs.prepared.lock().remove(&job);
         }
-        result?;
-        Ok(())
+        result
     }
 
     fn admit_job(&self, tenant: TenantId, step_count: u64) -> Result<Admission<'_>, JobError> {
@@ -149,7 +229,7 @@ impl Node {
     }
 
     /// The log enforces the quota, but by then the job has stored its description and may have
-    /// executed, and nothing collects the replicas of a job that never started.
+    /// executed.
     async fn check_job_quota(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
         let find_reached_limit = || {
             let limit = self.control.get_tenant(tenant)?.quotas.unfinished_job_count?;

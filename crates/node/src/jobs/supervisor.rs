@@ -38,6 +38,7 @@ pub(crate) struct JobRegistry {
     /// Jobs whose `Start` this node has proposed.
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_count: AtomicU64,
+    pub(super) index_locks: super::retention::IndexLocks,
 }
 
 /// A prepared job refers to its node, so it must not outlive the node's tasks.

@@ -3,11 +3,12 @@
 use hashfold_control::{ControlError, EndState, JobEntry, JobTotals, Rejection};
 pub use hashfold_model::{Answer, AnswerStatus};
 use hashfold_model::{Hash, JobId, NodeIndex, wire};
+use hashfold_replication::QuotaError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(super) const REPORT_FORMAT_VERSION: u8 = 1;
-const SETTINGS_FORMAT_VERSION: u8 = 2;
+const SETTINGS_FORMAT_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum JobError {
@@ -31,6 +32,21 @@ pub enum JobError {
     /// The request alone exceeds a limit or a quota, so a retry cannot succeed.
     #[error("{0}")]
     TooLarge(String),
+    #[error("{0}")]
+    StorageQuotaExceeded(String),
+    #[error("job {0} was released or has expired")]
+    Released(JobId),
+    #[error("job {0} has not finished; wait for it or cancel it first")]
+    Unfinished(JobId),
+}
+
+impl From<QuotaError> for JobError {
+    fn from(error: QuotaError) -> Self {
+        match error {
+            QuotaError::Exceeded { .. } => Self::StorageQuotaExceeded(error.to_string()),
+            QuotaError::Unavailable => Self::Unavailable(error.to_string()),
+        }
+    }
 }
 
 impl From<ControlError> for JobError {
@@ -56,6 +72,10 @@ pub struct JobOptions {
     pub is_free: bool,
     /// The job is accepted before it finishes, so that its results outlast a minority too.
     pub requires_acceptance: bool,
+    /// The job is released no sooner than this long after it finishes.
+    pub expire_after_ms: Option<u64>,
+    /// Set only by the node. The job evaluates a step of this one, and is released with it.
+    pub parent: Option<JobId>,
 }
 
 /// The contents of `JobSpec::options`.
@@ -70,9 +90,22 @@ impl JobSettings {
         wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
     }
 
-    /// Nodes refuse peers and data directories of other versions, so the bytes are this version's.
     pub fn from_entry(entry: &JobEntry) -> Self {
-        wire::decode_versioned(SETTINGS_FORMAT_VERSION, &entry.spec.options).unwrap_or_default()
+        let convert_version_2 =
+            |(execute_twice, budget, is_free, requires_acceptance, step_count)| {
+                let options = JobOptions {
+                    execute_twice,
+                    budget,
+                    is_free,
+                    requires_acceptance,
+                    ..JobOptions::default()
+                };
+                Self { options, step_count }
+            };
+        let bytes = &entry.spec.options;
+        wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
+            .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
+            .unwrap_or_default()
     }
 }
 

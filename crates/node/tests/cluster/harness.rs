@@ -172,8 +172,7 @@ impl Cluster {
     }
 
     pub async fn store_object(&mut self, name: &str, object: Object, position: u64) -> Value {
-        let replication = self.get_gateway().replication();
-        replication.store_objects(TENANT, position, vec![object.clone()]).await.unwrap();
+        self.get_gateway().upload_objects(TENANT, vec![(object.clone(), position)]).await.unwrap();
         self.objects.push(object.clone());
         json!({"name": name, "hash": object.handle().hash})
     }

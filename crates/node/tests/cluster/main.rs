@@ -14,6 +14,7 @@ mod large_cluster;
 mod limits;
 mod maintenance;
 mod recording_engine;
+mod release;
 mod relocation;
 mod reruns;
 mod restoration;

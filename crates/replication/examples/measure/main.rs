@@ -11,7 +11,7 @@ use hashfold_model::{
     Claim, ClusterView, Cost, Evidence, Handle, Hash, JobId, Location, Object, Origin, Outcome,
     StatementId, StepRecord, TenantId,
 };
-use hashfold_replication::{Effort, ReplicationOptions, TransferMeter};
+use hashfold_replication::{Effort, Grant, ReplicationOptions, TransferMeter};
 use std::time::{Duration, Instant};
 
 #[global_allocator]
@@ -185,7 +185,7 @@ async fn measure_small_objects(nodes: &[Node], count: u64, size_bytes: usize) ->
             let result = Object::from_blob(create_bytes(seed, 100));
             let location = Location { handle: result.handle(), holders: Default::default() };
             store.insert_cached(result);
-            node.persist_objects(TENANT, vec![location]).await[0]?;
+            node.persist_objects(Grant::for_root(TENANT, 0), vec![location]).await[0]?;
         }
         anyhow::Ok(())
     });
@@ -203,8 +203,9 @@ async fn measure_large_blob(
     let bytes = create_bytes(0, size_mebibytes * MEBIBYTE);
     let (position, count) = (ClusterView::find_owned_position(0, 0), size_mebibytes as u64);
     let body = stream::iter([Ok(bytes.clone())]);
-    let upload =
-        nodes[0].run(async move |node| node.store_stream(TENANT, position, None, body).await);
+    let upload = nodes[0].run(async move |node| {
+        node.store_stream(&Grant::for_upload(TENANT, 0), position, None, body).await
+    });
     let handle: Handle =
         measure("upload, 3 replicas", count, "MiB", upload).await.context("the node stopped")??;
     let location = Location { handle, holders: view.select_holders(position) };

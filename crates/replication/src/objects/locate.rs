@@ -1,8 +1,8 @@
 //! Finds objects by their records.
 
-use super::ObjectRecord;
+use super::{Grant, GrantState, ObjectRecord};
 use crate::placement::Router;
-use crate::{LocateError, state::State};
+use crate::{LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ impl State {
         tenant: Option<TenantId>,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let records = self.find_object_records(tenant, hashes).await;
+        let records = self.find_object_records(tenant, hashes, GrantState::HeldForRoot).await;
         let router = self.create_router();
         let locations = hashes.iter().zip(records);
         locations.map(|(hash, record)| Ok(create_location(&router, *hash, &record?))).collect()
@@ -33,9 +33,10 @@ impl State {
         self: &Arc<Self>,
         tenant: TenantId,
         hashes: &[Hash],
+        minimum_state: GrantState,
         confirms_all: bool,
     ) -> Set<Hash> {
-        let mut records = self.find_object_records(Some(tenant), hashes).await;
+        let mut records = self.find_object_records(Some(tenant), hashes, minimum_state).await;
         self.discard_records_without_copies(hashes, &mut records).await;
         let router = self.create_router();
         let (mut stored_hashes, mut unconfirmed) = (Set::default(), Vec::new());
@@ -45,12 +46,14 @@ impl State {
             // Uploading again also restores an object whose holders are all down.
             if location.holders.iter().any(|node| router.view().is_up(*node)) {
                 stored_hashes.insert(*hash);
-                unconfirmed.extend((confirms_all || record.has_deletion()).then_some(location));
+                unconfirmed.extend(
+                    (confirms_all || self.has_tombstone(*hash, &record)).then_some(location),
+                );
             }
         }
         if !unconfirmed.is_empty() {
             let results =
-                self.persist_objects(tenant, unconfirmed.clone(), false, async { true }).await;
+                self.persist_objects(Grant::new(tenant), unconfirmed.clone(), async { true }).await;
             for (location, _) in
                 unconfirmed.iter().zip(results).filter(|(_, result)| result.is_err())
             {
@@ -60,35 +63,31 @@ impl State {
         stored_hashes
     }
 
-    pub async fn find_deleted_objects(
-        self: &Arc<Self>,
-        tenant: TenantId,
-        hashes: &[Hash],
-    ) -> Set<Hash> {
-        let is_deleted =
-            |record: &ObjectRecord| record.find_grant(tenant).is_some_and(|g| !g.is_active());
-        let results = hashes.iter().zip(self.search_records(hashes, is_deleted).await);
-        let deleted = results.filter(|(_, (record, _))| record.as_ref().is_some_and(is_deleted));
-        deleted.map(|(hash, _)| *hash).collect()
-    }
-
-    /// Reads one replica of each record, and searches further unless it shows a grant.
+    /// Reads one replica of each record, and searches further unless it shows `minimum_state`.
     pub async fn find_object_records(
         self: &Arc<Self>,
         tenant: Option<TenantId>,
         hashes: &[Hash],
+        minimum_state: GrantState,
     ) -> Vec<Result<ObjectRecord, LocateError>> {
-        let is_granted = |record: &ObjectRecord| record.is_granted(tenant);
-        let records = self.read_records(hashes).await.into_iter();
-        let mut results: Vec<_> =
-            records.map(|record| record.filter(is_granted).ok_or(LocateError::NotFound)).collect();
+        let check_grant = |hash: &Hash, record: Option<ObjectRecord>| {
+            let record = record.ok_or(LocateError::NotFound)?;
+            match self.get_grant_state(tenant, *hash, &record) {
+                Ok(state) if state >= minimum_state => Ok(record),
+                Ok(_) => Err(LocateError::NotFound),
+                Err(Unavailable) => Err(LocateError::Unavailable),
+            }
+        };
+        let records = hashes.iter().zip(self.read_records(hashes).await);
+        let mut results: Vec<_> = records.map(|(hash, record)| check_grant(hash, record)).collect();
         let misses = hashes.iter().zip(&mut results).filter(|(_, result)| result.is_err());
         let (missed_hashes, misses): (Vec<Hash>, Vec<_>) = misses.unzip();
         if !misses.is_empty() {
-            let searched = self.search_records(&missed_hashes, is_granted).await;
-            for (result, (record, status)) in misses.into_iter().zip(searched) {
-                let error = status.map_or(LocateError::Unavailable, |()| LocateError::NotFound);
-                *result = record.filter(is_granted).ok_or(error);
+            let searched =
+                missed_hashes.iter().zip(self.search_records(&missed_hashes, |_| false).await);
+            for (result, (hash, (record, status))) in misses.into_iter().zip(searched) {
+                *result = check_grant(hash, record)
+                    .map_err(|error| status.map_or(LocateError::Unavailable, |()| error));
             }
         }
         results

@@ -3,16 +3,21 @@
 //! A record is written only after its object's replicas are synced, and a tree's record only after
 //! its entries' records. So a crash can leave copies without a record, but never the reverse.
 
-mod deletion;
+mod collection;
+mod grant;
 mod inventory;
 mod locate;
 mod persist;
+mod quota;
 mod record;
 mod replicas;
 mod stream;
+mod tombstones;
 mod upload;
 
-pub use inventory::InventoryState;
+pub use collection::Collector;
+pub use grant::{Grant, GrantState, UNKNOWN_PIN};
+pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;
 pub use stream::IncomingUploads;
@@ -27,5 +32,6 @@ pub fn register_handlers(state: &Arc<State>) {
     state.serve(stream::handle_finish);
     state.serve(stream::handle_abort);
     state.serve(inventory::handle_read_inventory);
-    state.serve(deletion::handle_reclaim);
+    state.serve(quota::handle_reserve_storage);
+    state.serve(quota::handle_release_storage);
 }

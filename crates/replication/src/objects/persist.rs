@@ -1,12 +1,13 @@
 //! Makes results durable: every object that they reach is confirmed on three voters, and granted.
 
 use super::upload::group_by_height;
-use super::{ObjectRecord, Offer, Placement};
+use super::{Grant, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::transfer::estimate_length;
 use crate::{PersistError, TransferMeter, state::State};
-use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position, TenantId};
+use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// Up to this length, sending the bytes again costs less than asking for a record. Such an object
 /// is placed by its hash, so that every node that persists it chooses the same holders.
@@ -19,15 +20,17 @@ fn is_tiny(handle: &Handle) -> bool {
 struct Replicas {
     position: Position,
     generation: u32,
+    /// What the record granted to the tenant before.
+    recorded_grant: Option<Grant>,
     holders: Result<NodeList, PersistError>,
 }
 
 impl State {
+    /// With a `grant` of nothing, it only confirms the copies and the tenant's existing grants.
     pub async fn persist_objects(
         self: &Arc<Self>,
-        tenant: TenantId,
+        grant: Grant,
         roots: Vec<Location>,
-        is_result: bool,
         may_grant: impl Future<Output = bool>,
     ) -> Vec<Result<(), PersistError>> {
         let root_hashes: Vec<Hash> = roots.iter().map(|root| root.handle.hash).collect();
@@ -39,7 +42,8 @@ impl State {
             .collect();
         let mut objects = closure.objects;
         objects.retain(|object| !errors.contains_key(&object.handle.hash));
-        let replicas = self.ensure_replicas(&objects, is_result).await;
+        let confirmed_at = Instant::now();
+        let replicas = self.ensure_replicas(&objects, &grant).await;
         if !may_grant.await {
             return vec![Err(PersistError::Unavailable); root_hashes.len()];
         }
@@ -56,7 +60,8 @@ impl State {
                     Ok(holders) => {
                         let mut record = ObjectRecord::new(handle, replicas.position, holders);
                         record.placement.generation = replicas.generation;
-                        records.push((handle.hash, record.with_grant(tenant, is_result)));
+                        record.grants.extend(replicas.recorded_grant.clone());
+                        records.push((handle.hash, record.with_grant(&grant)));
                     }
                     Err(error) => _ = errors.insert(handle.hash, error),
                 }
@@ -66,7 +71,11 @@ impl State {
                 Offer::from_nodes(record.get_handle(*hash), position, holders)
             };
             let offers: Vec<Offer> = records.iter().map(create_offer).collect();
-            if self.write_object_records(records, |offset| offers[offset].clone()).await.is_err() {
+            if self
+                .write_object_records(records, confirmed_at, |offset| offers[offset].clone())
+                .await
+                .is_err()
+            {
                 errors.extend(
                     offers.iter().map(|offer| (offer.handle.hash, PersistError::Unavailable)),
                 );
@@ -82,18 +91,19 @@ impl State {
     async fn ensure_replicas(
         self: &Arc<Self>,
         objects: &[Location],
-        is_result: bool,
+        grant: &Grant,
     ) -> Vec<Replicas> {
         let mut replicas: Vec<Replicas> = objects
             .iter()
             .map(|object| Replicas {
                 position: self.choose_position(&object.handle),
                 generation: 0,
+                recorded_grant: None,
                 holders: Err(PersistError::Missing(object.handle)),
             })
             .collect();
         let mut locations = objects.to_vec();
-        self.confirm_recorded_replicas(&mut locations, &mut replicas, is_result).await;
+        self.confirm_recorded_replicas(&mut locations, &mut replicas, grant).await;
 
         let indexes: Vec<usize> =
             (0..objects.len()).filter(|i| replicas[*i].holders.is_err()).collect();
@@ -135,10 +145,11 @@ impl State {
         self: &Arc<Self>,
         objects: &mut [Location],
         replicas: &mut [Replicas],
-        is_result: bool,
+        grant: &Grant,
     ) {
+        let adds_grant = *grant != Grant::new(grant.tenant);
         let needs_record = |handle: &Handle| {
-            !is_result || !is_tiny(handle) || self.store.find_handle(&handle.hash).is_none()
+            !adds_grant || !is_tiny(handle) || self.store.find_handle(&handle.hash).is_none()
         };
         let indexes: Vec<usize> =
             (0..objects.len()).filter(|i| needs_record(&objects[*i].handle)).collect();
@@ -152,7 +163,9 @@ impl State {
             SegmentCache::new(router.view(), |position| router.select_write_targets(position));
         let (mut recorded_indexes, mut queries) = (Vec::new(), Vec::new());
         for (index, record) in indexes.into_iter().zip(records) {
-            let Some(ObjectRecord { placement, .. }) = record else { continue };
+            let Some(record) = record else { continue };
+            replicas[index].recorded_grant = record.find_grant(grant.tenant).cloned();
+            let placement = record.placement;
             replicas[index].position = placement.position;
             replicas[index].generation = placement.generation;
             objects[index].holders.extend(placement.holders);

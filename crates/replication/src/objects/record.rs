@@ -1,15 +1,18 @@
 //! The record of a durable object.
 
-use super::Offer;
+use super::collection::CONFIRMATION_LEASE;
+use super::grant::GrantV1;
+use super::{Grant, Offer};
 use crate::placement::exceeds_search_width;
 use crate::records::{Record, TableId};
 use crate::{Unavailable, state::State};
-use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId};
+use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId, wire};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
+const FORMAT_VERSION: u8 = 2;
 /// Concurrent writers of different placements stop overriding each other after this many rounds.
 const MAX_WRITE_ROUND_COUNT: usize = 4;
 /// Covers an election and the detection of failures in a cluster of 3,000 nodes.
@@ -33,35 +36,15 @@ pub struct Placement {
     pub holders: NodeList,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    pub tenant: TenantId,
-    /// Even while the upload is granted, odd after its deletion. Replicas keep the greater value.
-    pub epoch: u32,
-    /// A job returned the object, so the grant is permanent.
-    pub is_result: bool,
-}
-
-impl Grant {
-    pub fn is_active(&self) -> bool {
-        self.is_result || self.epoch.is_multiple_of(2)
-    }
-}
-
 impl ObjectRecord {
-    /// Whether any tenant has ever deleted the object, so that its holders may lack the bytes.
-    pub fn has_deletion(&self) -> bool {
-        self.grants.iter().any(|grant| grant.epoch > 0)
-    }
-
     pub fn new(handle: Handle, position: Position, mut holders: NodeList) -> Self {
         holders.sort_unstable();
         let placement = Placement { generation: 0, position, holders };
         Self { kind: handle.kind, size: handle.size, placement, grants: SmallVec::new() }
     }
 
-    pub fn with_grant(mut self, tenant: TenantId, is_result: bool) -> Self {
-        self.merge_grant(Grant { tenant, epoch: 0, is_result });
+    pub fn with_grant(mut self, grant: &Grant) -> Self {
+        self.merge_grant(grant);
         self
     }
 
@@ -69,14 +52,8 @@ impl ObjectRecord {
         Handle { kind: self.kind, size: self.size, hash }
     }
 
-    pub fn find_grant(&self, tenant: TenantId) -> Option<Grant> {
-        self.grants.iter().find(|grant| grant.tenant == tenant).copied()
-    }
-
-    /// With no `tenant`, whether any tenant has a grant.
-    pub fn is_granted(&self, tenant: Option<TenantId>) -> bool {
-        let mut grants = self.grants.iter().filter(|grant| grant.is_active());
-        grants.any(|grant| tenant.is_none_or(|tenant| tenant == grant.tenant))
+    pub fn find_grant(&self, tenant: TenantId) -> Option<&Grant> {
+        self.grants.iter().find(|grant| grant.tenant == tenant)
     }
 
     pub fn has_placement_of(&self, other: &Self) -> bool {
@@ -84,35 +61,15 @@ impl ObjectRecord {
             && self.placement.holders == other.placement.holders
     }
 
-    pub fn merge_grant(&mut self, newer: Grant) -> bool {
+    fn merge_grant(&mut self, newer: &Grant) -> bool {
         match self.grants.binary_search_by_key(&newer.tenant, |grant| grant.tenant) {
-            Ok(index) => {
-                let known = self.grants[index];
-                self.grants[index].epoch = known.epoch.max(newer.epoch);
-                self.grants[index].is_result |= newer.is_result;
-                self.grants[index] != known
-            }
+            Ok(index) => self.grants[index].merge_from(newer),
+            Err(_) if *newer == Grant::new(newer.tenant) => false,
             Err(index) => {
-                self.grants.insert(index, newer);
+                self.grants.insert(index, newer.clone());
                 true
             }
         }
-    }
-
-    /// Raises this record's generation and epochs above those that overrode it in `merged`.
-    /// Returns whether any did.
-    fn override_merged(&mut self, merged: &Self) -> bool {
-        let mut is_overridden = !merged.has_placement_of(self);
-        if is_overridden {
-            self.placement.generation = merged.placement.generation.saturating_add(1);
-        }
-        for grant in &mut self.grants {
-            if let Some(deleted) = merged.find_grant(grant.tenant).filter(|g| !g.is_active()) {
-                grant.epoch = deleted.epoch.saturating_add(1);
-                is_overridden = true;
-            }
-        }
-        is_overridden
     }
 }
 
@@ -125,9 +82,28 @@ impl Record for ObjectRecord {
             self.placement.clone_from(&newer.placement);
         }
         for grant in &newer.grants {
-            is_changed |= self.merge_grant(*grant);
+            is_changed |= self.merge_grant(grant);
         }
         is_changed
+    }
+
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        output.push(FORMAT_VERSION);
+        postcard::to_extend(self, output).expect("every sequence has a known length");
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let convert = |(kind, size, placement, grants): (_, _, _, Vec<GrantV1>)| Self {
+            kind,
+            size,
+            placement,
+            grants: grants.into_iter().map(Grant::from).collect(),
+        };
+        let result = match bytes.split_first() {
+            Some((1, body)) => wire::decode(body).map(convert),
+            _ => wire::decode_versioned(FORMAT_VERSION, bytes),
+        };
+        result.inspect_err(|error| tracing::warn!(%error, "invalid object record")).ok()
     }
 }
 
@@ -152,41 +128,66 @@ impl State {
     }
 
     /// Makes the placements and grants of `records` current. A new record takes one round; one
-    /// that an earlier placement or deletion overrides takes two.
+    /// that an earlier placement overrides takes two.
     ///
-    /// A deletion may have removed the replicas since they were confirmed. So the objects whose
-    /// records show one are stored again, from `create_offer` of their offsets in `records`.
+    /// The holders were asked for their copies at `confirmed_at`. A copy that one has collected
+    /// since is stored again, from `create_offer` of its offset in `records`.
     pub async fn write_object_records(
         self: &Arc<Self>,
         mut records: Vec<(Hash, ObjectRecord)>,
+        confirmed_at: Instant,
         create_offer: impl Fn(usize) -> Offer,
     ) -> Result<(), Unavailable> {
         let mut offsets: Vec<usize> = (0..records.len()).collect();
-        let mut deleted_records = BTreeMap::new();
+        let mut doubtful_records = BTreeMap::new();
         for _ in 0..MAX_WRITE_ROUND_COUNT {
             if records.is_empty() {
                 break;
             }
             let merged_records = self.write_records_across_views(&records).await?;
+            let is_lease_valid = confirmed_at.elapsed() < CONFIRMATION_LEASE;
             let written = take(&mut records).into_iter().zip(take(&mut offsets));
             for (((hash, mut record), offset), merged) in written.zip(merged_records) {
-                if record.override_merged(&merged) {
+                let is_overridden = !merged.has_placement_of(&record);
+                record.placement.generation =
+                    merged.placement.generation.saturating_add(is_overridden.into());
+                // The second condition also covers a clock that stopped with its machine.
+                if !is_lease_valid || self.has_tombstone(hash, &merged) {
+                    doubtful_records.insert(offset, (hash, record.clone()));
+                }
+                if is_overridden {
                     records.push((hash, record));
                     offsets.push(offset);
                 }
-                if merged.has_deletion() {
-                    deleted_records.insert(offset, (hash, merged));
-                }
             }
         }
-        if deleted_records.is_empty() {
+        if doubtful_records.is_empty() {
             return Ok(());
         }
-        let offers = deleted_records.keys().copied().map(create_offer).collect();
+        self.reconfirm_replicas(doubtful_records, create_offer).await
+    }
+
+    async fn reconfirm_replicas(
+        self: &Arc<Self>,
+        mut records: BTreeMap<usize, (Hash, ObjectRecord)>,
+        create_offer: impl Fn(usize) -> Offer,
+    ) -> Result<(), Unavailable> {
+        let queries = records.values().map(|(hash, record)| {
+            (record.get_handle(*hash), record.placement.position, record.placement.holders.clone())
+        });
+        let mut confirmations =
+            self.confirm_replicas(&queries.collect::<Vec<_>>()).await.into_iter();
+        records.retain(|_, (_, record)| {
+            confirmations.next().is_none_or(|nodes| nodes.len() < record.placement.holders.len())
+        });
+        if records.is_empty() {
+            return Ok(());
+        }
+        let offers = records.keys().copied().map(create_offer).collect();
         let acknowledgements = self.replicate_objects(offers).await;
         // A record without holders makes the client's retry send the bytes again.
         let mut lost_records = Vec::new();
-        for (index, (hash, mut record)) in deleted_records.into_values().enumerate() {
+        for (index, (hash, mut record)) in records.into_values().enumerate() {
             if acknowledgements.get_holders(index).is_none() {
                 record.placement.generation = record.placement.generation.saturating_add(1);
                 record.placement.holders.clear();
@@ -204,40 +205,55 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::GrantState::{HeldForRoot, Revoked, Uploaded};
     use hashfold_model::Object;
 
-    fn create_record(position: Position, tenant: u32) -> ObjectRecord {
+    fn create_record(position: Position, grant: Grant) -> ObjectRecord {
         let handle = Object::from_blob("abc").handle();
-        ObjectRecord::new(handle, position, [2, 0, 1][..].into())
-            .with_grant(TenantId(tenant), false)
+        ObjectRecord::new(handle, position, [2, 0, 1][..].into()).with_grant(&grant)
+    }
+
+    fn decode_version_1(counter: u8, is_result: bool) -> ObjectRecord {
+        ObjectRecord::decode(&[1, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, counter, is_result.into()]).unwrap()
     }
 
     #[test]
     fn encoding_is_stable() {
         let mut bytes = Vec::new();
-        create_record(9, 7).encode_into(&mut bytes);
-        assert_eq!(bytes, [1, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, 0, 0]);
+        let record = create_record(9, Grant::for_upload(TenantId(7), 4));
+        record.with_grant(&Grant::for_pin(TenantId(7), 5)).encode_into(&mut bytes);
+        assert_eq!(bytes, [2, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 1, 5]);
+    }
+
+    #[test]
+    fn version_1_grants_keep_their_meaning_until_a_tombstone() {
+        let cases = [
+            (0, false, Uploaded),
+            (1, false, Revoked),
+            (2, true, Uploaded),
+            (1, true, HeldForRoot),
+        ];
+        for (counter, is_result, expected) in cases {
+            let grant = &decode_version_1(counter, is_result).grants[0];
+            assert_eq!([grant.get_state(0), grant.get_state(1)], [expected, Revoked]);
+        }
+        let mut stale = decode_version_1(0, false);
+        assert!(stale.merge_from(&decode_version_1(1, false)));
+        assert_eq!(stale.grants[0].get_state(0), Revoked);
+        assert!(stale.merge_from(&create_record(9, Grant::for_upload(TenantId(7), 1))));
+        assert_eq!(stale.grants[0].get_state(1), Uploaded);
     }
 
     #[test]
     fn merge_is_commutative_and_idempotent() {
-        let (mut first, mut second) = (create_record(1, 5), create_record(2, 4));
+        let mut first = create_record(1, Grant::for_upload(TenantId(5), 2))
+            .with_grant(&Grant::for_pin(TenantId(5), 9));
+        let mut second = create_record(2, Grant::for_root(TenantId(4), 1))
+            .with_grant(&Grant::for_pin(TenantId(5), 8));
         let original = first.clone();
         assert!(first.merge_from(&second));
         assert!(second.merge_from(&original));
         assert_eq!(first, second);
         assert!(!first.merge_from(&original));
-    }
-
-    #[test]
-    fn a_new_upload_overrides_a_deletion_and_an_old_placement() {
-        let mut stored = create_record(2, 5);
-        stored.grants[0].epoch = 1;
-        let mut upload = create_record(1, 5);
-        assert!(!stored.merge_from(&upload));
-        assert!(upload.override_merged(&stored));
-        assert!(stored.merge_from(&upload));
-        assert!(stored.is_granted(Some(TenantId(5))));
-        assert!(!upload.override_merged(&stored));
     }
 }

@@ -84,6 +84,14 @@ enum VerifiedOffer {
 }
 
 impl VerifiedOffer {
+    fn get_hash(&self) -> Option<Hash> {
+        match self {
+            Self::Object(object, _) => Some(object.handle().hash),
+            Self::Location(location, _) => Some(location.handle.hash),
+            Self::Invalid => None,
+        }
+    }
+
     fn new(ReplicaOffer { handle, position, source }: ReplicaOffer) -> Self {
         match source {
             ReplicaSource::Nodes(holders) => Self::Location(Location { handle, holders }, position),
@@ -193,6 +201,7 @@ impl State {
         if !self.is_voter() {
             return None;
         }
+        self.collector.cancel_marks(offers.iter().filter_map(VerifiedOffer::get_hash)).await;
         let mut rejected_offsets = Vec::new();
         let mut objects = Vec::new();
         let mut promotions = Vec::new();

@@ -3,14 +3,14 @@
 //! Each link carries one copy, and memory is bounded by the chunks in flight. A node that fails
 //! midway is left out, and a substitute afterwards fetches the blob from the nodes that remain.
 
-use super::Offer;
+use super::{Grant, Offer};
 use crate::StoreError;
 use crate::messages::{AbortUpload, FinishUpload, UploadId, WriteUploadChunk};
 use crate::state::{State, log_storage_error};
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream, Fuse, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, TenantId};
+use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -101,7 +101,7 @@ fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, StoreErr
 impl State {
     pub async fn store_stream(
         self: &Arc<Self>,
-        tenant: TenantId,
+        grant: &Grant,
         position: Position,
         expected_hash: Option<Hash>,
         body: BoxStream<'_, io::Result<Bytes>>,
@@ -112,7 +112,7 @@ impl State {
             let size_bytes = first_chunk.len() as u64;
             let object = self.run_work(size_bytes, |_| Object::from_blob(first_chunk)).await;
             let handle = check_hash(expected_hash, object.handle())?;
-            return self.store_objects(tenant, vec![(object, position)]).await.map(|()| handle);
+            return self.store_objects(grant, vec![(object, position)]).await.map(|()| handle);
         }
 
         let router = self.create_router();
@@ -157,7 +157,7 @@ impl State {
         check_hash(expected_hash, handle)?;
         let holders = replies.iter().map(|(node, _)| *node).collect();
         let offers = Arc::new([Offer::from_nodes(handle, position, holders)]);
-        let locations = self.store_offers(tenant, offers, &Map::default()).await?;
+        let locations = self.store_offers(grant, offers, &Map::default()).await?;
         // An error means that nothing subscribes.
         _ = self.upload_events.send(Arc::new(locations));
         Ok(handle)
@@ -172,7 +172,7 @@ impl State {
         self.call(node, request, size_bytes).await.ok_or(StoreError::Unavailable)
     }
 
-    fn create_upload_id(&self) -> UploadId {
+    pub fn create_upload_id(&self) -> UploadId {
         let ordinal = self.incoming_uploads.started_count.fetch_add(1, Relaxed);
         let mut hasher = blake3::Hasher::new();
         for value in [self.options.seed, self.local_index.into(), ordinal] {

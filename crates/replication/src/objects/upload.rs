@@ -1,9 +1,10 @@
 //! Stores uploaded objects that fit in memory.
 
-use super::{ObjectRecord, Offer};
+use super::{Grant, GrantState, ObjectRecord, Offer};
 use crate::{LocateError, StoreError, Unavailable, state::State};
 use hashfold_model::{Handle, Hash, Kind, Location, Map, Object, Position, TenantId, Tree};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// Groups `hashes` so that the entries of each of `trees` are in earlier groups than the tree.
 pub fn group_by_height(
@@ -42,7 +43,7 @@ pub fn group_by_height(
 impl State {
     pub async fn store_objects(
         self: &Arc<Self>,
-        tenant: TenantId,
+        grant: &Grant,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
         let trees = objects.iter().map(|(object, _)| object);
@@ -56,11 +57,11 @@ impl State {
         };
         let trees: Map<Hash, Tree> = self.run_work(size_bytes, decode_trees).await;
         if !trees.is_empty() {
-            self.authorize_entries(tenant, &objects, &trees).await?;
+            self.authorize_entries(grant.tenant, &objects, &trees).await?;
         }
         let offers =
             objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
-        let locations = self.store_offers(tenant, offers.collect(), &trees).await?;
+        let locations = self.store_offers(grant, offers.collect(), &trees).await?;
         // An error means that nothing subscribes.
         _ = self.upload_events.send(Arc::new(locations));
         Ok(())
@@ -82,7 +83,8 @@ impl State {
                 Err(LocateError::NotFound)
             });
         }
-        let records = self.find_object_records(Some(tenant), &unknown_hashes).await;
+        let records =
+            self.find_object_records(Some(tenant), &unknown_hashes, GrantState::HeldForRoot).await;
         for (hash, record) in unknown_hashes.into_iter().zip(records) {
             handles.insert(hash, record.map(|record| record.get_handle(hash)));
         }
@@ -106,24 +108,26 @@ impl State {
         tenant: TenantId,
         objects: &[(Location, Position)],
     ) -> Result<(), Unavailable> {
+        let grant = Grant::for_restoration(tenant, self.get_closed_epoch(tenant));
         let records = objects.iter().map(|(Location { handle, holders }, position)| {
             let record = ObjectRecord::new(*handle, *position, holders.clone());
-            (handle.hash, record.with_grant(tenant, false))
+            (handle.hash, record.with_grant(&grant))
         });
         let create_offer = |offset: usize| {
             let (Location { handle, holders }, position) = objects[offset].clone();
             Offer::from_nodes(handle, position, holders)
         };
-        self.write_object_records(records.collect(), create_offer).await
+        self.write_object_records(records.collect(), Instant::now(), create_offer).await
     }
 
     /// Syncs the replicas, and then the records with the tenant's grant.
     pub async fn store_offers(
         self: &Arc<Self>,
-        tenant: TenantId,
+        grant: &Grant,
         offers: Arc<[Offer]>,
         trees: &Map<Hash, Tree>,
     ) -> Result<Vec<Location>, StoreError> {
+        let confirmed_at = Instant::now();
         let acknowledgements = self.replicate_objects(offers.clone()).await;
         let locations = offers.iter().enumerate().map(|(index, offer)| {
             let holders = acknowledgements.get_holders(index)?.clone();
@@ -134,10 +138,12 @@ impl State {
             let records = indexes.iter().copied().map(|index| {
                 let Location { handle, holders } = locations[index].clone();
                 let record = ObjectRecord::new(handle, offers[index].position, holders);
-                (handle.hash, record.with_grant(tenant, false))
+                (handle.hash, record.with_grant(grant))
             });
-            self.write_object_records(records.collect(), |offset| offers[indexes[offset]].clone())
-                .await?;
+            self.write_object_records(records.collect(), confirmed_at, |offset| {
+                offers[indexes[offset]].clone()
+            })
+            .await?;
         }
         Ok(locations)
     }

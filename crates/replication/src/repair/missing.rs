@@ -6,7 +6,7 @@
 use super::Pacer;
 use super::changes::Changes;
 use crate::messages::FindCopies;
-use crate::objects::ObjectRecord;
+use crate::objects::{GrantState, ObjectRecord};
 use crate::placement::{SEARCH_WIDTH, has_voted};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
@@ -109,16 +109,24 @@ impl State {
         }
     }
 
+    /// The tenants whose grants are not known to be revoked.
+    fn list_tenants(&self, hash: Hash, record: &ObjectRecord) -> Vec<TenantId> {
+        let tenants = record.grants.iter().map(|grant| grant.tenant);
+        tenants
+            .filter(|id| self.get_grant_state(Some(*id), hash, record) != Ok(GrantState::Revoked))
+            .collect()
+    }
+
     /// Updates the list of missing objects for `records`.
     async fn check_records(&self, mut records: Vec<(Hash, ObjectRecord)>) {
-        records.retain(|(_, record)| record.is_granted(None));
+        records.retain(|(hash, record)| !self.list_tenants(*hash, record).is_empty());
         let results = self.probe_copies(&records).await;
         let mut missing_objects = self.repair.missing_objects.lock();
         for ((hash, record), result) in records.into_iter().zip(results) {
             if result == Availability::Stored {
                 missing_objects.remove(&hash);
             } else {
-                missing_objects.insert(hash, list_tenants(&record));
+                missing_objects.insert(hash, self.list_tenants(hash, &record));
                 self.repair.recheck_request.notify_one();
             }
         }
@@ -129,10 +137,6 @@ impl State {
 fn has_original_holder(view: &ClusterView, record: &ObjectRecord) -> bool {
     let mut members = record.placement.holders.iter().filter_map(|node| view.find_member(*node));
     members.any(|member| member.is_up && member.incarnation == 0)
-}
-
-fn list_tenants(record: &ObjectRecord) -> Vec<TenantId> {
-    record.grants.iter().filter(|grant| grant.is_active()).map(|grant| grant.tenant).collect()
 }
 
 /// Checks the local records that `changes` may concern. Returns false after a storage error.
@@ -166,7 +170,10 @@ pub async fn recheck_missing_objects(state: Arc<State>) {
         sleep(interval.clamp(MIN_RECHECK_INTERVAL, 10 * MAX_RETRY_DELAY)).await;
         for hashes in hashes.chunks(PAGE_RECORD_COUNT) {
             let mut records = Vec::new();
-            for (hash, result) in hashes.iter().zip(state.find_object_records(None, hashes).await) {
+            for (hash, result) in hashes
+                .iter()
+                .zip(state.find_object_records(None, hashes, GrantState::HeldForRoot).await)
+            {
                 match result {
                     Ok(record) => records.push((*hash, record)),
                     Err(LocateError::NotFound) => {
@@ -194,7 +201,9 @@ impl Replication {
             return Set::default();
         }
         let view = self.state.get_view();
-        let results = hashes.iter().zip(self.state.find_object_records(None, hashes).await);
+        let results = hashes
+            .iter()
+            .zip(self.state.find_object_records(None, hashes, GrantState::HeldForRoot).await);
         let records: Vec<_> = results.filter_map(|(hash, r)| Some((*hash, r.ok()?))).collect();
         let results = records.iter().zip(self.state.probe_copies(&records).await);
         let lost = results.filter(|(_, result)| *result == Availability::Lost);

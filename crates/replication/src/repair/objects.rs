@@ -150,12 +150,12 @@ impl<'a> Pass<'a> {
         self.pacer.reserve_bytes(state, replicas.len() as u64 * CHECKING_COST_BYTES).await;
         let records = self.read_object_records(&replicas, drops_copies).await;
         let (deleted, kept): (Vec<_>, Vec<_>) =
-            replicas.into_iter().zip(records).partition(|(_, record)| {
-                record.as_ref().is_some_and(|record| !record.is_granted(None))
+            replicas.into_iter().zip(records).partition(|(replica, record)| {
+                record.as_ref().is_some_and(|record| state.is_revoked(replica.handle.hash, record))
             });
         let deleted_hashes: Vec<Hash> =
             deleted.iter().map(|(replica, _)| replica.handle.hash).collect();
-        state.reclaim_objects(deleted_hashes.clone()).await;
+        state.collect_objects(deleted_hashes.clone()).await;
         // A copy that stays was granted again, and the next pass checks it.
         let mut failure_count =
             deleted_hashes.iter().filter(|hash| state.store.is_durable(hash)).count() as u64;

@@ -1,12 +1,13 @@
 //! Tests of whole clusters on the simulated network and disk.
 
 mod cluster;
-mod deletion;
+mod collection;
 mod fast_reads;
 mod faults;
 mod minority_loss;
 mod objects;
 mod overload;
+mod quotas;
 mod records;
 mod repair;
 mod transfers;
@@ -21,16 +22,16 @@ fn require_sendable_futures(replication: crate::Replication) -> impl Send {
         _ = replication.write_step_records(Vec::new()).await;
         _ = replication.locate_objects(None, &[]).await;
         _ = replication.store_objects(tenant, 0, Vec::new()).await;
-        _ = replication.store_stream(tenant, 0, None, futures::stream::empty()).await;
+        _ = replication
+            .store_stream(&crate::Grant::for_upload(tenant, 0), 0, None, futures::stream::empty())
+            .await;
         _ = replication.restore_objects(tenant, Vec::new()).await;
-        _ = replication.persist_objects(tenant, Vec::new()).await;
+        _ = replication.persist_objects(crate::Grant::for_root(tenant, 0), Vec::new()).await;
         _ = replication.fetch_closures(Vec::new(), &meter).await;
         _ = replication.fetch_by_hash(location.handle.hash, Default::default(), &meter).await;
         _ = replication.read_range(&location, 0, 0, &meter).await;
-        _ = replication.reserve_storage(tenant, 0, 0).await;
-        _ = replication.plan_deletion(tenant, &[], true, &Default::default()).await;
-        _ = replication.revoke_grants(tenant, &[]).await;
-        _ = replication.authorize_closures(tenant, Vec::new(), &[]).await;
+        _ = replication.run_within_quota(tenant, 0, 0, async {}).await;
+        _ = replication.read_grants(tenant, &[], true).await;
         replication.wait_until_drained().await;
     }
 }

@@ -1,5 +1,5 @@
 use super::cluster::*;
-use crate::{LocateError, PersistError, StoreError};
+use crate::{Grant, LocateError, PersistError, StoreError};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hashfold_model::{Handle, Hash, Object, Tree, TreeEntry};
@@ -183,7 +183,7 @@ async fn streams_of_any_size_reach_three_holders() {
             (create_blob(index.into(), size_bytes), create_key(index.into()).get_prefix());
         let stored = cluster
             .get_replication(index)
-            .store_stream(TENANT, position, None, create_body(&blob))
+            .store_stream(&Grant::for_upload(TENANT, 0), position, None, create_body(&blob))
             .await;
         assert_eq!(stored.unwrap(), blob.handle());
         objects.push((blob, position));
@@ -200,8 +200,9 @@ async fn a_failed_stream_stores_nothing() {
     let cluster = TestCluster::start(5);
     let replication = cluster.get_replication(0);
     for blob in [create_blob(0, 100), create_blob(0, 3 << 20)] {
-        let result =
-            replication.store_stream(TENANT, 0, Some(create_key(0)), create_body(&blob)).await;
+        let result = replication
+            .store_stream(&Grant::for_upload(TENANT, 0), 0, Some(create_key(0)), create_body(&blob))
+            .await;
         assert!(
             matches!(result, Err(StoreError::HashMismatch { actual, .. }) if actual == blob.handle().hash)
         );
@@ -209,8 +210,9 @@ async fn a_failed_stream_stores_nothing() {
             sleep(Duration::from_secs(1)).await;
             Err(io::Error::other("connection reset"))
         });
-        let result =
-            replication.store_stream(TENANT, 0, None, create_body(&blob).chain(failure)).await;
+        let result = replication
+            .store_stream(&Grant::for_upload(TENANT, 0), 0, None, create_body(&blob).chain(failure))
+            .await;
         assert!(matches!(result, Err(StoreError::Body(_))));
     }
     sleep(Duration::from_secs(1)).await;
@@ -230,7 +232,11 @@ async fn a_stream_survives_the_crash_of_a_later_holder() {
             }
             piece
         });
-        cluster.get_replication(holders[0]).store_stream(TENANT, 0, None, body).await.unwrap();
+        cluster
+            .get_replication(holders[0])
+            .store_stream(&Grant::for_upload(TENANT, 0), 0, None, body)
+            .await
+            .unwrap();
         assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
     }
 }
@@ -243,7 +249,7 @@ async fn an_upload_passes_over_a_full_disk() {
     for blob in [create_blob(0, 4 << 20), create_blob(1, (1 << 20) - 1)] {
         cluster
             .get_replication(holders[0])
-            .store_stream(TENANT, 0, None, create_body(&blob))
+            .store_stream(&Grant::for_upload(TENANT, 0), 0, None, create_body(&blob))
             .await
             .unwrap();
         let stored_holders = cluster.list_object_holders(&blob.handle().hash);
@@ -266,7 +272,7 @@ async fn persisting_covers_the_closure_wherever_its_parts_are_cached() {
     }
     let results = cluster
         .get_replication(0)
-        .persist_objects(TENANT, vec![create_location(&outer, &[5])])
+        .persist_objects(Grant::for_root(TENANT, 0), vec![create_location(&outer, &[5])])
         .await;
     assert_eq!(results, [Ok(())]);
     (0..7).for_each(|index| cluster.restart_node(index));
@@ -274,7 +280,7 @@ async fn persisting_covers_the_closure_wherever_its_parts_are_cached() {
     // A memo hit of another tenant confirms the copies without moving them.
     let results = cluster
         .get_replication(6)
-        .persist_objects(OTHER_TENANT, vec![create_location(&outer, &[])])
+        .persist_objects(Grant::for_root(OTHER_TENANT, 0), vec![create_location(&outer, &[])])
         .await;
     assert_eq!(results, [Ok(())]);
     assert!(cluster.get_replication(6).get_health().received_bytes < 1000);
@@ -298,7 +304,8 @@ async fn persisting_names_a_lost_entry_and_grants_no_tree_above_it() {
     cluster.get_node(0).store.insert_cached(kept.clone());
     cluster.get_node(0).store.insert_cached(tree.clone());
     let locations = vec![create_location(&tree, &[]), create_location(&kept, &[])];
-    let results = cluster.get_replication(0).persist_objects(TENANT, locations).await;
+    let results =
+        cluster.get_replication(0).persist_objects(Grant::for_root(TENANT, 0), locations).await;
     assert_eq!(results, [Err(PersistError::Missing(lost.handle())), Ok(())]);
     let locations = cluster.get_replication(0).locate_objects(None, &[tree.handle().hash]).await;
     assert_eq!(locations, [Err(LocateError::NotFound)]);
@@ -314,7 +321,7 @@ async fn persisting_restores_three_copies_of_an_under_replicated_result() {
     let index = (0..6).find(|index| !holders.contains(index)).unwrap();
     let results = cluster
         .get_replication(index)
-        .persist_objects(TENANT, vec![create_location(&blob, &[])])
+        .persist_objects(Grant::for_root(TENANT, 0), vec![create_location(&blob, &[])])
         .await;
     assert_eq!(results, [Ok(())]);
     assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
@@ -332,7 +339,9 @@ async fn persisting_a_new_small_result_takes_two_syncs() {
     let blob = create_blob(1000, 100);
     cluster.get_node(0).store.insert_cached(blob.clone());
     let started_at = Instant::now();
-    let results =
-        cluster.get_replication(0).persist_objects(TENANT, vec![create_location(&blob, &[])]).await;
+    let results = cluster
+        .get_replication(0)
+        .persist_objects(Grant::for_root(TENANT, 0), vec![create_location(&blob, &[])])
+        .await;
     assert_eq!((results, started_at.elapsed().as_millis() / 100), (vec![Ok(())], 2));
 }

@@ -1,7 +1,7 @@
 use super::cluster::*;
 use crate::objects::{ObjectRecord, Offer};
 use crate::records::{Record, TableId};
-use crate::{Health, ReplicationOptions};
+use crate::{Grant, Health, ReplicationOptions};
 use hashfold_model::{Hash, MemberRole, NodeIndex, Object};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -262,7 +262,8 @@ async fn drain_node_with_unrecorded_copy(cluster: &TestCluster) -> (Hash, Object
     assert!(cluster.get_replication(0).state.replicate_objects(offers).await.is_complete());
     let draining_node = holders[0];
     cluster.update_member(draining_node, |member| member.role = MemberRole::Draining);
-    let record = ObjectRecord::new(handle, position, holders).with_grant(TENANT, false);
+    let record =
+        ObjectRecord::new(handle, position, holders).with_grant(&Grant::for_upload(TENANT, 0));
     (handle.hash, record, draining_node)
 }
 

@@ -5,9 +5,10 @@ use crate::checker::Checker;
 use crate::dataset::Upload;
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, TenantId, Tree};
+use hashfold_node::DeletionStatus;
 use hashfold_node::Node;
 use hashfold_oracle::{Interval, RequestId};
-use hashfold_replication::{DeletionStatus, LocateError, StoreError, TransferMeter};
+use hashfold_replication::{LocateError, StoreError, TransferMeter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum UploadMode {
@@ -77,7 +78,7 @@ impl Client {
         }
         self.call_for_upload(tenant, &hashes, |node| {
             let objects = objects.clone();
-            async move { node.replication().store_placed_objects(tenant, objects).await }
+            async move { node.upload_objects(tenant, objects).await }
         })
         .await
     }
@@ -86,9 +87,7 @@ impl Client {
         let (hash, position) = (blob.handle().hash, self.random.draw_seed());
         self.call_for_upload(tenant, &[hash], |node| {
             let body = futures::stream::iter([Ok(blob.bytes().clone())]);
-            async move {
-                node.replication().store_stream(tenant, position, Some(hash), body).await.map(drop)
-            }
+            async move { node.upload_stream(tenant, position, Some(hash), body).await.map(drop) }
         })
         .await
     }
@@ -102,10 +101,8 @@ impl Client {
         self.call_for_upload(tenant, &hashes, |node| {
             let hashes = hashes.clone();
             async move {
-                Ok(node
-                    .replication()
-                    .find_stored_objects(tenant, &hashes, mode == UploadMode::Put)
-                    .await)
+                let finding = node.find_uploaded_objects(tenant, &hashes, mode == UploadMode::Put);
+                finding.await.map_err(|_| StoreError::Unavailable)
             }
         })
         .await
@@ -175,7 +172,7 @@ impl Client {
             let checker = checker.clone();
             async move {
                 let start = checker.advance_time();
-                let location = node.locate_or_restore_objects(tenant, &[hash]).await.remove(0);
+                let location = node.locate_current_objects(tenant, &[hash]).await.remove(0);
                 let object = match location {
                     Err(LocateError::NotFound) => None,
                     location => {
@@ -217,7 +214,7 @@ impl Client {
             let (checker, hashes) = (checker.clone(), hashes.clone());
             async move {
                 let start = checker.advance_time();
-                let locations = node.locate_or_restore_objects(tenant, &hashes).await;
+                let locations = node.locate_current_objects(tenant, &hashes).await;
                 for (hash, location) in hashes.into_iter().zip(locations) {
                     if let Err(error @ LocateError::Unavailable) = location {
                         return Err(format!("object {hash}: {error}"));
@@ -251,9 +248,9 @@ pub async fn attempt_deletion(
             (oracle.start_deletion(&hashes, is_recursive, time), time)
         });
         let _guard = RequestGuard(checker.clone(), tenant, request);
-        let plan = node.delete_uploads(tenant, hashes, is_recursive).await.map_err(describe_error);
-        let statuses =
-            plan.inspect_err(|error| checker.check_refusal("a deletion", error))?.statuses;
+        let plan =
+            node.delete_uploads(tenant, hashes, is_recursive, None).await.map_err(describe_error);
+        let statuses = plan.inspect_err(|error| checker.check_refusal("a deletion", error))?;
         tracing::info!(?tenant, ?statuses, "deleted");
         let mut kept_hashes = Vec::new();
         for (hash, status) in statuses {

@@ -1,0 +1,113 @@
+//! Reads of roots, pins and tombstones. All are local, and current only after a read barrier.
+
+use crate::record::{Records, RetentionKey, Value, derive_tenant_job_key};
+use crate::state::State;
+use crate::{Control, ControlError, JobEntry, RootSet, TenantRetention, TreeRoot};
+use hashfold_model::{Hash, JobId, TenantId};
+use std::sync::Arc;
+
+/// A tenant's roots and removals at one log index.
+#[derive(Clone, Debug)]
+pub struct RetentionStatus {
+    pub tenant: TenantId,
+    /// The number of removals that have begun.
+    pub epoch: u64,
+    pub job_count: u64,
+    /// The tenant may have uploaded trees that are in no root.
+    pub needs_migration: bool,
+    pub retention: Arc<TenantRetention>,
+}
+
+impl RetentionStatus {
+    fn from_state(state: &State, tenant: TenantId) -> Self {
+        let (epoch, job_count) = state
+            .get_tenant(tenant)
+            .map_or((0, 0), |entry| (entry.deletion_epoch, entry.job_count));
+        let retention = state.retention.tenants.get(&tenant).cloned().unwrap_or_default();
+        let needs_migration = !state.retention.has_only_rooted_trees && !retention.has_migrated;
+        Self { tenant, epoch, job_count, needs_migration, retention }
+    }
+
+    /// The number of removals that have ended.
+    pub fn get_closed_epoch(&self) -> u64 {
+        self.epoch - u64::from(self.retention.open_removal.is_some())
+    }
+
+    pub fn list_roots(&self) -> RootSet {
+        RootSet::from_counts(self.job_count, self.retention.tree_root_count)
+    }
+
+    pub fn list_unindexed_roots(&self) -> RootSet {
+        self.list_roots().subtract_roots(&self.retention.indexed_roots)
+    }
+}
+
+impl Control {
+    pub fn get_retention_status(&self, tenant: TenantId) -> RetentionStatus {
+        RetentionStatus::from_state(&self.shared.state.borrow(), tenant)
+    }
+
+    pub fn list_retention_statuses(&self) -> Vec<RetentionStatus> {
+        let state = self.shared.state.borrow();
+        state.tenants.iter().map(|tenant| RetentionStatus::from_state(&state, tenant.id)).collect()
+    }
+
+    pub fn get_expiry_clock_ms(&self) -> u64 {
+        self.shared.state.borrow().retention.clock_ms
+    }
+
+    fn read_row(&self, key: Hash) -> Result<Option<Value>, ControlError> {
+        let record = self.shared.table.read_table(|table| table.get_record(key))?;
+        Ok(record.map(|record| record.value))
+    }
+
+    fn has_removals(&self, tenant: TenantId) -> bool {
+        self.shared.state.borrow().get_tenant(tenant).is_ok_and(|entry| entry.deletion_epoch > 0)
+    }
+
+    /// The epoch in which `tenant` last removed the object, or 0.
+    pub fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, ControlError> {
+        if !self.has_removals(tenant) {
+            return Ok(0);
+        }
+        Ok(match self.read_row(RetentionKey::Tombstone(hash).derive_key(tenant))? {
+            Some(Value::Tombstone(epoch)) => epoch,
+            _ => 0,
+        })
+    }
+
+    pub fn is_job_released(&self, tenant: TenantId, job: JobId) -> Result<bool, ControlError> {
+        let key = RetentionKey::Release(job).derive_key(tenant);
+        Ok(self.has_removals(tenant) && self.read_row(key)?.is_some())
+    }
+
+    /// The objects that the removal of `epoch` announced.
+    pub fn read_removal(&self, tenant: TenantId, epoch: u64) -> Result<Vec<Hash>, ControlError> {
+        Ok(match self.read_row(RetentionKey::Removal(epoch).derive_key(tenant))? {
+            Some(Value::Removal(hashes)) => hashes,
+            _ => Vec::new(),
+        })
+    }
+
+    /// The indexed roots that may need an object with `pin`. Empty if the pin was never committed.
+    pub fn read_pin_roots(&self, tenant: TenantId, pin: u64) -> Result<RootSet, ControlError> {
+        Ok(match self.read_row(RetentionKey::Pin(pin).derive_key(tenant))? {
+            Some(Value::PinRoots(roots)) => roots,
+            _ => RootSet::default(),
+        })
+    }
+
+    pub fn read_tree_root(&self, tenant: TenantId, ordinal: u64) -> Result<TreeRoot, ControlError> {
+        match self.read_row(RetentionKey::TreeRoot(ordinal).derive_key(tenant))? {
+            Some(Value::TreeRoot(root)) => Ok(root),
+            _ => Err(ControlError::Unavailable),
+        }
+    }
+
+    pub fn read_job_root(&self, tenant: TenantId, ordinal: u64) -> Result<JobEntry, ControlError> {
+        match self.read_row(derive_tenant_job_key(tenant, ordinal))? {
+            Some(Value::TenantJob(job)) => self.get_job(job)?.ok_or(ControlError::Unavailable),
+            _ => Err(ControlError::Unavailable),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Orders a new root, or an upload, with the removals that run beside it.
+//!
+//! A removal announces its objects in the log, and only then looks for roots. A root enters the log
+//! only in an epoch through which it has checked the announcements. So one sees the other. Only a
+//! request that names an announced object waits, and no request makes a removal fail.
+
+use super::create_unavailable_error;
+use super::roots::ReachedObjects;
+use crate::{Answer, JobError, Node};
+use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
+use hashfold_model::{Hash, Outcome, Set, TenantId};
+use hashfold_replication::LocateError;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A waiting request aborts a removal that stays open for this long, plus the next for each object.
+const MIN_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
+const REMOVAL_TIMEOUT_PER_OBJECT: Duration = Duration::from_micros(100);
+/// Each failed attempt means that a removal of the tenant began within one commit.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 256;
+
+/// Create it before reading or writing the records of the objects that it guards.
+pub(in crate::jobs) struct RemovalGuard {
+    pub tenant: TenantId,
+    /// The removals through this epoch have ended, and are accounted for.
+    pub epoch: u64,
+    /// The guarded objects were stored for this root, so their entries may be in no other root.
+    checks_entries: bool,
+}
+
+pub(super) struct RemovalCheck {
+    /// The guarded objects that were announced. Their removals have ended, one way or the other.
+    pub announced_hashes: Vec<Hash>,
+    /// Rejected if a further removal has begun.
+    pub precondition: Command,
+}
+
+impl RemovalGuard {
+    pub fn for_inputs(node: &Node, tenant: TenantId) -> Self {
+        Self { tenant, epoch: node.get_closed_epoch(tenant), checks_entries: false }
+    }
+
+    pub fn for_outputs(node: &Node, tenant: TenantId) -> Self {
+        Self { checks_entries: true, ..Self::for_inputs(node, tenant) }
+    }
+}
+
+pub(super) fn is_stale_epoch(error: &ControlError) -> bool {
+    matches!(error, ControlError::Rejected(Rejection::StaleDeletionState(_)))
+}
+
+pub(super) fn create_contention_error() -> JobError {
+    create_unavailable_error(format!("removals overtook the request {MAX_ATTEMPT_COUNT} times"))
+}
+
+impl Node {
+    /// The number of the tenant's removals that this node knows to have ended.
+    pub(crate) fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
+        self.control.get_retention_status(tenant).get_closed_epoch()
+    }
+
+    /// Compares `hashes` with what was announced since the guard's last check. It sends no message
+    /// unless something was.
+    pub(super) async fn check_removals(
+        &self,
+        guard: &mut RemovalGuard,
+        hashes: &[Hash],
+    ) -> Result<RemovalCheck, JobError> {
+        let (tenant, status) = (guard.tenant, self.control.get_retention_status(guard.tenant));
+        let mut announced = Set::default();
+        for epoch in guard.epoch + 1..=status.epoch {
+            announced.extend(self.control.read_removal(tenant, epoch)?);
+        }
+        let mut announced_hashes = Vec::new();
+        if !announced.is_empty() {
+            let mut reached = ReachedObjects::new(tenant);
+            if guard.checks_entries && reached.add_hashes(self, hashes).await.is_err() {
+                // A tree is unreadable, so the caller must store it again in any case.
+                return Err(JobError::UnknownObjects(hashes.to_vec()));
+            }
+            let guarded = if guard.checks_entries { &reached.hashes } else { hashes };
+            announced_hashes.extend(guarded.iter().filter(|hash| announced.contains(*hash)));
+        }
+        guard.epoch = status.get_closed_epoch();
+        if !announced_hashes.is_empty() {
+            self.wait_for_removal(tenant, status.epoch).await?;
+            guard.epoch = status.epoch;
+        }
+        let precondition = Command::ExpectDeletionEpoch { tenant, deletion_epoch: status.epoch };
+        Ok(RemovalCheck { announced_hashes, precondition })
+    }
+
+    /// Returns once the removal of `epoch` has ended, and aborts it if its node is down or stalls.
+    pub(super) async fn wait_for_removal(
+        &self,
+        tenant: TenantId,
+        epoch: u64,
+    ) -> Result<(), JobError> {
+        let (started_at, mut timeout) = (Instant::now(), MIN_REMOVAL_TIMEOUT);
+        if self.get_closed_epoch(tenant) < epoch {
+            timeout +=
+                REMOVAL_TIMEOUT_PER_OBJECT * self.control.read_removal(tenant, epoch)?.len() as u32;
+        }
+        loop {
+            let status = self.control.get_retention_status(tenant);
+            let Some(id) = status.retention.open_removal.filter(|_| status.epoch == epoch) else {
+                return Ok(());
+            };
+            if started_at.elapsed() > timeout || !self.get_view().is_up(id as u32) {
+                self.abort_removal(tenant, id).await?;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn abort_removal(&self, tenant: TenantId, id: u64) -> Result<(), JobError> {
+        let command = RetentionCommand::EndRemoval { id, hashes: Vec::new(), jobs: Vec::new() };
+        match self.control.propose(Command::Retention(tenant, command)).await {
+            Err(error) if !is_stale_epoch(&error) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails with `UnknownObjects` for those of `hashes` that the tenant has removed and not stored
+    /// again. It reads only the records of objects that have a tombstone.
+    pub(in crate::jobs) async fn check_tombstones(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        let mut suspects = Vec::new();
+        self.run_in_place(hashes.len(), || {
+            hashes.iter().try_for_each(|hash| {
+                suspects.extend((self.control.read_tombstone(tenant, *hash)? > 0).then_some(*hash));
+                Ok::<_, ControlError>(())
+            })
+        })?;
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let mut removed_hashes = Vec::new();
+        for (hash, result) in
+            suspects.iter().zip(self.locate_or_restore_objects(tenant, &suspects).await)
+        {
+            match result {
+                Ok(_) => {}
+                Err(LocateError::Unavailable) => {
+                    return Err(create_unavailable_error(format!(
+                        "the record of object {hash} is unreachable"
+                    )));
+                }
+                Err(_) => removed_hashes.push(*hash),
+            }
+        }
+        if removed_hashes.is_empty() {
+            Ok(())
+        } else {
+            Err(JobError::UnknownObjects(removed_hashes))
+        }
+    }
+
+    /// Proposes `commands`, which make a root of `hashes`, unless one of them was removed since
+    /// `guard` was created. Then it fails with `UnknownObjects`. The inner result is the log's.
+    pub(in crate::jobs) async fn propose_root(
+        &self,
+        guard: &mut RemovalGuard,
+        hashes: &[Hash],
+        mut commands: Vec<Command>,
+    ) -> Result<Result<Applied, ControlError>, JobError> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let last_epoch = guard.epoch;
+            let RemovalCheck { announced_hashes, precondition } =
+                self.check_removals(guard, hashes).await?;
+            if let Err(error) = self.check_tombstones(guard.tenant, &announced_hashes).await {
+                if !matches!(error, JobError::UnknownObjects(_)) {
+                    guard.epoch = last_epoch;
+                }
+                return Err(error);
+            }
+            // A large `Publish` takes entries of its own, so each command has its precondition.
+            let batch = commands.iter().flat_map(|command| [precondition.clone(), command.clone()]);
+            match self.control.propose(Command::Batch(batch.collect())).await {
+                Err(error) if is_stale_epoch(&error) => {
+                    self.drop_applied_publications(&mut commands)?
+                }
+                result => return Ok(result),
+            }
+        }
+        Err(create_contention_error())
+    }
+
+    /// [`Self::propose_root`] for the results among `answers`.
+    pub(in crate::jobs) async fn propose_results(
+        &self,
+        guard: &mut RemovalGuard,
+        answers: &[Answer],
+        commands: Vec<Command>,
+    ) -> Result<Result<Applied, ControlError>, JobError> {
+        let hashes: Vec<Hash> =
+            answers.iter().filter_map(Answer::get_result).map(|result| result.hash).collect();
+        // A worker may have granted one in an epoch that had already ended.
+        self.check_tombstones(guard.tenant, &hashes).await?;
+        self.propose_root(guard, &hashes, commands).await
+    }
+
+    /// Keeps a retry short, so that frequent removals cannot starve a job with many outputs.
+    fn drop_applied_publications(&self, commands: &mut [Command]) -> Result<(), ControlError> {
+        for command in commands {
+            if let Command::Publish { tenant, entries, .. } = command {
+                let keys: Vec<Hash> = entries.iter().map(|(key, _)| *key).collect();
+                let mut lookups = self.control.read_local_publications(*tenant, &keys)?.into_iter();
+                entries.retain(|(_, outcome): &(Hash, Outcome)| {
+                    lookups.next() != Some(Lookup::Found(*outcome))
+                });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! The background tasks of retention: collecting copies, indexing roots, and expiring jobs.
+
+use crate::{JobError, Node};
+use hashfold_control::{CLOCK_STEP_MS, Command, RetentionCommand, RetentionStatus};
+use hashfold_model::{ClusterView, Hash, Map, TenantId};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Indexing waits until no job runs, but at most this long. A failed task waits as long.
+const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The last attempt is after about an hour. Repair and scrub collect what remains.
+const COLLECTION_ATTEMPT_COUNT: u32 = 12;
+
+impl Node {
+    pub(crate) fn start_retention_tasks(&self) {
+        self.tasks.spawn(self.clone().follow_removals());
+        self.tasks.spawn(self.clone().maintain_tenants());
+        self.tasks.spawn(self.clone().advance_expiry_clock());
+    }
+
+    /// Collects this node's copies of the objects of each removal that it applies.
+    async fn follow_removals(self) {
+        let mut collected_epochs = Map::<TenantId, u64>::default();
+        let mut is_starting = true;
+        loop {
+            for status in self.control.list_retention_statuses() {
+                let closed_epoch = status.get_closed_epoch();
+                // Repair compares everything after a restart, and so covers the earlier removals.
+                let first_epoch = if is_starting { closed_epoch.saturating_sub(1) } else { 0 };
+                let epoch = collected_epochs.entry(status.tenant).or_insert(first_epoch);
+                let mut hashes = Vec::new();
+                while *epoch < closed_epoch
+                    && let Ok(announced) = self.control.read_removal(status.tenant, *epoch + 1)
+                {
+                    let is_local = |hash: &Hash| self.store.is_durable(hash);
+                    self.run_in_place(announced.len(), || {
+                        hashes.extend(announced.into_iter().filter(is_local))
+                    });
+                    *epoch += 1;
+                }
+                if !hashes.is_empty() {
+                    self.tasks.spawn(self.clone().collect_copies(hashes));
+                }
+            }
+            is_starting = false;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn collect_copies(self, mut hashes: Vec<Hash>) {
+        hashes.sort_unstable();
+        hashes.dedup();
+        for attempt in 0..COLLECTION_ATTEMPT_COUNT {
+            if self.replication.collect_objects(hashes.clone()).await {
+                return;
+            }
+            sleep(POLL_INTERVAL * (1 << attempt)).await;
+        }
+    }
+
+    /// Each tenant is maintained by the first holder of its position, one task at a time.
+    async fn maintain_tenants(self) {
+        let busy_tenants = Arc::new(Mutex::new(hashfold_model::Set::default()));
+        let mut due_times = Map::<TenantId, Instant>::default();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if !self.control.is_ready() {
+                continue;
+            }
+            let view = self.get_view();
+            for status in self.control.list_retention_statuses() {
+                let tenant = status.tenant;
+                let is_responsible = || {
+                    let position = ClusterView::find_owned_position(tenant.0, 1);
+                    view.select_holders(position).first() == Some(&self.index)
+                };
+                let has_work = status.needs_migration
+                    || status.retention.open_removal.is_some()
+                    || !status.list_unindexed_roots().is_empty();
+                let has_due_jobs = !self.list_due_deadlines(&status).is_empty();
+                if !has_work && !has_due_jobs
+                    || !is_responsible()
+                    || busy_tenants.lock().contains(&tenant)
+                {
+                    due_times.remove(&tenant);
+                    continue;
+                }
+                let waiting_time = due_times.entry(tenant).or_insert_with(Instant::now).elapsed();
+                let is_idle = || {
+                    waiting_time >= POLL_INTERVAL && self.control.list_unfinished_jobs().is_empty()
+                };
+                if has_due_jobs || waiting_time >= MAX_DELAY || is_idle() {
+                    busy_tenants.lock().insert(tenant);
+                    let (node, busy_tenants) = (self.clone(), busy_tenants.clone());
+                    self.tasks.spawn(async move {
+                        if let Err(error) = node.maintain_tenant(status).await {
+                            tracing::debug!(tenant = tenant.0, %error, "retention maintenance failed");
+                            sleep(MAX_DELAY).await;
+                        }
+                        busy_tenants.lock().remove(&tenant);
+                    });
+                }
+            }
+        }
+    }
+
+    fn list_due_deadlines(&self, status: &RetentionStatus) -> Vec<u64> {
+        let deadlines = status.retention.deadlines.range(..=self.control.get_expiry_clock_ms());
+        deadlines.map(|(deadline_ms, _)| *deadline_ms).collect()
+    }
+
+    async fn maintain_tenant(&self, status: RetentionStatus) -> Result<(), JobError> {
+        let tenant = status.tenant;
+        self.wait_for_removal(tenant, status.epoch).await?;
+        let mut result = self.migrate_trees(tenant).await.and(self.index_roots(tenant).await);
+        // A deadline that is due gets no further jobs.
+        let due_deadlines = self.list_due_deadlines(&status);
+        let deadlines = self.control.get_retention_status(tenant).retention.deadlines.clone();
+        for deadline_ms in due_deadlines {
+            let Some(jobs) = deadlines.get(&deadline_ms) else { continue };
+            match self.release_jobs(tenant, jobs).await {
+                Ok(_) => {
+                    let command = RetentionCommand::RemoveDeadline { deadline_ms };
+                    self.control.propose(Command::Retention(tenant, command)).await?;
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// The clock counts only intervals that a monotonic clock has measured, so neither a wrong time
+    /// nor a change of leader makes a job expire early.
+    async fn advance_expiry_clock(self) {
+        loop {
+            let from_ms = self.control.get_expiry_clock_ms();
+            sleep(Duration::from_millis(CLOCK_STEP_MS)).await;
+            let has_deadline = |status: &RetentionStatus| !status.retention.deadlines.is_empty();
+            if self.control.get_status().leader == Some(self.index)
+                && self.control.list_retention_statuses().iter().any(has_deadline)
+            {
+                self.control.propose(Command::AdvanceClock { from_ms }).await.ok();
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Decides how long objects are kept. `docs/retention.md` describes the protocol.
+//!
+//! A *root* is a job or the trees of an upload request, and is an entry of the control log. A
+//! *removal* gives tombstones to objects that no root needs, in one entry. *Pins* are an index from
+//! objects to roots, which is built in the background, so that a removal reads few roots.
+//! `tests/retention_model.rs` checks the protocol.
+
+mod guard;
+mod index;
+mod maintenance;
+mod removal;
+mod roots;
+mod search;
+mod uploads;
+
+pub(super) use guard::RemovalGuard;
+pub(crate) use index::IndexLocks;
+
+use super::JobError;
+use hashfold_control::Control;
+use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_replication::{Tombstones, Unavailable};
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionStatus {
+    Deleted,
+    NotFound,
+    /// This job returned the object, and is not released.
+    Result(JobId),
+    /// This job is unfinished, or returned a result that depends on the object.
+    UsedByJob(JobId),
+    /// This tree of the tenant stays, and contains the object.
+    EntryOf(Hash),
+}
+
+fn create_unavailable_error(error: impl ToString) -> JobError {
+    JobError::Unavailable(error.to_string())
+}
+
+pub(crate) struct LoggedTombstones(pub Control);
+
+impl fmt::Debug for LoggedTombstones {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("LoggedTombstones")
+    }
+}
+
+impl Tombstones for LoggedTombstones {
+    fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
+        self.0.get_retention_status(tenant).get_closed_epoch()
+    }
+
+    fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable> {
+        self.0.read_tombstone(tenant, hash).map_err(|_| Unavailable)
+    }
+}

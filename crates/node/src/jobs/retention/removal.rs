@@ -1,0 +1,289 @@
+//! Deletes uploads and releases jobs. Both are removals, which take effect in one log entry.
+//!
+//! A removal whose node fails before that entry has no effect, and nothing completes it later.
+
+use super::guard::{MAX_ATTEMPT_COUNT, create_contention_error, is_stale_epoch};
+use super::index::derive_parent_pin;
+use super::roots::{InputScope, MAX_GROUP_ROOT_COUNT, ReachedObjects, find_description_hash};
+use super::search::{Purpose, RootSearch, Verdict};
+use super::{DeletionStatus, create_unavailable_error};
+use crate::jobs::submission::list_outputs;
+use crate::jobs::types::JobSettings;
+use crate::{JobError, Node};
+use hashfold_control::{Command, EndState, JobEntry, RetentionCommand};
+use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
+use hashfold_replication::{Effort, GrantState};
+use std::time::Duration;
+
+/// Fits one log entry. More objects take several removals, trees first.
+const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
+/// How long a refusal waits for the removal of its description, which then continues alone.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(10);
+const DISCARD_ATTEMPT_COUNT: usize = 60;
+
+impl Node {
+    /// Runs `work` in a task of its own, so that a client that disconnects leaves no removal open.
+    async fn run_detached<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, JobError>> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let result = self.tasks.spawn_with_result(work).await;
+        result.unwrap_or_else(|| Err(create_unavailable_error("the node is stopping")))
+    }
+
+    /// The `max_epoch` for a deletion that starts now.
+    pub async fn read_removal_epoch(&self, tenant: TenantId) -> Result<u64, JobError> {
+        self.control.wait_for_read_barrier().await?;
+        Ok(self.get_closed_epoch(tenant))
+    }
+
+    /// Deletes those of `hashes` that no root needs, and with `is_recursive` what they reach. Returns
+    /// the status of each distinct hash, and then of those entries.
+    ///
+    /// A client that repeats the request passes one `max_epoch` each time, so that an attempt that
+    /// is delayed beyond the confirmed one cannot delete a later upload.
+    pub async fn delete_uploads(
+        &self,
+        tenant: TenantId,
+        hashes: Vec<Hash>,
+        is_recursive: bool,
+        max_epoch: Option<u64>,
+    ) -> Result<Vec<(Hash, DeletionStatus)>, JobError> {
+        let node = self.clone();
+        self.run_detached(async move {
+            let current_epoch = node.read_removal_epoch(tenant).await?;
+            let purpose = Purpose::Deletion { max_epoch: max_epoch.unwrap_or(current_epoch) };
+            let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
+            if is_recursive {
+                let objects = reached.add_hashes(&node, &hashes).await?.into_iter();
+                let handles = objects.map(|object| object.get_location().handle);
+                trees.extend(
+                    handles.filter(|handle| handle.kind == Kind::Tree).map(|tree| tree.hash),
+                );
+            } else {
+                hashes
+                    .iter()
+                    .for_each(|hash| _ = reached.insert_object((*hash, DeletionStatus::Deleted)));
+            }
+            let mut candidates = reached.hashes.clone();
+            candidates.sort_by_key(|hash| !trees.contains(hash));
+            let statuses = node.remove_objects(tenant, &purpose, &candidates).await?.statuses;
+            Ok(reached.hashes.into_iter().map(|hash| (hash, statuses[&hash])).collect())
+        })
+        .await
+    }
+
+    /// Gives up a finished job's results and its hold on its inputs, with those of the evaluations
+    /// of its steps. Returns the size of the blobs that this removed. Repeating the call is safe.
+    pub async fn release_job(&self, tenant: TenantId, job: JobId) -> Result<u64, JobError> {
+        self.control.wait_for_read_barrier().await?;
+        if self.find_job(tenant, job).await?.end.is_none() {
+            return Err(JobError::Unfinished(job));
+        }
+        let node = self.clone();
+        self.run_detached(async move { node.release_jobs(tenant, &[job]).await }).await
+    }
+
+    /// A job whose objects cannot be listed is released too, but the call then fails.
+    pub(super) async fn release_jobs(
+        &self,
+        tenant: TenantId,
+        jobs: &[JobId],
+    ) -> Result<u64, JobError> {
+        // An unindexed root only makes the search longer.
+        self.index_roots(tenant).await.ok();
+        let (mut blob_bytes, mut result) = (0, Ok(()));
+        for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT) {
+            let entries = self.list_jobs_with_descendants(tenant, jobs).await?;
+            let mut hashes = Vec::new();
+            for entry in &entries {
+                match self.list_released_objects(entry).await {
+                    Ok(listed) => hashes.extend(listed),
+                    Err(error) => result = Err(error),
+                }
+            }
+            let mut candidates =
+                self.list_release_candidates(tenant, &hashes).await.unwrap_or_else(|error| {
+                    result = Err(error);
+                    Vec::new()
+                });
+            // They go last, since a repeated release lists the rest from them.
+            let descriptions: Set<Hash> =
+                entries.iter().filter_map(find_description_hash).collect();
+            candidates.sort_by_key(|hash| descriptions.contains(hash));
+            let purpose = Purpose::Release(entries.iter().map(|entry| entry.id).collect());
+            blob_bytes += self.remove_objects(tenant, &purpose, &candidates).await?.blob_bytes;
+        }
+        result.map(|()| blob_bytes).map_err(|error| {
+            create_unavailable_error(format!(
+                "the job is released, but its objects are not removed yet: {error}"
+            ))
+        })
+    }
+
+    async fn list_jobs_with_descendants(
+        &self,
+        tenant: TenantId,
+        jobs: &[JobId],
+    ) -> Result<Vec<JobEntry>, JobError> {
+        let mut entries = Vec::new();
+        for job in jobs {
+            entries.push(self.find_job(tenant, *job).await?);
+        }
+        let mut expanded_count = 0;
+        while let Some(parent) = entries.get(expanded_count).map(|entry| entry.id) {
+            for root in self.control.read_pin_roots(tenant, derive_parent_pin(parent))?.iter() {
+                let is_child = |entry: &JobEntry| {
+                    entry.end.is_some()
+                        && JobSettings::from_entry(entry).options.parent == Some(parent)
+                };
+                entries.extend(self.read_retained_job(tenant, root)?.filter(is_child));
+            }
+            expanded_count += 1;
+        }
+        Ok(entries)
+    }
+
+    /// What the job needs, and the outputs that it may have stored without returning them.
+    async fn list_released_objects(&self, entry: &JobEntry) -> Result<Vec<Hash>, JobError> {
+        let description_hashes = Vec::from_iter(find_description_hash(entry));
+        if let Err(JobError::UnknownObjects(_)) =
+            self.check_tombstones(entry.spec.tenant, &description_hashes).await
+        {
+            return Ok(Vec::new());
+        }
+        let objects = self.list_job_objects(entry, InputScope::All).await?;
+        let mut hashes: Vec<Hash> = objects.into_iter().map(|(hash, _)| hash).collect();
+        if entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
+            && let Ok(graph) = self.load_any_job_graph(entry).await
+        {
+            let description = self.hash_description(graph).await;
+            let outputs = list_outputs(&description.graph).into_iter();
+            let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
+            for record in
+                self.replication.read_step_records(&keys, Effort::Fast).await.into_iter().flatten()
+            {
+                hashes.extend(
+                    record.evidence.iter().filter_map(|item| Some(item.outcome.get_value()?.hash)),
+                );
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// What `hashes` reach, trees first, without the uploads among them.
+    async fn list_release_candidates(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Vec<Hash>, JobError> {
+        let mut reached = ReachedObjects::new(tenant);
+        let (mut uploads, mut trees) = (Set::default(), Set::default());
+        for object in reached.add_hashes(self, hashes).await? {
+            if object.state == GrantState::Uploaded {
+                uploads.insert(object.hash);
+            } else if object.get_location().handle.kind == Kind::Tree {
+                trees.insert(object.hash);
+            }
+        }
+        reached.hashes.retain(|hash| !uploads.contains(hash));
+        reached.hashes.sort_by_key(|hash| !trees.contains(hash));
+        Ok(reached.hashes)
+    }
+
+    /// Removes the description of a submission that was refused, unless a job has the same one.
+    pub(in crate::jobs) async fn discard_description(&self, tenant: TenantId, hash: Hash) {
+        let node = self.clone();
+        let discarding = self.tasks.spawn_with_result(async move {
+            for _ in 0..DISCARD_ATTEMPT_COUNT {
+                match node.remove_objects(tenant, &Purpose::Release(Set::default()), &[hash]).await
+                {
+                    Ok(_) => return,
+                    Err(error) => tracing::debug!(%hash, %error, "cannot remove a description yet"),
+                }
+                tokio::time::sleep(DISCARD_RETRY_DELAY).await;
+            }
+        });
+        tokio::time::timeout(DISCARD_TIMEOUT, discarding).await.ok();
+    }
+
+    async fn remove_objects(
+        &self,
+        tenant: TenantId,
+        purpose: &Purpose,
+        candidates: &[Hash],
+    ) -> Result<Verdict, JobError> {
+        self.migrate_trees(tenant).await?;
+        if let Purpose::Deletion { .. } = purpose {
+            self.index_roots(tenant).await.ok();
+        }
+        let mut jobs = Vec::new();
+        if let Purpose::Release(released_jobs) = purpose {
+            for job in released_jobs {
+                jobs.extend((!self.control.is_job_released(tenant, *job)?).then_some(*job));
+            }
+        }
+        let (mut search, mut total) = (RootSearch::new(self, tenant, purpose), Verdict::default());
+        let no_candidates = candidates.is_empty().then_some(candidates);
+        for candidates in candidates.chunks(MAX_REMOVAL_OBJECT_COUNT).chain(no_candidates) {
+            let Verdict { statuses, removable_hashes, .. } =
+                search.judge_candidates(candidates).await?;
+            let mut announced_hashes = removable_hashes.clone();
+            // A later upload of these must have a later epoch than this request.
+            if let Purpose::Deletion { .. } = purpose {
+                announced_hashes.extend(
+                    candidates.iter().filter(|hash| statuses[*hash] == DeletionStatus::NotFound),
+                );
+            }
+            total.statuses.extend(statuses);
+            if !announced_hashes.is_empty() || !jobs.is_empty() {
+                let jobs = std::mem::take(&mut jobs);
+                let verdict = self
+                    .commit_removal(tenant, &mut search, announced_hashes, &removable_hashes, jobs)
+                    .await?;
+                total.statuses.extend(verdict.statuses);
+                total.blob_bytes += verdict.blob_bytes;
+            }
+        }
+        Ok(total)
+    }
+
+    /// Announces the removal, judges `candidates` again by the roots that precede it, and ends it.
+    async fn commit_removal(
+        &self,
+        tenant: TenantId,
+        search: &mut RootSearch<'_>,
+        announced_hashes: Vec<Hash>,
+        candidates: &[Hash],
+        jobs: Vec<JobId>,
+    ) -> Result<Verdict, JobError> {
+        let propose = |command| self.control.propose(Command::Retention(tenant, command));
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let last_epoch = self.control.get_retention_status(tenant).epoch;
+            self.wait_for_removal(tenant, last_epoch).await?;
+            // The low half names the node, so that waiters notice its failure.
+            let id = self.runs.create_serial() << 32 | u64::from(self.index);
+            match propose(RetentionCommand::BeginRemoval {
+                id,
+                last_epoch,
+                hashes: announced_hashes.clone(),
+            })
+            .await
+            {
+                Err(error) if is_stale_epoch(&error) => continue,
+                result => result?,
+            };
+            let verdict = match search.judge_candidates(candidates).await {
+                Ok(verdict) => verdict,
+                Err(error) => return self.abort_removal(tenant, id).await.and(Err(error)),
+            };
+            let (hashes, jobs) = (verdict.removable_hashes.clone(), jobs.clone());
+            match propose(RetentionCommand::EndRemoval { id, hashes, jobs }).await {
+                Err(error) if is_stale_epoch(&error) => {}
+                result => return Ok(result.map(|_| verdict)?),
+            }
+        }
+        Err(create_contention_error())
+    }
+}

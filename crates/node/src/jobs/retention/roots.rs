@@ -1,0 +1,191 @@
+//! What a root needs: the objects that it names, and everything that those reach.
+
+use super::{DeletionStatus, create_unavailable_error};
+use crate::jobs::submission::{list_needed_objects, list_outputs};
+use crate::{AnswerStatus, JobError, Node};
+use hashfold_control::{Attachment, JobEntry, Lookup, Root};
+use hashfold_model::{GraphBuilder, Hash, Kind, Map, TenantId};
+use hashfold_replication::{GrantedObject, LocateError};
+use hashfold_scheduler::mark_ancestors;
+use std::sync::Arc;
+
+/// Small roots are read in groups, which share their reads of records.
+pub(super) const MAX_GROUP_ROOT_COUNT: usize = 256;
+pub(super) const MAX_GROUP_OBJECT_COUNT: usize = 4096;
+
+/// An object, and what a deletion reports if it is kept for this reason.
+pub(super) type NamedObject = (Hash, DeletionStatus);
+
+/// The closure of the objects that were added so far.
+pub(super) struct ReachedObjects {
+    tenant: TenantId,
+    /// In the order in which they were reached.
+    pub hashes: Vec<Hash>,
+    pub reasons: Map<Hash, DeletionStatus>,
+}
+
+impl ReachedObjects {
+    pub fn new(tenant: TenantId) -> Self {
+        Self { tenant, hashes: Vec::new(), reasons: Map::default() }
+    }
+
+    /// Returns whether the object is new.
+    pub fn insert_object(&mut self, (hash, reason): NamedObject) -> bool {
+        let is_new = !self.reasons.contains_key(&hash);
+        if is_new {
+            self.reasons.insert(hash, reason);
+            self.hashes.push(hash);
+        }
+        is_new
+    }
+
+    pub async fn add_hashes(
+        &mut self,
+        node: &Node,
+        hashes: &[Hash],
+    ) -> Result<Vec<GrantedObject>, JobError> {
+        self.add_objects(node, hashes.iter().map(|hash| (*hash, DeletionStatus::Deleted)).collect())
+            .await
+    }
+
+    /// Returns the records that it read: those of the new `objects`, and of the trees that they
+    /// reach. An object that is lost or not granted reaches nothing. After an error, whatever does not
+    /// depend on the unreadable object is added.
+    pub async fn add_objects(
+        &mut self,
+        node: &Node,
+        objects: Vec<NamedObject>,
+    ) -> Result<Vec<GrantedObject>, JobError> {
+        let new_objects = objects.into_iter().filter(|object| self.insert_object(*object));
+        let mut level: Vec<Hash> = new_objects.map(|(hash, _)| hash).collect();
+        let (mut granted_objects, mut unreadable_hashes) = (Vec::new(), Vec::new());
+        while !level.is_empty() {
+            let mut trees = Vec::new();
+            let results = node.replication.read_grants(self.tenant, &level, false).await;
+            for (hash, result) in std::mem::take(&mut level).into_iter().zip(results) {
+                match result {
+                    Ok(object) => {
+                        trees.extend(
+                            Some(object.get_location()).filter(|at| at.handle.kind == Kind::Tree),
+                        );
+                        granted_objects.push(object);
+                    }
+                    Err(LocateError::Unavailable) => unreadable_hashes.push(hash),
+                    Err(_) => {}
+                }
+            }
+            if trees.is_empty() {
+                break;
+            }
+            node.fetch_or_restore_objects(self.tenant, &trees).await.ok();
+            for (location, tree) in trees.iter().zip(node.replication.fetch_trees(&trees).await) {
+                let hash = location.handle.hash;
+                let Some(tree) = tree else {
+                    unreadable_hashes.push(hash);
+                    continue;
+                };
+                for entry in tree.entries().iter().map(|entry| entry.handle) {
+                    if self.insert_object((entry.hash, DeletionStatus::EntryOf(hash)))
+                        && entry.kind == Kind::Tree
+                    {
+                        level.push(entry.hash);
+                    }
+                }
+            }
+        }
+        if !unreadable_hashes.is_empty() {
+            let lost_hashes = node.find_lost_objects(&unreadable_hashes).await;
+            unreadable_hashes.retain(|hash| !lost_hashes.contains(hash));
+        }
+        match unreadable_hashes.first() {
+            Some(hash) => Err(create_unavailable_error(format!("object {hash} is unreachable"))),
+            None => Ok(granted_objects),
+        }
+    }
+}
+
+/// Which of a finished job's inputs to list.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum InputScope {
+    /// Those on which a published output depends. Later jobs can publish more of its outputs.
+    Needed,
+    All,
+}
+
+impl Node {
+    /// The job's description, inputs and results. Its report is never removed: it holds the bill.
+    /// No step can be executed again from a description that is lost, so that needs no inputs.
+    pub(super) async fn list_job_objects(
+        &self,
+        entry: &JobEntry,
+        scope: InputScope,
+    ) -> Result<Vec<NamedObject>, JobError> {
+        let graph = match self.load_any_job_graph(entry).await {
+            Err(_) if self.is_attachment_lost(entry.id, &entry.spec.description).await => {
+                Arc::new(GraphBuilder::default().finish().0)
+            }
+            result => result?,
+        };
+        let answers = match (self.load_stored_report(entry).await, &entry.end) {
+            (Err(_), Some(end)) if self.is_attachment_lost(entry.id, &end.report).await => {
+                let description = self.hash_description(graph.clone()).await;
+                self.rebuild_report(entry.spec.tenant, &description).await?.outputs
+            }
+            (result, _) => result?.outputs,
+        };
+        let mut is_needed =
+            vec![entry.end.is_none() || scope == InputScope::All; graph.step_count()];
+        let keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
+        let publications = self.control.read_local_publications(entry.spec.tenant, &keys)?;
+        for (step, publication) in list_outputs(&graph).into_iter().zip(publications) {
+            is_needed[step as usize] |= publication != Lookup::NotFound;
+        }
+        let results = answers.iter().filter_map(|answer| match answer.status {
+            AnswerStatus::Ok(handle) => Some((handle.hash, DeletionStatus::Result(entry.id))),
+            _ => None,
+        });
+        let inputs = self.run_in_place(graph.step_count(), || {
+            mark_ancestors(&graph, &mut is_needed);
+            list_needed_objects(&graph, &is_needed)
+        });
+        let used_hashes =
+            inputs.into_iter().map(|(_, hash)| hash).chain(find_description_hash(entry));
+        Ok(results
+            .chain(used_hashes.map(|hash| (hash, DeletionStatus::UsedByJob(entry.id))))
+            .collect())
+    }
+
+    /// The root's job, unless it is a tree root or is released.
+    pub(super) fn read_retained_job(
+        &self,
+        tenant: TenantId,
+        root: Root,
+    ) -> Result<Option<JobEntry>, JobError> {
+        let Root::Job(ordinal) = root else { return Ok(None) };
+        let entry = self.control.read_job_root(tenant, ordinal)?;
+        Ok((!self.control.is_job_released(tenant, entry.id)?).then_some(entry))
+    }
+
+    /// The root's trees that were not removed since their upload, each with the epoch of that.
+    pub(super) fn list_root_trees(
+        &self,
+        tenant: TenantId,
+        root: Root,
+    ) -> Result<Vec<(Hash, u64)>, JobError> {
+        let Root::Trees(ordinal) = root else { return Ok(Vec::new()) };
+        let (root, mut trees) = (self.control.read_tree_root(tenant, ordinal)?, Vec::new());
+        for tree in root.trees {
+            if self.control.read_tombstone(tenant, tree)? <= root.epoch {
+                trees.push((tree, root.epoch));
+            }
+        }
+        Ok(trees)
+    }
+}
+
+pub(super) fn find_description_hash(entry: &JobEntry) -> Option<Hash> {
+    match entry.spec.description {
+        Attachment::Stored(handle) => Some(handle.hash),
+        Attachment::Inline(_) => None,
+    }
+}

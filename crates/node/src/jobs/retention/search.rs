@@ -1,0 +1,186 @@
+//! Finds which candidates of a removal some root still needs.
+//!
+//! It reads the roots that are not indexed yet, and those of the candidates' pins, newest first,
+//! until each candidate is known to be needed. A later call reads only the roots that are new.
+
+use super::roots::{
+    InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects,
+};
+use super::{DeletionStatus, create_unavailable_error};
+use crate::{JobError, Node};
+use hashfold_control::{Root, RootSet};
+use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
+use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
+use std::collections::BTreeMap;
+
+/// What a removal gives up.
+pub(super) enum Purpose {
+    /// Uploads of at most `max_epoch`. A later one follows the deletion, so a delayed copy of the
+    /// request cannot remove it.
+    Deletion { max_epoch: u64 },
+    /// These jobs, and no upload.
+    Release(Set<JobId>),
+}
+
+#[derive(Default)]
+pub(super) struct Verdict {
+    pub statuses: Map<Hash, DeletionStatus>,
+    pub removable_hashes: Vec<Hash>,
+    /// The total size of the removable blobs.
+    pub blob_bytes: u64,
+}
+
+pub(super) struct RootSearch<'a> {
+    node: &'a Node,
+    tenant: TenantId,
+    purpose: &'a Purpose,
+    /// The trees whose uploads are deleted.
+    deleted_trees: Set<Hash>,
+    needed: ReachedObjects,
+    /// Each root that was read, whether it was an unfinished job then, and what went wrong.
+    examined_roots: Map<(Root, bool), Option<JobError>>,
+}
+
+impl<'a> RootSearch<'a> {
+    pub fn new(node: &'a Node, tenant: TenantId, purpose: &'a Purpose) -> Self {
+        let (needed, (deleted_trees, examined_roots)) =
+            (ReachedObjects::new(tenant), Default::default());
+        Self { node, tenant, purpose, deleted_trees, needed, examined_roots }
+    }
+
+    /// Judges `candidates` by the roots that this node has applied. A later call may pass only
+    /// removable ones.
+    pub async fn judge_candidates(&mut self, candidates: &[Hash]) -> Result<Verdict, JobError> {
+        let (node, tenant) = (self.node, self.tenant);
+        // Before the records, so that they have the pins of every root that counts as indexed.
+        let status = node.control.get_retention_status(tenant);
+        let (mut verdict, mut objects) = (Verdict::default(), Vec::new());
+        for (hash, result) in
+            candidates.iter().zip(node.replication.read_grants(tenant, candidates, true).await)
+        {
+            let object = match result {
+                Ok(object) => object,
+                Err(LocateError::Unavailable) => {
+                    return Err(create_unavailable_error(format!(
+                        "the record of object {hash} is unreachable"
+                    )));
+                }
+                Err(_) => {
+                    verdict.statuses.insert(*hash, DeletionStatus::NotFound);
+                    continue;
+                }
+            };
+            let is_given_up = match *self.purpose {
+                Purpose::Release(_) => object.state != GrantState::Uploaded,
+                // A tree's later upload is a root, which keeps it.
+                Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => {
+                    self.deleted_trees.insert(*hash);
+                    true
+                }
+                Purpose::Deletion { max_epoch } => {
+                    object.get_grant().get_upload_epoch() <= Some(max_epoch)
+                }
+            };
+            verdict.statuses.insert(*hash, DeletionStatus::Deleted);
+            objects.extend(is_given_up.then_some(object));
+        }
+
+        let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
+        for object in &objects {
+            object
+                .get_grant()
+                .pins
+                .iter()
+                .for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
+        }
+        let mut doubts = Vec::new();
+        for (pin, hashes) in pinned_hashes {
+            let roots = match pin {
+                UNKNOWN_PIN => status.list_roots(),
+                _ => node.control.read_pin_roots(tenant, pin)?,
+            };
+            doubts.extend(self.examine_roots(&roots, hashes).await?);
+        }
+        let hashes = objects.iter().map(|object| object.hash).collect();
+        doubts.extend(self.examine_roots(&status.list_unindexed_roots(), hashes).await?);
+        for (error, hashes) in doubts {
+            if hashes.iter().any(|hash| !self.needed.reasons.contains_key(hash)) {
+                return Err(error);
+            }
+        }
+
+        for handle in objects.iter().map(|object| object.get_location().handle) {
+            if let Some(reason) = self.needed.reasons.get(&handle.hash) {
+                verdict.statuses.insert(handle.hash, *reason);
+            } else {
+                verdict.removable_hashes.push(handle.hash);
+                verdict.blob_bytes += if handle.kind == Kind::Blob { handle.size } else { 0 };
+            }
+        }
+        Ok(verdict)
+    }
+
+    /// Reads `roots` until all `hashes` are needed. Returns the rest if a root was unreadable.
+    async fn examine_roots(
+        &mut self,
+        roots: &RootSet,
+        mut hashes: Vec<Hash>,
+    ) -> Result<Option<(JobError, Vec<Hash>)>, JobError> {
+        let (mut roots, mut error, mut group_length) = (roots.iter().rev().peekable(), None, 1);
+        loop {
+            while hashes.pop_if(|hash| self.needed.reasons.contains_key(hash)).is_some() {}
+            if hashes.is_empty() || roots.peek().is_none() {
+                return Ok(error.map(|error| (error, hashes)));
+            }
+            let (mut keys, mut objects) = (Vec::new(), Vec::new());
+            for root in roots.by_ref().take(group_length) {
+                let job = self.node.read_retained_job(self.tenant, root)?;
+                let key = (root, job.as_ref().is_some_and(|entry| entry.end.is_none()));
+                if !self.examined_roots.contains_key(&key) {
+                    let listing = match (&job, self.purpose) {
+                        (Some(entry), Purpose::Release(jobs)) if jobs.contains(&entry.id) => {
+                            continue;
+                        }
+                        (Some(entry), _) => {
+                            (self.node.list_job_objects(entry, InputScope::Needed).await)
+                                .map_err(|error| describe_unreadable_job(entry.id, error))
+                        }
+                        (None, _) => self.list_kept_trees(root),
+                    };
+                    self.examined_roots
+                        .insert(key, listing.map(|listed| objects.extend(listed)).err());
+                    keys.push(key);
+                }
+                error = error.or(self.examined_roots[&key].clone());
+                if objects.len() >= MAX_GROUP_OBJECT_COUNT {
+                    break;
+                }
+            }
+            if let Err(group_error) = self.needed.add_objects(self.node, objects).await {
+                self.examined_roots
+                    .extend(keys.into_iter().map(|key| (key, Some(group_error.clone()))));
+                error = Some(group_error);
+            }
+            group_length = MAX_GROUP_ROOT_COUNT.min(4 * group_length);
+        }
+    }
+
+    fn list_kept_trees(&self, root: Root) -> Result<Vec<NamedObject>, JobError> {
+        let is_deleted = |(tree, epoch): &(Hash, u64)| {
+            matches!(self.purpose, Purpose::Deletion { max_epoch } if epoch <= max_epoch)
+                && self.deleted_trees.contains(tree)
+        };
+        let trees = self.node.list_root_trees(self.tenant, root)?.into_iter();
+        // Among the candidates, only a tree that was uploaded after the deletion gets this status.
+        Ok(trees
+            .filter(|tree| !is_deleted(tree))
+            .map(|(tree, _)| (tree, DeletionStatus::Deleted))
+            .collect())
+    }
+}
+
+fn describe_unreadable_job(job: JobId, error: JobError) -> JobError {
+    create_unavailable_error(format!(
+        "job {job} may need these objects, and cannot be read: {error}; if it stays so, release it"
+    ))
+}

@@ -1,0 +1,179 @@
+//! Uploads and reads that are ordered with the tenant's removals.
+
+use super::guard::{MAX_ATTEMPT_COUNT, RemovalGuard};
+use crate::{JobError, Node};
+use bytes::Bytes;
+use futures::Stream;
+use hashfold_control::{Command, RetentionCommand};
+use hashfold_model::{
+    Handle, Hash, Kind, Location, NodeList, Object, Position, Set, TenantId, Tree,
+};
+use hashfold_replication::{Grant, LocateError, StoreError};
+
+/// Bounds a log entry.
+const MAX_ROOT_TREE_COUNT: usize = 65_536;
+
+fn convert_error(error: impl std::fmt::Display) -> StoreError {
+    tracing::debug!(%error, "cannot order an upload with removals");
+    StoreError::Unavailable
+}
+
+impl Node {
+    /// Stores an upload durably. Each entry of a tree must be granted already or be among `objects`.
+    /// If one is deleted meanwhile, the call fails with `UnknownEntry`.
+    pub async fn upload_objects(
+        &self,
+        tenant: TenantId,
+        objects: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        let (trees, blobs): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
+        if !blobs.is_empty() {
+            let guard = RemovalGuard::for_inputs(self, tenant);
+            let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
+            self.replication
+                .store_granted_objects(&Grant::for_upload(tenant, guard.epoch), blobs)
+                .await?;
+            self.confirm_upload(guard, &handles).await?;
+        }
+        if trees.is_empty() { Ok(()) } else { self.upload_trees(tenant, trees).await }
+    }
+
+    /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
+    /// `expected_hash`.
+    pub async fn upload_stream(
+        &self,
+        tenant: TenantId,
+        position: Position,
+        expected_hash: Option<Hash>,
+        body: impl Stream<Item = std::io::Result<Bytes>> + Send,
+    ) -> Result<Handle, StoreError> {
+        let guard = RemovalGuard::for_inputs(self, tenant);
+        let grant = Grant::for_upload(tenant, guard.epoch);
+        let handle = self.replication.store_stream(&grant, position, expected_hash, body).await?;
+        self.confirm_upload(guard, &[handle]).await.map(|()| handle)
+    }
+
+    /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
+    async fn confirm_upload(
+        &self,
+        mut guard: RemovalGuard,
+        blobs: &[Handle],
+    ) -> Result<(), StoreError> {
+        let mut blobs = blobs.to_vec();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.control.wait_for_read_barrier().await.map_err(convert_error)?;
+            let hashes: Vec<Hash> = blobs.iter().map(|blob| blob.hash).collect();
+            let check = self.check_removals(&mut guard, &hashes).await.map_err(convert_error)?;
+            let announced_hashes = Set::from_iter(check.announced_hashes);
+            blobs.retain(|blob| announced_hashes.contains(&blob.hash));
+            if blobs.is_empty() {
+                return Ok(());
+            }
+            let locations =
+                blobs.iter().map(|blob| Location { handle: *blob, holders: NodeList::new() });
+            let grant = Grant::for_upload(guard.tenant, guard.epoch);
+            for result in self.replication.persist_objects(grant, locations.collect()).await {
+                result.map_err(convert_error)?;
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    /// A tree counts as uploaded only once it is in a root, so that no client skips it before.
+    async fn upload_trees(
+        &self,
+        tenant: TenantId,
+        trees: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        let tree_hashes: Vec<Hash> = trees.iter().map(|(tree, _)| tree.handle().hash).collect();
+        let mut guarded_hashes = tree_hashes.clone();
+        let size_bytes: usize = trees.iter().map(|(tree, _)| tree.bytes().len()).sum();
+        self.run_in_place(size_bytes / size_of::<Handle>(), || {
+            for tree in trees.iter().filter_map(|(tree, _)| Tree::decode(tree.bytes()).ok()) {
+                guarded_hashes.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+            }
+        });
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            // A root of an older epoch than a confirmed deletion would not keep its trees.
+            let epoch = self.read_removal_epoch(tenant).await.map_err(convert_error)?;
+            let mut guard = RemovalGuard::for_inputs(self, tenant);
+            guard.epoch = epoch;
+            self.replication
+                .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
+                .await?;
+            match self.add_tree_roots(guard, &tree_hashes, &guarded_hashes).await {
+                Ok(()) => return Ok(()),
+                Err(JobError::UnknownObjects(_)) => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    async fn add_tree_roots(
+        &self,
+        mut guard: RemovalGuard,
+        trees: &[Hash],
+        guarded_hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        let (tenant, epoch) = (guard.tenant, guard.epoch);
+        for trees in trees.chunks(MAX_ROOT_TREE_COUNT) {
+            let command = RetentionCommand::AddTrees { epoch, trees: trees.to_vec() };
+            self.propose_root(
+                &mut guard,
+                guarded_hashes,
+                vec![Command::Retention(tenant, command)],
+            )
+            .await??;
+        }
+        let mut objects = Vec::new();
+        for (hash, result) in
+            trees.iter().zip(self.replication.read_grants(tenant, trees, false).await)
+        {
+            // Another upload may have granted a removed tree again, but this root does not keep it.
+            if self.control.read_tombstone(tenant, *hash)? > epoch {
+                return Err(JobError::UnknownObjects(vec![*hash]));
+            }
+            objects.push(result.map_err(super::create_unavailable_error)?);
+        }
+        let grant = Grant::for_upload(tenant, epoch);
+        self.replication
+            .extend_grants(objects, &grant)
+            .await
+            .map_err(super::create_unavailable_error)
+    }
+
+    /// Those of `hashes` that the tenant need not upload. `confirms_all` also confirms their copies.
+    pub async fn find_uploaded_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        confirms_all: bool,
+    ) -> Result<Set<Hash>, JobError> {
+        let mut guard = RemovalGuard::for_inputs(self, tenant);
+        let finding = self.replication.find_uploaded_objects(tenant, hashes, confirms_all);
+        let (mut uploaded_hashes, barrier) =
+            tokio::join!(biased; finding, self.control.wait_for_read_barrier());
+        barrier?;
+        for hash in self.check_removals(&mut guard, hashes).await?.announced_hashes {
+            uploaded_hashes.remove(&hash);
+        }
+        Ok(uploaded_hashes)
+    }
+
+    /// Like [`Self::locate_or_restore_objects`], but never finds an object whose removal was confirmed.
+    pub async fn locate_current_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let epoch = self.get_closed_epoch(tenant);
+        let locating = self.locate_or_restore_objects(tenant, hashes);
+        match tokio::join!(biased; locating, self.read_removal_epoch(tenant)) {
+            (results, Ok(current_epoch)) if current_epoch == epoch => results,
+            (_, Ok(_)) => self.locate_or_restore_objects(tenant, hashes).await,
+            (_, Err(_)) => vec![Err(LocateError::Unavailable); hashes.len()],
+        }
+    }
+}
