@@ -224,3 +224,18 @@ async fn an_object_stored_during_a_wide_outage_is_never_not_found_after_it() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_hash_is_not_found_after_a_removal_while_two_nodes_are_down() {
+    let mut cluster = Cluster::start(7).await;
+    upload_inputs(&mut cluster, 50).await;
+    // A view that is replaced within seconds is not remembered.
+    sleep(Duration::from_secs(10)).await;
+    [5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    let gateway = cluster.get_gateway();
+    gateway.control().propose(hashfold_control::Command::Remove { node: 4 }).await.unwrap();
+    wait_until("six voters", async || gateway.control().get_voters().len() == 6).await;
+    let hashes = (0..500u32).map(|n| Object::from_blob(n.to_le_bytes().to_vec()).handle().hash);
+    let results = gateway.locate_or_restore_objects(TENANT, &Vec::from_iter(hashes)).await;
+    assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
+}

@@ -46,8 +46,6 @@ impl Search {
                 member.can_hold_replicas()
             });
         }
-        // Nodes that left the cluster handed over their records first.
-        replica_sets.retain(|set| set.iter().any(|node| view.find_member(*node).is_some()));
         let mut candidates = visited_nodes.into_inner();
         candidates.sort_unstable();
         candidates.dedup();
@@ -62,6 +60,8 @@ impl Search {
                 nodes.push(*node);
             }
         }
+        // A node that left handed over its records first, unless the disk ledger lists it as lost.
+        replica_sets.retain(|set| set.iter().all(|node| view.find_member(*node).is_some()));
         let mut holders = view.select_holders(position);
         holders.retain(|node| nodes.contains(node));
         nodes.retain(|node| !holders.contains(node));
