@@ -55,6 +55,9 @@ impl Node {
         job: Option<JobId>,
         answers: &mut [Answer],
     ) {
+        if !self.reviews.has_all_suspects.initialized() {
+            self.reviews.has_all_suspects.wait().await;
+        }
         let faults = self.get_faults();
         if faults.count() == 0 {
             return;
@@ -124,6 +127,7 @@ impl Node {
     pub(crate) async fn sweep_jobs(self) {
         self.control.wait_until_ready().await;
         self.list_marked_suspects().await;
+        self.reviews.has_all_suspects.set(()).ok();
         // The jobs whose review for these doubts has failed or left keys unconfirmed.
         let mut remainder: Option<(Doubts, Vec<JobId>)> = None;
         loop {

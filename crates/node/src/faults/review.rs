@@ -18,7 +18,10 @@ use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
 use parking_lot::Mutex;
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, SetOnce},
+    time::Instant,
+};
 
 /// The transport fails a call to a stopped or paused peer much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -46,11 +49,17 @@ struct Review {
 pub(crate) struct Reviews {
     jobs: Mutex<Map<JobId, Arc<tokio::sync::Mutex<Option<Review>>>>>,
     loading_permits: Semaphore,
+    /// Set once the faults list every member that was marked suspect when this node started.
+    pub(super) has_all_suspects: SetOnce<()>,
 }
 
 impl Reviews {
     pub fn new() -> Self {
-        Self { jobs: Mutex::default(), loading_permits: Semaphore::new(MAX_LOADING_JOB_COUNT) }
+        Self {
+            jobs: Mutex::default(),
+            loading_permits: Semaphore::new(MAX_LOADING_JOB_COUNT),
+            has_all_suspects: SetOnce::new(),
+        }
     }
 
     pub(super) fn clear(&self) {

@@ -130,6 +130,10 @@ impl Node {
         let (outputs, context) = (list_outputs(&graph), RunContext { is_resumed: true, ..context });
         let mut progress = self.create_progress(graph, hashes, outputs, context);
         self.load_records(&mut progress, |_| true).await;
+        // The abandoned sample may have found faults that nobody has arbitrated.
+        let faults = self.get_faults();
+        progress.apply_faults(|key| faults.contains(key));
+        self.announce_faults(&mut progress).await;
         Ok(progress)
     }
 }

@@ -122,6 +122,20 @@ async fn suspect_of_an_earlier_release_is_reviewed_across_restarts_and_stays_dou
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_lookup_after_an_upgrade_doubts_the_marked_suspect() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_chains(&mut cluster).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    let command = Command::MarkSuspect { node: FAULTY_NODE, is_suspect: true };
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    cluster.crash_node(0);
+    cluster.start_node(0).await;
+    cluster.wait_until_ready().await;
+    assert_wrong_answers_are_faulted(&answers, &look_up_again(&cluster, TENANT, &answers).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_job_returns_nothing_that_a_new_suspect_gave_it() {
     for delay_ms in (0..60).step_by(6) {
         let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
