@@ -193,6 +193,10 @@ impl Control {
         jobs.values().cloned().collect()
     }
 
+    pub fn is_job_sampled(&self, job: JobId) -> bool {
+        self.shared.state.borrow().sampled_jobs.contains(&job)
+    }
+
     /// The jobs whose sampled checks have not ended.
     pub fn list_sampled_jobs(&self) -> Vec<JobId> {
         self.shared.state.borrow().sampled_jobs.iter().copied().collect()

@@ -25,7 +25,8 @@ pub struct RunContext {
     pub depth: u32,
     /// Every thunk that the run evaluates is also checked.
     pub executes_twice: bool,
-    /// The run repeats earlier executions. It is not sampled, pays nothing and returns nothing.
+    /// The run repeats earlier executions. It pays nothing, returns nothing, and is sampled only
+    /// if it is also resumed.
     pub is_check: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
     pub is_resumed: bool,

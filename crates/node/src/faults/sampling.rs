@@ -1,7 +1,8 @@
 //! Repeats a share of every run's executions on other nodes, however the run ended.
 //!
 //! A job with a sample notes that in the control log with its `Finish`. If its coordinator then
-//! stops, the sample is drawn again from the job's records.
+//! stops, the sample is drawn again from the job's records. The steps that awaited thunks on that
+//! node are then checked too, since only executing them finds those thunks.
 
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
@@ -17,7 +18,7 @@ use std::time::Duration;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The jobs whose own steps this node is checking. Each sample holds a reference to its entry.
+/// The jobs whose steps or thunks this node is checking. Each sample holds a reference to its entry.
 #[derive(Default)]
 pub(crate) struct RunningSamples(Mutex<Map<JobId, Weak<()>>>);
 
@@ -27,6 +28,10 @@ impl RunningSamples {
         let registration = jobs.get(&job).and_then(Weak::upgrade).unwrap_or_default();
         jobs.insert(job, Arc::downgrade(&registration));
         registration
+    }
+
+    fn contains_job(&self, job: JobId) -> bool {
+        self.0.lock().get(&job).is_some_and(|registration| registration.strong_count() > 0)
     }
 
     fn list_jobs(&self) -> Set<JobId> {
@@ -42,30 +47,33 @@ impl Node {
         progress.sample_executed_steps(if has_other_node { self.options.check_rate } else { 0.0 })
     }
 
-    /// The command that goes with the `Finish` of the run's job, if the run has a sample.
+    /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
-        let command = Command::Review(ReviewCommand::BeginSample(progress.context().job));
-        (!self.draw_sample(progress).is_empty()).then_some(command)
+        let job = progress.context().job;
+        let has_sample = self.samples.contains_job(job) || !self.draw_sample(progress).is_empty();
+        has_sample.then_some(Command::Review(ReviewCommand::BeginSample(job)))
     }
 
-    /// Checks a sample of an ended run in the background. Returns whether it has one.
-    pub(crate) fn start_sample(&self, progress: &Progress) -> bool {
-        let steps = self.draw_sample(progress);
-        if steps.is_empty() {
-            return false;
+    /// Checks a sample of an ended run in the background.
+    pub(crate) fn start_sample(&self, progress: &Progress) {
+        let (steps, context) = (self.draw_sample(progress), progress.context());
+        let is_noted_job =
+            || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
+        if steps.is_empty() && !is_noted_job() {
+            return;
         }
-        let RunContext { job, depth, .. } = *progress.context();
-        let registration = (depth == 0).then(|| self.samples.register_job(job));
         let step_count = progress.graph().step_count();
         let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
-        let node = self.clone();
+        let (node, job) = (self.clone(), context.job);
+        let registration = self.samples.register_job(job);
         self.tasks.spawn(async move {
             node.check_outputs(checks).await;
-            if registration.as_ref().is_some_and(|sample| Arc::strong_count(sample) == 1) {
+            let is_last = Arc::into_inner(registration).is_some();
+            let entry = node.control.get_job(job).ok().flatten();
+            if is_last && entry.is_some_and(|entry| entry.coordinator == node.index) {
                 node.end_sample(job).await;
             }
         });
-        true
     }
 
     async fn check_outputs(&self, progress: Progress) {
@@ -82,7 +90,7 @@ impl Node {
 
     /// If the proposal fails, the sample counts as abandoned and is repeated.
     async fn end_sample(&self, job: JobId) {
-        if self.control.list_sampled_jobs().contains(&job) {
+        if self.control.is_job_sampled(job) {
             self.control.propose(Command::Review(ReviewCommand::EndSample(job))).await.ok();
         }
     }
@@ -108,32 +116,36 @@ impl Node {
             for job in idle_jobs.iter().copied().filter(|job| previous_idle_jobs.contains(job)) {
                 let (node, registration) = (self.clone(), self.samples.register_job(job));
                 self.tasks.spawn(async move {
-                    match node.load_finished_run(job).await {
-                        Ok(progress) => {
-                            drop(registration);
-                            if !node.start_sample(&progress) {
-                                node.end_sample(job).await;
-                            }
-                        }
-                        Err(JobError::NotFound) => node.end_sample(job).await,
+                    match node.resume_sample(job).await {
+                        Ok(()) | Err(JobError::NotFound) => node.end_sample(job).await,
                         Err(error) => tracing::debug!(%job, %error, "cannot resume a sample"),
                     }
+                    drop(registration);
                 });
             }
             previous_idle_jobs = idle_jobs.into_iter().collect();
         }
     }
 
-    async fn load_finished_run(&self, job: JobId) -> Result<Progress, JobError> {
+    async fn resume_sample(&self, job: JobId) -> Result<(), JobError> {
         let (entry, Description { graph, hashes }) = self.load_reviewed_job(job).await?;
         let context = self.create_context(entry.spec.tenant, job, &JobOptions::default());
-        let (outputs, context) = (list_outputs(&graph), RunContext { is_resumed: true, ..context });
+        let (outputs, context) =
+            (list_outputs(&graph), RunContext { is_check: true, is_resumed: true, ..context });
         let mut progress = self.create_progress(graph, hashes, outputs, context);
         self.load_records(&mut progress, |_| true).await;
         // The abandoned sample may have found faults that nobody has arbitrated.
         let faults = self.get_faults();
         progress.apply_faults(|key| faults.contains(key));
         self.announce_faults(&mut progress).await;
-        Ok(progress)
+        let mut steps = self.draw_sample(&progress);
+        steps.extend(progress.list_awaiting_steps(entry.coordinator));
+        steps.sort_unstable();
+        steps.dedup();
+        let checks =
+            self.run_in_place(progress.graph().step_count(), || progress.fork_for_checks(steps));
+        drop(progress);
+        self.check_outputs(checks).await;
+        Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! A result that descends from a fault or a suspect is never `ok`, and checks expose wrong ones.
 
-use crate::faulty_engine::{COMPILER, ENDLESS_COMMAND, set_corruption, start_faulty_cluster};
+use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::{Command, Faults, ReviewCommand};
 use hashfold_model::{Answer, CodeVariant, Hash, JobId, NodeIndex, Object, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, NodeOptions};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const FAULTY_NODE: NodeIndex = 4;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -57,6 +57,14 @@ async fn wait_for_faults(cluster: &Cluster, is_done: impl Fn(&Faults) -> bool) {
     let mut faults = cluster.get_gateway().control().subscribe_faults();
     let waiting = faults.wait_for(|faults| is_done(faults));
     drop(tokio::time::timeout(TIMEOUT, waiting).await.unwrap().unwrap());
+}
+
+async fn wait_until(is_done: impl Fn() -> bool) {
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    while !is_done() {
+        assert!(tokio::time::Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 async fn add_suspect(cluster: &Cluster, node: NodeIndex) {
@@ -233,9 +241,10 @@ async fn job_is_sampled_however_it_ends() {
         let mut lines = vec![cluster.upload_module("toolbox").await];
         let create_leaf = |n: u32| create_step(&n.to_string(), "toolbox", &format!("sum {n}"), &[]);
         lines.extend((0..200).map(create_leaf));
+        set_refusal(&engines, |request| request.application.args == ["trap"]);
         match ending {
             "failure" => lines.push(create_step("failing", "toolbox", "exit 1", &[])),
-            "cancellation" => lines.push(create_step("endless", "toolbox", ENDLESS_COMMAND, &[])),
+            "cancellation" => lines.push(create_step("endless", "toolbox", "trap", &[])),
             _ => {}
         }
         let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
@@ -254,12 +263,31 @@ async fn job_is_sampled_however_it_ends() {
             cluster.start_node(0).await;
         }
         wait_for_faults(&cluster, |faults| faults.suspects() == [(FAULTY_NODE, 0)]).await;
-        let deadline = tokio::time::Instant::now() + TIMEOUT;
-        while !cluster.get_gateway().control().list_sampled_jobs().is_empty() {
-            assert!(tokio::time::Instant::now() < deadline, "ending = {ending}");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        wait_until(|| !cluster.get_gateway().control().is_job_sampled(job)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunks_that_a_lost_coordinator_awaited_are_still_sampled() {
+    let (mut cluster, engines) = start_faulty_cluster(check_every_step).await;
+    set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.push(cluster.upload_module("recursion").await);
+    for index in 0..100 {
+        let thunk = format!("thunk-{index}");
+        lines.push(create_step(&thunk, "toolbox", &format!("sum {index}"), &[]));
+        lines.push(json!({"name": index.to_string(), "procedure": "recursion", "args": ["try"],
+            "thunks": {"0": thunk}}));
+    }
+    let job = cluster.run_checked(&lines).await.status.job;
+    cluster.crash_node(0);
+    set_refusal(&engines, |_| false);
+    let count_checked_commands = || {
+        let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+        commands.filter(|command| command.starts_with("sum")).collect::<BTreeSet<_>>().len()
+    };
+    wait_until(|| count_checked_commands() == 100).await;
+    wait_until(|| !cluster.get_gateway().control().is_job_sampled(job)).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,20 +12,28 @@ use std::sync::{Arc, Mutex};
 /// The node whose shared code every [`FaultyEngine`] claims to use.
 pub const COMPILER: NodeIndex = 3;
 
-/// No node can execute a step with this argument, so its job never finishes.
-pub const ENDLESS_COMMAND: &str = "endless";
-
 pub struct FaultyEngine {
     node: NodeIndex,
     /// Selects the executions whose blob is replaced by a number that no test expects.
-    pub is_corrupted: Mutex<fn(&Request<'_>) -> bool>,
+    is_corrupted: Mutex<fn(&Request<'_>) -> bool>,
+    /// Selects the executions that are aborted, and then retried.
+    is_refused: Mutex<fn(&Request<'_>) -> bool>,
+    /// The `args` of every check, joined by spaces.
+    pub checked_commands: Mutex<Vec<String>>,
 }
 
 /// Five nodes, none of which is faulty yet.
 pub async fn start_faulty_cluster(
     configure: fn(&mut NodeOptions),
 ) -> (Cluster, Vec<Arc<FaultyEngine>>) {
-    let create_engine = |node| Arc::new(FaultyEngine { node, is_corrupted: Mutex::new(|_| false) });
+    let create_engine = |node| {
+        Arc::new(FaultyEngine {
+            node,
+            is_corrupted: Mutex::new(|_| false),
+            is_refused: Mutex::new(|_| false),
+            checked_commands: Mutex::default(),
+        })
+    };
     let engines: Vec<_> = (0..5).map(create_engine).collect();
     let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
     (Cluster::start_nodes(node_engines, configure).await, engines)
@@ -33,6 +41,10 @@ pub async fn start_faulty_cluster(
 
 pub fn set_corruption(engines: &[Arc<FaultyEngine>], is_corrupted: fn(&Request<'_>) -> bool) {
     engines.iter().for_each(|engine| *engine.is_corrupted.lock().unwrap() = is_corrupted);
+}
+
+pub fn set_refusal(engines: &[Arc<FaultyEngine>], is_refused: fn(&Request<'_>) -> bool) {
+    engines.iter().for_each(|engine| *engine.is_refused.lock().unwrap() = is_refused);
 }
 
 impl Engine for FaultyEngine {
@@ -47,8 +59,10 @@ impl Engine for FaultyEngine {
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
         let mut execution =
             ENGINE.execute(&Request { code: CodeVariant::Shared, ..*request }, host);
-        if request.application.args == [ENDLESS_COMMAND] {
-            execution.result = Err(Abort::Transient(ENDLESS_COMMAND.into()));
+        if self.is_refused.lock().unwrap()(request) {
+            execution.result = Err(Abort::Transient("the test refuses the step".into()));
+        } else if request.code != CodeVariant::Shared {
+            self.checked_commands.lock().unwrap().push(request.application.args.join(" "));
         }
         if let Ok(Completion::Outcome(Outcome::Value(value))) = &mut execution.result
             && value.kind == Kind::Blob

@@ -2,7 +2,7 @@
 
 use super::Progress;
 use crate::RunContext;
-use hashfold_model::{Operation, StepIndex};
+use hashfold_model::{NodeIndex, Operation, StepIndex};
 
 impl Progress {
     /// The settled applications that the job executed, each chosen with probability `rate`.
@@ -16,17 +16,29 @@ impl Progress {
                 && state.cause.is_none()
                 && matches!(self.graph.get_operation(*step), Operation::Apply(_))
         };
-        match self.context.is_check {
+        match self.context.is_check && !self.context.is_resumed {
             true => Vec::new(),
             false => self.topology.order().iter().copied().filter(is_chosen).collect(),
         }
     }
 
+    /// The settled steps that used run-time thunks on `node`, which then sampled those.
+    pub fn list_awaiting_steps(&self, node: NodeIndex) -> Vec<StepIndex> {
+        let has_awaited = |step: &StepIndex| {
+            let witness = self.steps[*step as usize].witness;
+            witness.is_some_and(|witness| !witness.is_self_contained && witness.executor == node)
+        };
+        self.topology.order().iter().copied().filter(has_awaited).collect()
+    }
+
     /// A run with `outputs` that knows this one's objects and settled outcomes, and has none of its
     /// unfinished work, budget or payer.
     pub fn fork_for_checks(&self, outputs: Vec<StepIndex>) -> Self {
+        let RunContext { is_check, is_resumed, depth, .. } = self.context;
         let context = RunContext {
             is_check: true,
+            // The checks of a resumed sample find the thunks whose own sample was lost.
+            is_resumed: is_check && is_resumed && depth == 0,
             executes_twice: false,
             budget: None,
             payer: None,
