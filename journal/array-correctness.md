@@ -35,7 +35,16 @@ Centering in a first pass is the textbook cure for cancellation, but it makes ev
 samples, so an append would read everything again. Instead each product is split into its rounded value
 and its error, and each sum also returns its own rounding error. That keeps about 32 digits until the
 final subtraction, for 11 accumulators instead of 5. Offsets in days were themselves rounded, so they
-are now microseconds.
+are now microseconds. On 120 files of 30 x 96 x 192 `float32`, a trend's price rose from 21,938 to 44,938
+credits.
+
+## Long chains
+
+A sum of 365 arrays overflowed Python's stack, and longer ones would overflow the kernel's, so both
+now keep their own. On the same files, an anomaly's weighted mean cost 20,482 credits with recursion,
+and 23,525 with a stack of operands. The first guess, that looking up operands on every row was the
+cost, was wrong: a precomputed schedule gave 23,045. The cost was scanning a concatenation's selector
+three times a row. Suspending the scan at the first choice that is not computed gave 20,630.
 
 ## xarray's other libraries
 
@@ -59,5 +68,5 @@ download. They are keyed by their content hash instead, as are all files on tmpf
 
 Comparing only the end of a chain would let a last-digit difference flip a later comparison, so each
 link is compared with xarray's result for the computed previous link. After the scripts' faults were
-fixed, it found that booleans could not be padded, shifted or masked, and that a square of booleans had
-the wrong dtype. Its first oracle for quantiles was itself wrong between two opposite infinities.
+fixed, it found that booleans could not be padded, shifted or masked, and that squaring and rounding
+booleans gave the wrong dtype. Its first oracle for quantiles was itself wrong between two opposite infinities.

@@ -58,6 +58,8 @@ def test_equal_bytes_with_another_scale_factor_differ(tmp_path: Path) -> None:
         create_part([day], area=("lat", [2, 4], {"scale_factor": 1.0 + day})) for day in (0, 1)
     ]
     assert open_parts(tmp_path, *parts).area.values.tolist() == [[2, 4], [4, 8]]
+    with pytest.raises(hashfold.InvalidInputError, match=r"'area' has scale_factor.*0\.nc.*1\.nc"):
+        open_parts(tmp_path, *parts, mask_and_scale=False)
 
 
 def test_rewritten_file_is_compared_again(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

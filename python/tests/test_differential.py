@@ -158,7 +158,7 @@ def compute_quantiles(array: Any, generator: random.Random) -> Any:
 @register_operation
 def reduce_groups(array: Any, generator: random.Random) -> Any:
     dim, length = generator.choice(array.dims), generator.randint(1, 4)
-    labels = xr.DataArray(np.arange(array.sizes[dim]) % length, dims=dim, name="label")
+    labels = xr.DataArray(np.arange(array.sizes[dim]) % length, dims=dim, name=f"{dim}_label")
     match generator.randrange(6):
         case 0:
             return apply_reduction(array.groupby(labels), generator)

@@ -153,6 +153,12 @@ def test_unwritten_time_is_missing_or_an_error(tmp_path: Path, calendar: str) ->
         hashfold.open_dataset(path)
 
 
+def test_unwritten_duration_is_missing(tmp_path: Path) -> None:
+    path = write_netcdf(tmp_path / "data.nc", "f8", {"units": "days"}, [4], 2)
+    expected = np.array([4, "NaT"], "m8[D]")
+    np.testing.assert_array_equal(read_field(path, decode_timedelta=True), expected)
+
+
 def write_zarr(path: Path, dtype: str, name: str = "field") -> Path:
     """zarr-python omits the first chunk, which holds only zeros."""
     options: dict[str, Any] = {"fill_value": None, "attributes": {"_ARRAY_DIMENSIONS": ["x"]}}

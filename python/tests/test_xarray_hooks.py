@@ -44,6 +44,7 @@ def test_other_arrays_keep_their_libraries(tmp_path: Path) -> None:
         lambda data: (
             data.tas.groupby("time.month") - data.tas.groupby("time.month").max().compute()
         ),
+        lambda data: data.tas.groupby("band").fillna(data.tas.groupby("band").max().compute()),
         lambda data: data[["tas"]].rolling(time=3).mean().tas,
         lambda data: data.tas.weighted(data.lon).sum("lon"),
     ],
@@ -68,6 +69,8 @@ def test_chunk_keeps_lazy_arrays_and_leaves_the_others(datasets: Any, tmp_path: 
     assert written.tas.encoding["chunks"] == (20, 6, 20)
     with pytest.raises(hashfold.UnsupportedOperationError, match="dask"):
         lazy.chunk(time=15, chunked_array_type="dask")
+    with pytest.raises(hashfold.UnsupportedOperationError, match="mixes lazy arrays with Dask"):
+        xr.concat([eager.tas.chunk(), lazy.tas], "member")
 
 
 @pytest.mark.parametrize("method", ["to_zarr", "to_netcdf"])

@@ -5,6 +5,7 @@ use crate::program::{Expression, Instruction, Output, Register};
 use crate::reader::{Reader, Row};
 use crate::reducers::{Accumulator, Destination};
 use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
 
 const MAX_ROW_LENGTH: usize = 512;
 /// A shorter row costs more in interpretation than a longer one loses by not being contiguous.
@@ -15,14 +16,19 @@ struct Slot<'a> {
     /// The number of the row that `values` holds.
     row_number: Option<u64>,
     reader: Option<Reader<'a>>,
+    /// The result of [`list_dependencies`], or empty until it is needed.
+    schedule: Vec<Register>,
+    /// How many values a suspended `Choose` has copied.
+    chosen_count: usize,
 }
 
 struct Evaluator<'a> {
     instructions: &'a [Instruction],
     slots: Vec<Slot<'a>>,
     row_number: u64,
-    /// Registers that wait for their operands. Recursion would overflow on a long chain of them.
-    pending_registers: Vec<Register>,
+    /// Registers whose schedules are to run, each with the index to resume at. Recursion would
+    /// overflow the stack on a long chain of instructions.
+    pending_schedules: Vec<(Register, usize)>,
 }
 
 pub fn evaluate_expression(
@@ -113,6 +119,27 @@ fn choose_loop_order(expression: &Expression) -> (Vec<usize>, usize) {
     (axes, row_axis)
 }
 
+/// The instructions that `root` needs on every row, itself included, in an order of execution.
+/// Scalars need none, and the choices of a `Choose` depend on the row.
+fn list_dependencies(instructions: &[Instruction], root: Register) -> Vec<Register> {
+    let (mut registers, mut unvisited) = (BTreeSet::new(), vec![root]);
+    while let Some(register) = unvisited.pop() {
+        let operands = match &instructions[register] {
+            Instruction::Scalar(_) => continue,
+            Instruction::Read(_) => &[][..],
+            Instruction::Apply(_, operands) => operands,
+            Instruction::Cast(_, operand) | Instruction::Choose(operand, _) => {
+                std::slice::from_ref(operand)
+            }
+        };
+        if registers.insert(register) {
+            unvisited.extend(operands);
+        }
+    }
+    registers.insert(root);
+    registers.into_iter().collect()
+}
+
 impl<'a> Evaluator<'a> {
     fn new(instructions: &'a [Instruction]) -> Result<Self> {
         let create_slot = |instruction: &'a Instruction| {
@@ -121,49 +148,50 @@ impl<'a> Evaluator<'a> {
                 Instruction::Read(array) => (0.0, Some(Reader::new(array)?)),
                 _ => (0.0, None),
             };
-            Ok(Slot { values: vec![initial_value; MAX_ROW_LENGTH], row_number: None, reader })
+            Ok(Slot {
+                values: vec![initial_value; MAX_ROW_LENGTH],
+                row_number: None,
+                reader,
+                schedule: Vec::new(),
+                chosen_count: 0,
+            })
         };
         let slots = instructions.iter().map(create_slot).collect::<Result<_>>()?;
-        Ok(Self { instructions, slots, row_number: 0, pending_registers: Vec::new() })
+        Ok(Self { instructions, slots, row_number: 0, pending_schedules: Vec::new() })
     }
 
     fn compute_register(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
-        self.pending_registers.push(register);
-        while let Some(&register) = self.pending_registers.last() {
-            let pending_count = self.pending_registers.len();
-            if self.slots[register].row_number != Some(self.row_number) {
-                self.push_operands(register, row);
-                if self.pending_registers.len() > pending_count {
+        self.pending_schedules.push((register, 0));
+        while let Some((root, start)) = self.pending_schedules.pop() {
+            let mut schedule = std::mem::take(&mut self.slots[root].schedule);
+            if schedule.is_empty() {
+                schedule = list_dependencies(self.instructions, root);
+            }
+            for (index, &register) in schedule.iter().enumerate().skip(start) {
+                if self.is_computed(register) {
                     continue;
                 }
-                self.execute_instruction(register, row)?;
+                if let Some(choice) = self.execute_instruction(register, row)? {
+                    self.pending_schedules.extend([(root, index), (choice, 0)]);
+                    break;
+                }
             }
-            self.pending_registers.pop();
+            self.slots[root].schedule = schedule;
         }
         Ok(())
     }
 
-    /// Makes pending the operands that `register` needs and that are not computed for this row.
-    fn push_operands(&mut self, register: Register, row: &Row<'_>) {
-        let is_stale =
-            |operand: &Register| self.slots[*operand].row_number != Some(self.row_number);
-        let pending = &mut self.pending_registers;
-        match &self.instructions[register] {
-            Instruction::Scalar(_) | Instruction::Read(_) => {}
-            Instruction::Cast(_, operand) => pending.extend(Some(*operand).filter(is_stale)),
-            Instruction::Apply(_, operands) => {
-                pending.extend(operands.iter().copied().filter(is_stale));
-            }
-            Instruction::Choose(selector, _) if is_stale(selector) => pending.push(*selector),
-            Instruction::Choose(selector, choices) => {
-                let runs = self.slots[*selector].values[..row.length].chunk_by(|x, y| x == y);
-                pending.extend(runs.map(|run| choices[run[0] as usize]).filter(is_stale));
-            }
-        }
+    fn is_computed(&self, register: Register) -> bool {
+        self.slots[register].row_number == Some(self.row_number)
     }
 
-    fn execute_instruction(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
-        self.slots[register].row_number = Some(self.row_number);
+    /// Returns a choice that must be computed before a `Choose` can continue, if there is one.
+    #[inline(always)]
+    fn execute_instruction(
+        &mut self,
+        register: Register,
+        row: &Row<'_>,
+    ) -> Result<Option<Register>> {
         let mut buffer = std::mem::take(&mut self.slots[register].values);
         let values = &mut buffer[..row.length];
         match &self.instructions[register] {
@@ -189,18 +217,24 @@ impl<'a> Evaluator<'a> {
                 operator.apply_to_row(&rows[..operands.len()], &mut buffer[..padded_length])?;
             }
             Instruction::Choose(selector, choices) => {
-                let mut start = 0;
+                let mut start = std::mem::take(&mut self.slots[register].chosen_count);
                 while start < row.length {
                     let selections = &self.slots[*selector].values[start..row.length];
+                    let choice = choices[selections[0] as usize];
+                    if !self.is_computed(choice) {
+                        let slot = &mut self.slots[register];
+                        (slot.values, slot.chosen_count) = (buffer, start);
+                        return Ok(Some(choice));
+                    }
                     let end = start
                         + selections.iter().take_while(|x| **x == selections[0]).count().max(1);
-                    let choice = choices[selections[0] as usize];
                     values[start..end].copy_from_slice(&self.slots[choice].values[start..end]);
                     start = end;
                 }
             }
         }
-        self.slots[register].values = buffer;
-        Ok(())
+        let slot = &mut self.slots[register];
+        (slot.values, slot.row_number) = (buffer, Some(self.row_number));
+        Ok(None)
     }
 }

@@ -91,6 +91,10 @@ class LazyArray(NDArrayOperatorsMixin):
             refuse_operation("An operation that converts a lazy array to NumPy")
         return np.asarray(self.compute(), dtype)
 
+    def __dask_tokenize__(self) -> NoReturn:
+        """Dask calls this when it wraps an array, whose results would then be lazy arrays."""
+        refuse_operation("An operation that mixes lazy arrays with Dask arrays")
+
     def __bool__(self) -> bool:
         return bool(self.item())
 

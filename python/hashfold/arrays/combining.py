@@ -18,7 +18,15 @@ import xarray as xr
 from hashfold.arrays.comparison import Comparer
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
-# Other spellings of units, after `normalize_unit` has removed their punctuation.
+# Each with the value that its absence means, if any. Decoding removes all of them but `units`.
+INTERPRETING_ATTRIBUTES = {
+    "units": None,
+    "scale_factor": 1,
+    "add_offset": 0,
+    "_FillValue": None,
+    "missing_value": None,
+}
+# Other spellings of units, after `normalize_attribute` has removed their punctuation.
 UNIT_ALIASES = {
     r"[Kk]elvins?|deg(rees?)?K": "K",
     r"(deg(rees?)?|°)C(elsius)?|(degrees?)?[Cc]elsius": "degC",
@@ -41,22 +49,28 @@ class Part(NamedTuple):
     dataset: xr.Dataset
 
 
-def normalize_unit(unit: Any) -> str:
-    text = re.sub(r"[\s_*^]|(?<!\d)\.", "", str(unit))
+def normalize_attribute(value: Any) -> str:
+    if not isinstance(value, str):
+        return str(np.ravel(value).astype(float).tolist())
+    text = re.sub(r"[\s_*^]|(?<!\d)\.", "", value)
     text = re.sub(r"/([A-Za-z]+)(\d?)", lambda match: f"{match[1]}-{match[2] or 1}", text)
     return next((name for alias, name in UNIT_ALIASES.items() if re.fullmatch(alias, text)), text)
 
 
-def check_units(parts: Sequence[Part]) -> None:
-    first_units: dict[Hashable, tuple[str, str]] = {}
+def check_attributes(parts: Sequence[Part]) -> None:
+    """The combined variable has one set of attributes, which must describe every file's values."""
+    first_values: dict[tuple[Hashable, str], tuple[str, Any]] = {}
     for path, dataset in parts:
         for name, variable in dataset.variables.items():
-            if unit := str(variable.attrs.get("units", "")):
-                first_path, first_unit = first_units.setdefault(name, (path, unit))
-                if unit != first_unit and normalize_unit(unit) != normalize_unit(first_unit):
+            for key, default in INTERPRETING_ATTRIBUTES.items():
+                value = variable.attrs.get(key, default)
+                if value is None or (isinstance(value, str) and not value):
+                    continue
+                first_path, first = first_values.setdefault((name, key), (path, value))
+                if first is not value and normalize_attribute(first) != normalize_attribute(value):
                     raise InvalidInputError(
-                        f"variable {name!r} has units {first_unit!r} in {first_path}, but {unit!r} "
-                        f"in {path}; convert it, or correct the attribute, in preprocess"
+                        f"variable {name!r} has {key} {first} in {first_path}, but {value} in "
+                        f"{path}; convert it, or correct the attribute, in preprocess"
                     )
 
 
@@ -211,7 +225,7 @@ class Combiner:
     combine_attrs: Any = "override"
 
     def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
-        check_units(parts)
+        check_attributes(parts)
         if self.join == "override":
             parts = list(unify_rounded_coordinates(parts))
         if concat_dim is not None:

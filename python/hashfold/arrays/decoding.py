@@ -6,6 +6,7 @@ an expression over the file's byte ranges, and `conventions` decides which value
 
 import contextlib
 import functools
+import re
 from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import replace
 from typing import Any, Protocol
@@ -23,6 +24,7 @@ from hashfold.errors import UnsupportedFormatError
 
 # An integer variable up to this size is searched for unwritten values when its file is opened.
 MAX_SEARCHED_ELEMENTS = 1 << 20
+DURATION_UNIT = re.compile("days|hours|minutes|(milli|micro|nano)?seconds")
 
 
 class Container(Protocol):
@@ -153,9 +155,17 @@ def mask_loaded_variable(raw: xr.Variable, decoded: xr.Variable, is_missing: Any
     return decoded if is_correct else xr.Variable(decoded.dims, values, decoded.attrs)
 
 
-def list_time_variables(dataset: xr.Dataset) -> list[Hashable]:
-    variables = dataset.variables
-    names = [name for name in variables if " since " in str(variables[name].attrs.get("units"))]
+def list_time_variables(dataset: xr.Dataset, options: Mapping[str, Any]) -> list[Hashable]:
+    """Those that may decode to times or durations."""
+    variables, names = dataset.variables, []
+    for name, variable in variables.items():
+        unit = str(variable.attrs.get("units"))
+        is_time = " since " in unit and options.get("decode_times", True)
+        is_duration = options.get("decode_timedelta") or "timedelta" in str(
+            variable.attrs.get("dtype")
+        )
+        if is_time or (is_duration and DURATION_UNIT.fullmatch(unit)):
+            names.append(name)
     bounds = [variables[name].attrs.get("bounds") for name in names]
     return [*names, *(name for name in bounds if isinstance(name, str) and name in variables)]
 
@@ -181,7 +191,7 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
     # xarray would decode a missing time to a wrong date, or overflow, so it gets a valid one.
     missing: dict[Hashable, NDArray[np.bool_]] = {}
     replacements = {}
-    for name in list_time_variables(raw) if options.get("decode_times", True) else ():
+    for name in list_time_variables(raw, options):
         if name not in masked_names:
             continue
         with name_variable(container, name):

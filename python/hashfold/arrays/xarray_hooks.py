@@ -13,7 +13,8 @@ import xarray as xr
 from xarray.computation.rolling import DataArrayRolling
 from xarray.core import _aggregations, duck_array_ops, groupby
 
-from hashfold.arrays.array import LazyArray, refuse_operation
+from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.expressions import is_supported_dtype
 from hashfold.arrays.manager import ChunkManager
 
 Original = Callable[..., Any]
@@ -63,6 +64,24 @@ def rechunk_object(original: Original, item: Any, /, *args: Any, **options: Any)
 @install_hook("contains_only_chunked_or_numpy", _aggregations, groupby)
 def is_suitable_for_flox(original: Original, item: Any) -> bool:
     return original(item) and not is_lazy(item)
+
+
+@install_hook("_binary_op", groupby.GroupBy)
+def combine_with_groups(
+    original: Original, groups: Any, other: Any, /, *args: Any, **options: Any
+) -> Any:
+    """xarray would convert an operand in memory, such as a computed climatology, to Dask."""
+
+    def convert_array(array: xr.DataArray) -> xr.DataArray:
+        is_convertible = array.chunks is None and is_supported_dtype(array.dtype)
+        return array.copy(data=convert_to_lazy(array.values)) if is_convertible else array
+
+    if is_lazy(groups._original_obj):
+        if isinstance(other, xr.DataArray):
+            other = convert_array(other)
+        elif isinstance(other, xr.Dataset):
+            other = other.assign({name: convert_array(item) for name, item in other.items()})
+    return original(groups, other, *args, **options)
 
 
 @install_hook("_array_reduce", DataArrayRolling)
