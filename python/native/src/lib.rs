@@ -176,9 +176,10 @@ impl Connection {
         python: Python<'_>,
         graph: &UploadedGraph,
         waits_for_end: bool,
-        (execute_twice, budget, expire_after): (bool, Option<u64>, Option<std::time::Duration>),
+        options: (bool, Option<u64>, Option<std::time::Duration>),
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<EncodedReport> {
+        let (execute_twice, budget, expire_after) = options;
         let options = JobOptions { execute_twice, budget, expire_after };
         self.run_request(python, on_progress, async |client| {
             Ok(encode_report(match waits_for_end {
