@@ -76,6 +76,11 @@ fn store_child(
     Ok(store_object(host, Object::from_thunk(&thunk))?.hash)
 }
 
+fn compute_key(request: &Request) -> Hash {
+    let operation = Operation::Apply(request.application.clone());
+    compute_resolved_key(&operation, request.arguments, &mut Vec::new())
+}
+
 fn parse_argument(application: &Application, index: usize) -> u64 {
     application.args[index].parse().expect("the workload passes integers")
 }
@@ -165,7 +170,7 @@ impl FakeEngine {
             _ if self.random.lock().draw_bool(self.corruption_probability) => {
                 let output =
                     create_output(digest.update(&self.random.lock().draw_seed().to_le_bytes()));
-                self.checker.record_corruption(output.handle().hash);
+                self.checker.record_corruption(compute_key(request), output.handle().hash);
                 output
             }
             _ => create_output(&mut digest),
@@ -191,10 +196,8 @@ impl Engine for FakeEngine {
             self.run_procedure(request, host)
         };
         if let (Some(charges), Ok(_)) = (&self.charges, &result) {
-            let operation = Operation::Apply(request.application.clone());
-            let key = compute_resolved_key(&operation, request.arguments, &mut Vec::new());
             // The formula of `docs/cli.md`, for a procedure that reports no bytes.
-            charges.lock().push(Charge { key, price: 1 + fuel / 1_000_000 });
+            charges.lock().push(Charge { key: compute_key(request), price: 1 + fuel / 1_000_000 });
         }
         let Application { args, salt, .. } = request.application;
         tracing::debug!(procedure = args[0], salt, ?result, inputs = ?request.arguments, "executed");

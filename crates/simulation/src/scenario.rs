@@ -41,7 +41,7 @@ pub enum Scenario {
 impl Scenario {
     pub(crate) fn draw(random: &mut Random) -> Self {
         match random.draw_count(0..20) {
-            0..20 => Self::Jobs,
+            0..18 => Self::Jobs,
             _ => Self::EmptiedSeeds,
         }
     }
@@ -147,12 +147,15 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
                 format!("node {} serves a second cluster", node.transport().get_local_index());
             return cluster.checker.report_violation(Promise::Isolation, description);
         }
-        let is_suspect_on = |node: &Node| {
-            let view = node.control().subscribe_view().borrow().clone();
-            let member = cluster.settings.corruption.and_then(|(index, _)| view.find_member(index));
-            member.is_some_and(|member| member.is_suspect)
-        };
-        if !nodes.is_empty() && nodes.iter().all(is_suspect_on) {
+        let list_suspects =
+            |node: &Node| node.control().subscribe_faults().borrow().suspects().to_vec();
+        let corrupting_node = cluster.settings.corruption.map(|(index, _)| index);
+        let mut suspects = nodes.iter().flat_map(list_suspects);
+        if let Some((index, _)) = suspects.find(|(index, _)| Some(*index) != corrupting_node) {
+            let description = format!("node {index} is suspect, but corrupts nothing");
+            return cluster.checker.report_violation(Promise::Doubt, description);
+        }
+        if !nodes.is_empty() && nodes.iter().all(|node| !list_suspects(node).is_empty()) {
             cluster.checker.record_suspect();
         }
         sleep(MONITOR_INTERVAL).await;

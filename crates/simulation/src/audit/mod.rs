@@ -78,6 +78,7 @@ impl Audit {
         if self.keeps_replicas() {
             self.check_objects().await?;
             self.check_reruns().await?;
+            self.check_reviews().await?;
             self.check_suspect_results().await?;
             self.check_bills().await?;
             self.check_reclamation().await?;

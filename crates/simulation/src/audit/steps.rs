@@ -39,6 +39,18 @@ impl Audit {
         Ok(())
     }
 
+    /// Every sampled check must end, and so must the review that follows a fault or a suspicion.
+    pub(super) async fn check_reviews(&mut self) -> AuditResult {
+        let review = self.client.call(|node| async move {
+            let needs_review = node.control().subscribe_faults().borrow().needs_review();
+            let sampled_jobs = node.control().list_sampled_jobs();
+            (!needs_review && sampled_jobs.is_empty())
+                .then_some(())
+                .ok_or(format!("needs_review is {needs_review}, and {sampled_jobs:?} are sampled"))
+        });
+        review.await.map_err(|error| (Promise::Doubt, format!("checks never end: {error}")))
+    }
+
     /// Once the corrupting node is suspect, each wrong result must come to be reported as a fault.
     pub(super) async fn check_suspect_results(&mut self) -> AuditResult {
         let checker = self.cluster.checker.clone();

@@ -20,6 +20,8 @@ pub struct Query {
     pub kind: QueryKind,
     pub tenant: TenantId,
     pub started_at: u64,
+    /// For a verification.
+    pub covers_ancestry: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +43,10 @@ impl Checker {
     pub fn list_retained_results(&self) -> Vec<ReturnedResult> {
         let (started_at, history) = (self.advance_time(), self.0.lock());
         let is_retained = |&ReturnedResult { tenant, computation, .. }: &ReturnedResult| {
-            history.was_retained(Query { kind: QueryKind::Lookup, tenant, started_at }, computation)
+            history.was_retained(
+                Query { kind: QueryKind::Lookup, tenant, started_at, covers_ancestry: false },
+                computation,
+            )
         };
         history.returned_results.values().copied().filter(is_retained).collect()
     }
@@ -56,7 +61,7 @@ impl Checker {
     }
 
     pub fn start_query(&self, tenant: TenantId, kind: QueryKind) -> Query {
-        Query { kind, tenant, started_at: self.advance_time() }
+        Query { kind, tenant, started_at: self.advance_time(), covers_ancestry: false }
     }
 
     /// Records that `computation` may be executed, and that its result and inputs may be stored.
@@ -64,7 +69,11 @@ impl Checker {
         let history = &mut *self.0.lock();
         let (workload, step) = history.steps[&computation].clone();
         let records = history.get_tenant(query.tenant);
-        records.billing.record_request(workload.list_charges(&workload.list_ancestry(&[step])));
+        let charges = workload.list_charges(&workload.list_ancestry(&[step]));
+        for charge in &charges {
+            *records.job_counts_by_charge.entry(charge.key).or_default() += 1;
+        }
+        records.billing.record_request(charges);
         records.retention.start_write(&workload.list_objects(), query.started_at)
     }
 
@@ -157,6 +166,9 @@ impl History {
         let expected = workload.get_step(*step);
         let is_wrong = Some(handle) != expected.result;
         let is_corrupt = expected.is_corruptible && self.corrupt_outputs.contains(&handle.hash);
+        // A verification executes the thunks that the step creates, but takes its arguments as given.
+        let has_arguments = workload.graph.get_edges(*step).iter().any(|edge| edge.is_thunk());
+        let is_detectable = is_corrupt || is_wrong && (query.covers_ancestry || !has_arguments);
         let executes_twice =
             matches!(query.kind, QueryKind::Run(job) if self.jobs[&job].options.execute_twice);
         let follows_fault =
@@ -167,7 +179,7 @@ impl History {
             (Promise::Integrity, "the evaluator gives another result")
         } else if is_wrong && executes_twice {
             (Promise::Consistency, "two executions confirmed a wrong result")
-        } else if is_corrupt && query.kind == QueryKind::Verify {
+        } else if is_detectable && query.kind == QueryKind::Verify {
             (Promise::Consistency, "a verification confirmed a corrupt result")
         } else if follows_fault && query.kind == QueryKind::Lookup {
             (Promise::Consistency, "a fault was reported before")
@@ -259,6 +271,10 @@ impl History {
     ) -> Finding {
         let (workload, step) = &self.steps[&computation];
         let has_result = workload.get_step(*step).result.is_some();
+        let has_corrupt_ancestor = || {
+            let charges = workload.list_charges(&workload.list_ancestry(&[*step]));
+            charges.iter().any(|charge| self.corrupt_keys.contains(&charge.key))
+        };
         let returned = self.returned_results.get(&(computation, query.tenant));
         let was_returned = returned.is_some_and(|result| result.returned_at < query.started_at);
         let is_rerun = matches!(query.kind, QueryKind::Evaluate | QueryKind::Verify)
@@ -270,8 +286,8 @@ impl History {
             AnswerStatus::Failed(_) if has_result && !self.may_fail(query, computation) => {
                 (Promise::Completion, "the evaluator gives a result")
             }
-            AnswerStatus::DeterminismFault(_) if self.corrupt_outputs.is_empty() => {
-                (Promise::Consistency, "no execution was corrupt")
+            AnswerStatus::DeterminismFault(_) if !has_corrupt_ancestor() => {
+                (Promise::Consistency, "no execution of the step or an ancestor was corrupt")
             }
             AnswerStatus::NotFound if matches!(query.kind, QueryKind::Run(_)) => {
                 (Promise::Completion, "an output has no answer")

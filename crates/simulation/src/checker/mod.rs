@@ -6,7 +6,7 @@ mod answers;
 mod bills;
 mod objects;
 
-pub use answers::{QueryKind, ReturnedResult};
+pub use answers::{Query, QueryKind, ReturnedResult};
 
 use crate::scenario::TENANTS;
 use crate::workload::{Workload, list_outputs};
@@ -42,8 +42,7 @@ pub enum Promise {
 }
 
 /// The nodes do not keep these promises yet, so they are checked only with `--scenario`.
-const PENDING_PROMISES: &[Promise] =
-    &[Promise::Deletion, Promise::Doubt, Promise::Billing, Promise::Reproducibility];
+const PENDING_PROMISES: &[Promise] = &[Promise::Deletion, Promise::Billing];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
@@ -90,6 +89,8 @@ struct History {
     reported_faults: Map<Hash, u64>,
     /// When a lookup first reported each fault.
     looked_up_faults: Map<Hash, u64>,
+    /// The resolved keys of the executions that produced `corrupt_outputs`.
+    corrupt_keys: Set<Hash>,
     corrupt_outputs: Set<Hash>,
     /// Returned results other than the expected ones. Any tenant's job may have produced them too.
     wrong_results: Set<Hash>,
@@ -110,7 +111,7 @@ struct TenantHistory {
     sent_objects: Set<Hash>,
     /// The jobs that contain each computation.
     jobs_by_step: Map<Hash, Vec<JobId>>,
-    /// The number of jobs that contain each execution.
+    /// The number of jobs and evaluations that contain each execution.
     job_counts_by_charge: Map<Hash, usize>,
 }
 
@@ -182,9 +183,11 @@ impl Checker {
         self.0.lock().jobs.get_mut(&job).map(update);
     }
 
-    pub fn record_corruption(&self, output: Hash) {
-        tracing::info!(%output, "corrupted an output");
-        self.0.lock().corrupt_outputs.insert(output);
+    pub fn record_corruption(&self, key: Hash, output: Hash) {
+        tracing::info!(%key, %output, "corrupted an output");
+        let history = &mut *self.0.lock();
+        history.corrupt_keys.insert(key);
+        history.corrupt_outputs.insert(output);
     }
 
     pub fn is_hardware_sound(&self) -> bool {

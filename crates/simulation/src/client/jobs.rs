@@ -1,7 +1,7 @@
 //! Requests for jobs and their steps.
 
 use super::{Client, Result, describe_error};
-use crate::checker::{Job, QueryKind};
+use crate::checker::{Job, Query, QueryKind};
 use crate::workload::Workload;
 use bytes::Bytes;
 use hashfold_model::{Graph, Hash, JobId, TenantId};
@@ -110,7 +110,7 @@ impl Client {
         self.call(|node| {
             let checker = checker.clone();
             async move {
-                let query = checker.start_query(tenant, kind);
+                let query = Query { covers_ancestry, ..checker.start_query(tenant, kind) };
                 let write = checker.start_evaluation(query, computation);
                 let answer = match kind {
                     QueryKind::Verify => {

@@ -4,39 +4,28 @@ use super::{FaultInjector, RECOVERY_TIMEOUT};
 use crate::checker::Promise;
 use crate::client::Result;
 use crate::cluster::StopKind;
-use hashfold_model::{MemberRole, NodeIndex, REPLICA_COUNT};
+use hashfold_model::{NodeIndex, REPLICA_COUNT};
 use hashfold_node::Node;
 use std::time::Duration;
 
 /// How long the operator asks before it ends the other faults.
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What `cluster status` shows through `node`.
-async fn check_status(node: Node, _index: NodeIndex) -> Result<()> {
-    let (view, health) =
-        (node.control().subscribe_view().borrow().clone(), node.replication().get_health());
-    let is_clean =
-        view.members().iter().all(|member| member.is_up && member.role == MemberRole::Voter)
-            && health.under_replicated_object_count + health.under_replicated_record_segment_count
-                == 0
-            && health.pending_repair_count == 0;
-    is_clean.then_some(()).ok_or(format!("{health:?}"))
+async fn check_stop(node: Node, index: NodeIndex) -> Result<()> {
+    let blockers = node.list_stop_blockers(Some(index)).await;
+    blockers.is_empty().then_some(()).ok_or(blockers.join("; "))
 }
 
 impl FaultInjector {
     async fn wait_until_ok_to_stop(&mut self, index: NodeIndex, timeout: Duration) -> Result<()> {
         self.operator.retry_timeout = timeout;
-        let reply = self.operator.call(|node| check_status(node, index)).await;
+        let reply = self.operator.call(|node| check_stop(node, index)).await;
         self.operator.retry_timeout = Duration::ZERO;
         reply
     }
 
     pub(super) async fn replace_disk(&mut self, index: NodeIndex, kind: StopKind) {
         let checker = self.cluster.checker.clone();
-        // The runbook's first condition, which the operator reads from the status too.
-        if !self.damaged_nodes.is_empty() {
-            self.wait_for_members().await;
-        }
         let mut objects = checker.list_readable_objects();
         if self.wait_until_ok_to_stop(index, INITIAL_TIMEOUT).await.is_err() {
             self.heal().await;
