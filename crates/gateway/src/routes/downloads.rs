@@ -48,6 +48,22 @@ impl GatewayState {
         results.into_iter().zip(hashes).map(convert_result).collect()
     }
 
+    /// Like [`Self::locate_objects`], but an object whose record may be lost is an error.
+    async fn locate_downloads(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Vec<Option<Location>>> {
+        let locations = self.locate_objects(tenant, hashes).await?;
+        let unknown = hashes.iter().zip(&locations).filter(|(_, location)| location.is_none());
+        let unknown_hashes = unknown.map(|(hash, _)| *hash).collect();
+        if let Some(hash) = self.node.find_lost_grant(tenant, unknown_hashes).await {
+            let message = format!("object {hash} was never stored, or was lost with three disks");
+            return Err(ApiError::new(ErrorCode::Lost, message));
+        }
+        Ok(locations)
+    }
+
     async fn explain_missing_object(&self, missing @ Missing(hash): Missing) -> ApiError {
         if self.node.find_lost_objects(&[hash]).await.is_empty() {
             return missing.into();
@@ -110,11 +126,7 @@ async fn get_object(
     Path(hash): Path<Hash>,
     Query(range): Query<RangeParameters>,
 ) -> Result<Response> {
-    let location = gateway.locate_objects(caller.tenant, &[hash]).await?.pop().flatten();
-    if location.is_none() && gateway.node.may_have_lost_grant(caller.tenant, hash).await {
-        let message = format!("object {hash} was never stored, or was lost with three disks");
-        return Err(ApiError::new(ErrorCode::Lost, message));
-    }
+    let location = gateway.locate_downloads(caller.tenant, &[hash]).await?.pop().flatten();
     let location = location.ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, format!("object {hash} was not found"))
     })?;
@@ -180,7 +192,7 @@ async fn download_objects(
     body: Body,
 ) -> Result<Response> {
     let hashes = gateway.read_hashes(body, MAX_BATCH_LENGTH).await?;
-    let locations = gateway.locate_objects(caller.tenant, &hashes).await?;
+    let locations = gateway.locate_downloads(caller.tenant, &hashes).await?;
     let mut blob_bytes = 0;
     let small_objects = locations.iter().flatten().filter(|location| !is_large(location.handle));
     let small_objects = small_objects.take_while(|Location { handle, .. }| {

@@ -134,6 +134,10 @@ impl Node {
         {
             result = self.load_attachment(attachment).await;
         }
+        if result.is_err() && self.is_attachment_lost(entry.id, attachment).await {
+            let job = entry.id;
+            return Err(JobError::Lost(format!("the graph of job {job} is lost; run it again")));
+        }
         self.decode_description(&result?)
     }
 }

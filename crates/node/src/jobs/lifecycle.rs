@@ -101,7 +101,7 @@ impl Node {
             match preparing.await {
                 Ok(driver) => return PreparedJob { driver, start_time },
                 // The job was never accepted, and has no output that could be reported as failed.
-                Err(_) if self.is_attachment_lost(entry.id, &entry.spec.description).await => {
+                Err(JobError::Lost(_)) => {
                     tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
                     live.cancel_requested.cancel();
                 }

@@ -35,12 +35,14 @@ impl Node {
         lost_hashes
     }
 
-    /// Whether `hash`, of which `tenant` has no record, may have been stored before a loss that the
-    /// operator has not acknowledged. The answer does not depend on other tenants' objects.
-    pub async fn may_have_lost_grant(&self, tenant: TenantId, hash: Hash) -> bool {
-        self.find_losses().is_some_and(|losses| {
-            losses.count_unacknowledged_segments() > 0 && losses.was_lost(hash.get_prefix())
-        }) && self.replication.find_deleted_objects(tenant, &[hash]).await.is_empty()
+    /// One of `hashes`, for which `tenant` has no grant, that may have been stored before a loss
+    /// that the operator has not acknowledged. It does not depend on other tenants' objects.
+    pub async fn find_lost_grant(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Option<Hash> {
+        hashes.first()?;
+        let losses = self.find_losses().filter(|l| l.count_unacknowledged_segments() > 0)?;
+        hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
+        let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
+        hashes.into_iter().find(|hash| !deleted_hashes.contains(hash))
     }
 
     /// Those of `hashes` that are lost although `job` has tried to restore them. The packs of an

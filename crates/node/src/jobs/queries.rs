@@ -105,7 +105,12 @@ impl Node {
         entry: &JobEntry,
     ) -> Result<StoredReport, JobError> {
         let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
-        let bytes = self.load_attachment(&end.report).await?;
+        let bytes = match self.load_attachment(&end.report).await {
+            Err(_) if self.is_attachment_lost(entry.id, &end.report).await => {
+                return Err(JobError::Lost(format!("the report of job {} is lost", entry.id)));
+            }
+            result => result?,
+        };
         wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
             .map_err(|error| JobError::Unavailable(format!("report of job {}: {error}", entry.id)))
     }

@@ -35,17 +35,10 @@ impl Node {
             Ok(report) => (report, None),
             Err(_) if is_cancelled => return Ok(StoredReport::default()),
             Err(_) if self.can_rebuild_report(entry) => {
-                let description = self.recover_description(entry).await?;
+                let description = self.load_job_description(entry).await?;
                 (self.rebuild_report(tenant, &description).await?, Some(description))
             }
-            Err(error) => {
-                let message = format!("the report of job {} is lost: {error}", entry.id);
-                let report = &entry.end.as_ref().expect("the job has ended").report;
-                return Err(match self.is_attachment_lost(entry.id, report).await {
-                    true => JobError::Lost(message),
-                    false => JobError::Unavailable(message),
-                });
-            }
+            Err(error) => return Err(error),
         };
         // The recomputation would wait for inputs on nodes that are down.
         if self.has_three_nodes_down()
@@ -65,7 +58,7 @@ impl Node {
         }
         let Description { graph, hashes } = match description {
             Some(description) => description,
-            None => match self.recover_description(entry).await {
+            None => match self.load_job_description(entry).await {
                 Err(JobError::Lost(_)) => return Ok(report),
                 result => result?,
             },
@@ -99,16 +92,6 @@ impl Node {
             }
         }
         Ok(report)
-    }
-
-    async fn recover_description(&self, entry: &JobEntry) -> Result<Description, JobError> {
-        let result = self.load_job_description(entry).await;
-        if result.is_err() && self.is_attachment_lost(entry.id, &entry.spec.description).await {
-            let message =
-                format!("the description of job {} is lost; run the graph again", entry.id);
-            return Err(JobError::Lost(message));
-        }
-        result
     }
 
     /// A publication shows neither that this job executed a step twice, nor that an output without
@@ -192,7 +175,12 @@ impl Node {
         // Long after a loss, most objects that are missed are intermediates, which no pack has.
         if !self.has_three_nodes_down() {
             let lost_hashes = self.find_lost_objects(&hashes).await;
-            hashes.retain(|hash| lost_hashes.contains(hash) || self.may_be_out_of_reach(hash));
+            // Another tenant may have written a lost record again, without this tenant's grant.
+            hashes.retain(|hash| {
+                lost_hashes.contains(hash)
+                    || self.may_be_out_of_reach(hash)
+                    || self.was_record_lost(hash)
+            });
         }
         !hashes.is_empty() && self.restore_from_packs(tenant, hashes).await
     }

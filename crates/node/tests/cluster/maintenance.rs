@@ -239,3 +239,25 @@ async fn an_unknown_hash_is_not_found_after_a_removal_while_two_nodes_are_down()
     let results = gateway.locate_or_restore_objects(TENANT, &Vec::from_iter(hashes)).await;
     assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_whose_only_description_is_lost_is_not_worth_a_retry() {
+    let mut cluster = Cluster::start(7).await;
+    let command = format!("echo {}", "a".repeat(2 * hashfold_control::MAX_INLINE_BYTES));
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("a", "toolbox", &command, &[])];
+    let graph = parse_graph(&lines);
+    let computation = cluster.run_lines(&lines).await.outputs[0].computation;
+    wait_until_ok_to_stop(&cluster, None).await;
+    let position = Object::from_blob(graph.encode()).handle().hash.get_prefix();
+    let holders =
+        cluster.get_gateway().control().subscribe_view().borrow().select_holders(position);
+    replace_disks(&mut cluster, &holders).await;
+    wait_until_repaired(&cluster).await;
+    // A cache may still have it.
+    cluster.nodes.values().for_each(|node| {
+        node.store().remove_objects(&[Object::from_blob(graph.encode()).handle().hash]).unwrap()
+    });
+    let result = cluster.get_gateway().evaluate_step(TENANT, computation).await;
+    assert!(matches!(result, Err(hashfold_node::JobError::Lost(_))), "{result:?}");
+}
