@@ -3,10 +3,12 @@
 //! The file is a header, object records, and a final manifest record. Each record carries the hash
 //! of its bytes, so no byte of the file can change unnoticed.
 
+use crate::object_files::IndexedFile;
 use crate::{Envelope, Receipt};
-use hashfold_model::{Graph, Hash, Kind, Map, Object, Set, StepIndex};
+use hashfold_model::{CHUNK_BYTES, Graph, Handle, Hash, Kind, Map, Object, Set, StepIndex};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, Write};
 
 const MAGIC: &[u8; 15] = b"hashfold-bundle";
 const FORMAT_VERSION: u8 = 1;
@@ -75,7 +77,30 @@ pub fn list_contents(
     (objects, stored_hashes)
 }
 
+fn get_tag(kind: Kind) -> u8 {
+    KINDS.iter().position(|other| *other == kind).expect("KINDS is complete") as u8
+}
+
 pub struct BundleWriter<W>(W);
+
+/// Writes the bytes of one blob into a bundle.
+pub struct BlobWriter<W>(BundleWriter<W>);
+
+impl<W> BlobWriter<W> {
+    pub fn finish(self) -> BundleWriter<W> {
+        self.0
+    }
+}
+
+impl<W: Write> Write for BlobWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.0.flush()
+    }
+}
 
 impl<W: Write> BundleWriter<W> {
     pub fn new(mut writer: W) -> io::Result<Self> {
@@ -85,8 +110,13 @@ impl<W: Write> BundleWriter<W> {
     }
 
     pub fn write_object(&mut self, object: &Object) -> io::Result<()> {
-        let tag = KINDS.iter().position(|kind| *kind == object.handle().kind);
-        self.write_record(tag.expect("KINDS is complete") as u8, object)
+        self.write_record(get_tag(object.handle().kind), object)
+    }
+
+    /// Starts the record of a blob whose `size` bytes the caller writes next.
+    pub fn start_blob(mut self, hash: Hash, size: u64) -> io::Result<BlobWriter<W>> {
+        self.write_header(get_tag(Kind::Blob), hash, size)?;
+        Ok(BlobWriter(self))
     }
 
     pub fn finish(mut self, manifest: &Manifest) -> io::Result<W> {
@@ -96,18 +126,22 @@ impl<W: Write> BundleWriter<W> {
     }
 
     fn write_record(&mut self, tag: u8, object: &Object) -> io::Result<()> {
-        self.0.write_all(&[tag])?;
-        self.0.write_all(&object.handle().hash.0)?;
-        self.0.write_all(&(object.bytes().len() as u64).to_le_bytes())?;
+        self.write_header(tag, object.handle().hash, object.bytes().len() as u64)?;
         self.0.write_all(object.bytes())
+    }
+
+    fn write_header(&mut self, tag: u8, hash: Hash, length: u64) -> io::Result<()> {
+        self.0.write_all(&[tag])?;
+        self.0.write_all(&hash.0)?;
+        self.0.write_all(&length.to_le_bytes())
     }
 }
 
-/// A bundle in memory, whose objects match their hashes.
-#[derive(Clone, Debug)]
+/// A verified bundle. Its objects stay on disk.
+#[derive(Debug)]
 pub struct Bundle {
     pub manifest: Manifest,
-    pub objects: Vec<Object>,
+    pub(crate) objects: IndexedFile,
 }
 
 const RECORD_HEADER_BYTES: usize = 1 + 32 + 8;
@@ -120,14 +154,38 @@ fn read_bytes(reader: &mut impl Read, length: u64) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+fn check_header(reader: &mut impl Read) -> Result<(), BundleError> {
+    match read_bytes(reader, MAGIC.len() as u64 + 1)?.strip_prefix(MAGIC) {
+        Some([FORMAT_VERSION]) => Ok(()),
+        Some([version]) => Err(BundleError::Version(*version)),
+        _ => Err(BundleError::Magic),
+    }
+}
+
 impl Bundle {
-    pub fn read(mut reader: impl Read) -> Result<Self, BundleError> {
-        match read_bytes(&mut reader, MAGIC.len() as u64 + 1)?.strip_prefix(MAGIC) {
-            Some([FORMAT_VERSION]) => {}
-            Some([version]) => return Err(BundleError::Version(*version)),
-            _ => return Err(BundleError::Magic),
+    /// Reads a regular file in place, and anything else as [`Self::read`] does.
+    pub fn open(mut file: File) -> Result<Self, BundleError> {
+        if !file.metadata()?.is_file() {
+            return Self::read(file);
         }
-        let (mut objects, mut offset) = (Vec::new(), MAGIC.len() as u64 + 1);
+        check_header(&mut file)?;
+        Self::index_records(file)
+    }
+
+    /// Copies a stream to a temporary file, because a replay reads objects in any order.
+    pub fn read(mut reader: impl Read) -> Result<Self, BundleError> {
+        check_header(&mut reader)?;
+        let mut file = BundleWriter::new(tempfile::tempfile()?)?.0;
+        io::copy(&mut reader, &mut file)?;
+        file.rewind()?;
+        Self::open(file)
+    }
+
+    /// Verifies every record from the position of `file`.
+    fn index_records(mut file: File) -> Result<Self, BundleError> {
+        let (mut offset, file_length) = (file.stream_position()?, file.metadata()?.len());
+        let mut reader = BufReader::new(file.try_clone()?);
+        let mut objects = IndexedFile::new(file);
         loop {
             let header = read_bytes(&mut reader, RECORD_HEADER_BYTES as u64)?;
             let [tag, header @ ..]: [u8; RECORD_HEADER_BYTES] =
@@ -135,33 +193,58 @@ impl Bundle {
             let hash = Hash(*header.first_chunk().expect("the header starts with a hash"));
             let length = u64::from_le_bytes(*header.last_chunk().expect("it ends with a length"));
             let create_error = |reason| BundleError::Object { hash, offset, reason };
-            let bytes = read_bytes(&mut reader, length)?;
-            let object = verify_record(tag, hash, length, bytes).map_err(create_error)?;
-            if tag == MANIFEST_TAG {
-                let manifest = serde_json::from_slice(object.bytes())
-                    .map_err(|error| create_error(format!("it is not a manifest: {error}")))?;
-                if !read_bytes(&mut reader, 1)?.is_empty() {
-                    return Err(create_error("bytes follow the manifest".into()));
-                }
-                return Ok(Self { manifest, objects });
+            let start = offset + RECORD_HEADER_BYTES as u64;
+            let available_length = file_length.saturating_sub(start);
+            if available_length < length {
+                let reason =
+                    format!("the file ends after {available_length} of its {length} bytes");
+                return Err(create_error(reason));
             }
-            objects.push(object);
-            offset += RECORD_HEADER_BYTES as u64 + length;
+            if tag == get_tag(Kind::Blob) && length > CHUNK_BYTES {
+                let (found, chunk_hashes) = hash_chunks(&mut reader, length)?;
+                compare_hashes(hash, found).map_err(create_error)?;
+                let handle = Handle { kind: Kind::Blob, size: length, hash };
+                objects.index_large_blob(handle, start, chunk_hashes);
+            } else {
+                let bytes = read_bytes(&mut reader, length)?;
+                let object = verify_record(tag, hash, bytes).map_err(create_error)?;
+                if tag == MANIFEST_TAG {
+                    let manifest = serde_json::from_slice(object.bytes())
+                        .map_err(|error| create_error(format!("it is not a manifest: {error}")))?;
+                    if available_length > length {
+                        return Err(create_error("bytes follow the manifest".into()));
+                    }
+                    return Ok(Self { manifest, objects });
+                }
+                objects.index_object(&object, start);
+            }
+            offset = start + length;
         }
     }
 }
 
-fn verify_record(tag: u8, hash: Hash, length: u64, bytes: Vec<u8>) -> Result<Object, String> {
+/// Returns the hash of the next `length` bytes, and that of each of their chunks.
+fn hash_chunks(reader: &mut impl Read, length: u64) -> io::Result<(Hash, Vec<Hash>)> {
+    let (mut hasher, mut chunk_hashes) = (blake3::Hasher::new(), Vec::new());
+    let mut buffer = vec![0; CHUNK_BYTES as usize];
+    for start in (0..length).step_by(CHUNK_BYTES as usize) {
+        let chunk = &mut buffer[..CHUNK_BYTES.min(length - start) as usize];
+        reader.read_exact(chunk)?;
+        hasher.update(chunk);
+        chunk_hashes.push(Kind::Blob.hash_bytes(chunk));
+    }
+    Ok((hasher.finalize().into(), chunk_hashes))
+}
+
+fn compare_hashes(expected: Hash, found: Hash) -> Result<(), String> {
+    (found == expected).then_some(()).ok_or_else(|| format!("its bytes have the hash {found}"))
+}
+
+fn verify_record(tag: u8, hash: Hash, bytes: Vec<u8>) -> Result<Object, String> {
     let kind = match tag {
         MANIFEST_TAG => Kind::Blob,
         _ => *KINDS.get(usize::from(tag)).ok_or_else(|| format!("its tag {tag} is unknown"))?,
     };
-    if bytes.len() as u64 != length {
-        return Err(format!("the file ends after {} of its {length} bytes", bytes.len()));
-    }
     let object = Object::new(kind, bytes.into()).map_err(|error| error.to_string())?;
-    match object.handle().hash {
-        found if found == hash => Ok(object),
-        found => Err(format!("its bytes have the hash {found}")),
-    }
+    compare_hashes(hash, object.handle().hash).map(|()| object)
 }

@@ -5,11 +5,12 @@
 mod bundle;
 mod differences;
 mod envelope;
+mod object_files;
 mod provenance;
 mod receipt;
 mod replay;
 
-pub use bundle::{Bundle, BundleError, BundleWriter, Manifest, list_contents};
+pub use bundle::{BlobWriter, Bundle, BundleError, BundleWriter, Manifest, list_contents};
 pub use differences::{Difference, find_first_differences};
 pub use envelope::{Envelope, PublicKey, SignatureError, Signer};
 pub use provenance::{Provenance, Source, StoredObjects};

@@ -1,9 +1,13 @@
 //! Executes a bundle's step again, and compares the result with its receipt.
 
+use crate::object_files::ObjectFiles;
 use crate::receipt::resolve_thunk;
-use crate::{Bundle, PublicKey, Receipt, SignatureError};
+use crate::{Bundle, Manifest, PublicKey, Receipt, SignatureError};
 use hashfold_evaluator::{Cause, EvaluationError, Evaluator, EvaluatorOptions, Objects};
-use hashfold_model::{Abort, Engine, Handle, Hash, Limit, Limits, Map, Object, Thunk};
+use hashfold_model::{
+    Abort, Engine, Handle, Hash, Kind, Limit, Limits, Map, Object, Set, Thunk, Tree,
+};
+use std::io::{self, Write};
 use std::sync::Arc;
 
 const LIMIT_GROWTH_FACTOR: u64 = 16;
@@ -18,6 +22,8 @@ pub enum ReplayError {
     InconsistentReceipt(Hash),
     #[error("the bundle lacks object {0}")]
     MissingObject(Hash),
+    #[error("cannot read the replay's files")]
+    Read(#[source] io::Error),
     /// An exceeded limit or a failure of this machine, which says nothing about the receipt.
     #[error("the replay did not finish: {0}")]
     Aborted(Box<EvaluationError>),
@@ -26,13 +32,37 @@ pub enum ReplayError {
 }
 
 /// A replay that reproduced the receipt's result.
-#[derive(Debug)]
 pub struct Replay {
     pub receipt: Receipt,
     pub signing_key: PublicKey,
     pub execution_count: u64,
-    /// The result, and everything that it contains.
-    pub result_objects: Map<Hash, Object>,
+    /// Has the result, and everything that it contains.
+    objects: Objects,
+    files: ObjectFiles,
+}
+
+impl Replay {
+    /// Writes a blob of the result, one chunk at a time.
+    pub fn write_blob(&mut self, blob: &Handle, writer: &mut impl Write) -> io::Result<()> {
+        let mut offset = 0;
+        while offset < blob.size {
+            let bytes = self.objects.read_blob(blob, offset);
+            let bytes = bytes.ok_or_else(|| self.create_read_error(blob.hash))?;
+            writer.write_all(&bytes)?;
+            offset += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Loads a tree of the result.
+    pub fn load_tree(&mut self, hash: Hash) -> io::Result<Arc<Tree>> {
+        self.objects.load_tree(&hash).ok_or_else(|| self.create_read_error(hash))
+    }
+
+    fn create_read_error(&self, hash: Hash) -> io::Error {
+        let error = self.files.take_read_error();
+        error.unwrap_or_else(|| io::Error::other(ReplayError::MissingObject(hash)))
+    }
 }
 
 /// Without `expected_key`, the signature shows only that the receipt is intact, not who issued it.
@@ -41,12 +71,22 @@ pub fn replay_bundle(
     expected_key: Option<PublicKey>,
     engine: Arc<dyn Engine>,
 ) -> Result<Replay, ReplayError> {
+    let files = ObjectFiles::new(objects);
+    let result = replay_manifest(&manifest, files.clone(), expected_key, engine);
+    result.map_err(|error| files.take_read_error().map_or(error, ReplayError::Read))
+}
+
+fn replay_manifest(
+    manifest: &Manifest,
+    files: ObjectFiles,
+    expected_key: Option<PublicKey>,
+    engine: Arc<dyn Engine>,
+) -> Result<Replay, ReplayError> {
     let (receipt, signing_key) = Receipt::from_envelope(&manifest.receipt)?;
     if let Some(expected) = expected_key.filter(|expected| *expected != signing_key) {
         return Err(ReplayError::WrongKey { found: signing_key, expected });
     }
-    let mut store = Objects::default();
-    objects.into_iter().for_each(|object| _ = store.insert_object(object));
+    let mut store = Objects::with_source(files.clone());
     let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
     store.insert_object(resolved_thunk);
     let options = EvaluatorOptions { limits: receipt.limits, ..Default::default() };
@@ -62,22 +102,22 @@ pub fn replay_bundle(
     {
         return Err(ReplayError::InconsistentReceipt(receipt.computation));
     }
-    let result_objects = collect_closure(evaluator.objects_mut(), receipt.result.hash)?;
+    let mut objects = std::mem::take(evaluator.objects_mut());
+    check_closure(&mut objects, receipt.result.hash)?;
     let execution_count = evaluator.statistics().execution_count;
-    Ok(Replay { receipt, signing_key, execution_count, result_objects })
+    Ok(Replay { receipt, signing_key, execution_count, objects, files })
 }
 
-fn collect_closure(store: &mut Objects, root: Hash) -> Result<Map<Hash, Object>, ReplayError> {
-    let (mut objects, mut pending) = (Map::default(), vec![root]);
+fn check_closure(store: &mut Objects, root: Hash) -> Result<(), ReplayError> {
+    let (mut visited, mut pending) = (Set::default(), vec![root]);
     while let Some(hash) = pending.pop() {
-        let object = store.load_object(&hash).ok_or(ReplayError::MissingObject(hash))?;
-        if objects.insert(hash, object.clone()).is_none()
-            && let Some(tree) = store.load_tree(&hash)
-        {
+        let handle = store.find_handle(&hash).ok_or(ReplayError::MissingObject(hash))?;
+        if handle.kind == Kind::Tree && visited.insert(hash) {
+            let tree = store.load_tree(&hash).ok_or(ReplayError::MissingObject(hash))?;
             pending.extend(tree.entries().iter().map(|entry| entry.handle.hash));
         }
     }
-    Ok(objects)
+    Ok(())
 }
 
 /// Also checks everything that the receipt says about the step against the step's own description.

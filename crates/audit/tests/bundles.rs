@@ -8,6 +8,7 @@ use hashfold_evaluator::{Evaluator, Objects};
 use hashfold_model::{Application, Argument, Graph, GraphBuilder, Limits, Object, Operation};
 use hashfold_sandbox::Sandbox;
 use proptest::prelude::*;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
 static SANDBOX: LazyLock<Arc<Sandbox>> =
@@ -53,6 +54,21 @@ fn export_graph(
     covers_ancestry: bool,
     edit_receipt: impl FnOnce(&mut Receipt),
 ) -> Vec<u8> {
+    let (objects, manifest) = list_records(graph, covers_ancestry, edit_receipt);
+    write_bundle(&objects, &manifest)
+}
+
+fn write_bundle(objects: &[Object], manifest: &Manifest) -> Vec<u8> {
+    let mut writer = BundleWriter::new(Vec::new()).unwrap();
+    objects.iter().for_each(|object| writer.write_object(object).unwrap());
+    writer.finish(manifest).unwrap()
+}
+
+fn list_records(
+    graph: &Graph,
+    covers_ancestry: bool,
+    edit_receipt: impl FnOnce(&mut Receipt),
+) -> (Vec<Object>, Manifest) {
     let mut evaluator = Evaluator::new(SANDBOX.clone(), Objects::default(), Default::default());
     let hashes = evaluator.add_graph(graph);
     let thunk = graph.get_thunk(hashes.len() as u32 - 1, &hashes);
@@ -64,9 +80,7 @@ fn export_graph(
         stored_hashes.iter().map(|hash| evaluator.objects_mut().load_object(hash).unwrap().clone()),
     );
     edit_receipt(&mut receipt);
-    let mut writer = BundleWriter::new(Vec::new()).unwrap();
-    objects.iter().for_each(|object| writer.write_object(object).unwrap());
-    writer.finish(&Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry }).unwrap()
+    (objects, Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry })
 }
 
 fn replay(bundle: Bundle) -> Result<Replay, ReplayError> {
@@ -101,7 +115,7 @@ fn receipt_whose_limits_are_too_low_is_replayed() {
 #[test]
 fn signed_but_false_receipt_is_refuted() {
     let other = Object::from_blob("4").handle();
-    let error = replay_edited(false, |receipt| receipt.result = other).unwrap_err();
+    let error = replay_edited(false, |receipt| receipt.result = other).err().unwrap();
     assert!(
         matches!(error, ReplayError::Mismatch { expected, .. } if expected == other.hash),
         "{error}"
@@ -113,29 +127,31 @@ fn signed_but_false_receipt_is_refuted() {
         |receipt| receipt.result.size += 1,
     ];
     for edit in edits {
-        let error = replay_edited(true, edit).unwrap_err();
+        let error = replay_edited(true, edit).err().unwrap();
         assert!(matches!(error, ReplayError::InconsistentReceipt(_)), "{error}");
     }
 }
 
 #[test]
 fn other_key_changed_statement_and_missing_object_are_errors() {
-    let bundle = Bundle::read(&export_graph(&build_selections(), true, |_| ())[..]).unwrap();
+    let (objects, manifest) = list_records(&build_selections(), true, |_| ());
+    let create_bundle =
+        |objects: &[_]| Bundle::read(&write_bundle(objects, &manifest)[..]).unwrap();
     let other_key = Signer::from_secret(b"other").public_key();
-    let result = replay_bundle(bundle.clone(), Some(other_key), SANDBOX.clone());
+    let result = replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone());
     assert!(matches!(result, Err(ReplayError::WrongKey { .. })));
 
-    let mut envelope = serde_json::to_value(&bundle.manifest.receipt).unwrap();
+    let mut envelope = serde_json::to_value(&manifest.receipt).unwrap();
     envelope["payload"] = "e30=".into();
-    let mut forged = bundle.clone();
+    let mut forged = create_bundle(&objects);
     forged.manifest.receipt = serde_json::from_value(envelope).unwrap();
     assert!(matches!(replay(forged), Err(ReplayError::Signature(_))));
 
-    for index in 0..bundle.objects.len() {
-        let mut incomplete = bundle.clone();
-        let expected = incomplete.objects.remove(index).handle().hash;
+    for index in 0..objects.len() {
+        let mut incomplete = objects.clone();
+        let expected = incomplete.remove(index).handle().hash;
         assert!(
-            matches!(replay(incomplete), Err(ReplayError::MissingObject(hash)) if hash == expected)
+            matches!(replay(create_bundle(&incomplete)), Err(ReplayError::MissingObject(hash)) if hash == expected)
         );
     }
 }
@@ -159,6 +175,25 @@ fn every_changed_byte_and_every_truncation_is_detected() {
             }
         }
     }
+}
+
+#[test]
+fn large_blob_is_verified_when_the_bundle_is_opened_and_when_it_is_read() {
+    let mut builder = GraphBuilder::default();
+    let bytes: Vec<u8> = (0..3_000_000u32).map(|index| (index % 251) as u8).collect();
+    let expected = Object::from_blob(bytes[2_000_000..2_200_000].to_vec()).handle();
+    let blob = Argument::Reference(builder.add_literal(bytes.into()));
+    let selection = Operation::SelectRange { offset: 2_000_000, length: 200_000 };
+    builder.add_step(&selection, &[blob], Limits::default()).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, export_graph(&builder.finish().0, true, |_| ())).unwrap();
+    let open_bundle = || Bundle::open(file.reopen().unwrap());
+    assert_eq!(replay(open_bundle().unwrap()).unwrap().receipt.result, expected);
+
+    let bundle = open_bundle().unwrap();
+    file.as_file().write_all_at(&[255], 2_100_000).unwrap();
+    assert!(matches!(replay(bundle), Err(ReplayError::Read(_))));
+    assert!(open_bundle().unwrap_err().to_string().contains("is corrupt"));
 }
 
 proptest! {

@@ -12,10 +12,12 @@ use crate::staging::StagingDirectory;
 use crate::{Client, ClientError, Progress, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use hashfold_model::{Handle, Hash, Kind, Map, Object, Tree};
+use hashfold_model::{Handle, Hash, Kind, Object, Tree};
 use hyper::Method;
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 const BATCH_BYTES: u64 = 4 << 20;
 const BATCH_LENGTH: usize = 1024;
@@ -23,8 +25,9 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// Trees share subtrees, so a small one can describe more files than any disk holds.
 pub const MAX_DOWNLOAD_ENTRY_COUNT: usize = 20_000_000;
 
-enum Download {
+pub enum Download {
     Complete(Object),
+    /// [`Client::stream_download`] receives its bytes.
     Large(LargeBlob),
 }
 
@@ -87,11 +90,20 @@ impl Client {
 
     /// Downloads blobs and trees into memory, without the trees' entries.
     pub async fn get_objects(&self, hashes: &[Hash]) -> Result<Vec<Object>> {
-        self.stream_objects(hashes).try_collect().await
+        let load_object = move |download| async move {
+            match download {
+                Download::Complete(object) => Ok(object),
+                Download::Large(blob) => {
+                    let bytes = self.stream_download(blob, Vec::new(), Path::new("memory")).await?;
+                    Ok(Object::from_blob(bytes))
+                }
+            }
+        };
+        self.stream_objects(hashes).and_then(load_object).try_collect().await
     }
 
-    /// Yields the objects in order. It holds one large blob, or one response of small objects.
-    pub fn stream_objects(&self, hashes: &[Hash]) -> impl Stream<Item = Result<Object>> {
+    /// Yields the objects in order. It holds one response of small objects at a time.
+    pub fn stream_objects(&self, hashes: &[Hash]) -> impl Stream<Item = Result<Download>> {
         let read_batch = move |start: usize| async move {
             if start == hashes.len() {
                 return Result::<_>::Ok(None);
@@ -101,16 +113,7 @@ impl Client {
             let end = start + downloads.len();
             Ok(Some((stream::iter(downloads).map(Ok), end)))
         };
-        let downloads = stream::try_unfold(0, read_batch).try_flatten();
-        downloads.and_then(move |download| async move {
-            match download {
-                Download::Complete(object) => Ok(object),
-                Download::Large(blob) => {
-                    let bytes = self.stream_download(blob, Vec::new(), Path::new("memory")).await?;
-                    Ok(Object::from_blob(bytes))
-                }
-            }
-        })
+        stream::try_unfold(0, read_batch).try_flatten()
     }
 
     pub async fn get_blob(&self, hash: Hash) -> Result<Bytes> {
@@ -189,7 +192,7 @@ impl Client {
                 match download {
                     Download::Complete(object) => objects.push((object, path)),
                     Download::Large(blob) => {
-                        let file = std::fs::File::create_new(&path)
+                        let file = File::create_new(&path)
                             .map_err(|error| ClientError::from_path(&path, error))?;
                         self.stream_download(blob, file, &path).await?;
                     }
@@ -203,17 +206,39 @@ impl Client {
     }
 }
 
-/// Like [`Client::download`], from `objects`, which has `hash` and everything that it contains.
-pub fn write_closure(objects: &Map<Hash, Object>, hash: Hash, path: &Path) -> Result<()> {
+/// Supplies a tree and everything that it contains.
+pub trait ClosureSource {
+    fn load_tree(&mut self, hash: Hash) -> io::Result<Arc<Tree>>;
+    fn write_blob(&mut self, blob: &Handle, file: &mut File) -> io::Result<()>;
+}
+
+/// Like [`Client::download`], from `source`.
+pub fn write_closure(source: &mut impl ClosureSource, root: Handle, path: &Path) -> Result<()> {
     let mut staging = StagingDirectory::create(get_staging_parent(path))?;
-    let mut targets = vec![Target { hash, size: 0, path: staging.add_target(path.into())? }];
+    let mut pending = vec![(root, staging.add_target(path.into())?)];
     let mut entry_count = 0;
-    while !targets.is_empty() {
-        entry_count += targets.len();
-        let level = targets.into_iter().map(|target| (objects[&target.hash].clone(), target.path));
-        targets = list_entries(write_objects(level.collect())?, entry_count)?;
+    while let Some((handle, path)) = pending.pop() {
+        entry_count += 1;
+        check_entry_count(entry_count + pending.len())?;
+        let result = match handle.kind {
+            Kind::Tree => std::fs::create_dir(&path).and_then(|()| {
+                let tree = source.load_tree(handle.hash)?;
+                pending.extend(
+                    tree.entries().iter().map(|entry| (entry.handle, path.join(&entry.name))),
+                );
+                Ok(())
+            }),
+            _ => File::create_new(&path).and_then(|mut file| source.write_blob(&handle, &mut file)),
+        };
+        result.map_err(|error| ClientError::from_path(&path, error))?;
     }
     staging.commit()
+}
+
+fn check_entry_count(entry_count: usize) -> Result<()> {
+    (entry_count <= MAX_DOWNLOAD_ENTRY_COUNT).then_some(()).ok_or_else(|| {
+        ClientError::InvalidInput(format!("the tree has over {MAX_DOWNLOAD_ENTRY_COUNT} entries"))
+    })
 }
 
 fn get_staging_parent(path: &Path) -> &Path {
@@ -227,10 +252,7 @@ fn list_entries(
 ) -> Result<Vec<Target>> {
     let mut targets = Vec::new();
     for (directory, tree) in directories {
-        if entry_count + targets.len() + tree.entries().len() > MAX_DOWNLOAD_ENTRY_COUNT {
-            let message = format!("the tree has over {MAX_DOWNLOAD_ENTRY_COUNT} entries");
-            return Err(ClientError::InvalidInput(message));
-        }
+        check_entry_count(entry_count + targets.len() + tree.entries().len())?;
         targets.extend(tree.entries().iter().map(|entry| Target {
             hash: entry.handle.hash,
             size: entry.handle.size,
@@ -276,7 +298,7 @@ fn write_objects(objects: Vec<(Object, PathBuf)>) -> Result<Vec<(PathBuf, Tree)>
             directories.push((path, Tree::decode(object.bytes()).expect("the object is a tree")));
         } else {
             // Two names can collide on a file system that ignores case.
-            let file = std::fs::File::create_new(&path);
+            let file = File::create_new(&path);
             file.and_then(|mut file| file.write_all(object.bytes())).map_err(create_error)?;
         }
     }

@@ -18,14 +18,15 @@ const RANGE_BYTES: u64 = 4 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 6;
 
 #[derive(Clone)]
-pub(crate) struct LargeBlob {
+pub struct LargeBlob {
     pub hash: Hash,
     pub size: u64,
-    pub holder_urls: Vec<String>,
+    pub(crate) holder_urls: Vec<String>,
 }
 
 impl Client {
-    pub(crate) async fn stream_download<W: Write + Send + 'static>(
+    /// Errors call `writer` by `name`. After an error, the written bytes must be discarded.
+    pub async fn stream_download<W: Write + Send + 'static>(
         &self,
         blob: LargeBlob,
         mut writer: W,

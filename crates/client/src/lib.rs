@@ -23,8 +23,9 @@ pub use cluster_directory::{
     ClusterDirectory, CredentialsDirectory, LocalNode, write_private_file,
 };
 pub use connection::create_tls_configuration;
-pub use download::write_closure;
+pub use download::{ClosureSource, Download, write_closure};
 pub use error::{ClientError, Result};
+pub use large_download::LargeBlob;
 pub use local_object::{HashedPath, LocalObject, Source, hash_paths};
 pub use staging::validate_output_names;
 pub use upload::resolve_files;

@@ -364,10 +364,7 @@ impl EvaluatorHost<'_> {
 
 impl Host for EvaluatorHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, _: u64) -> Result<Bytes, Abort> {
-        let object = self.evaluator.objects.load_object(&blob.hash);
-        let object =
-            object.filter(|object| object.handle() == *blob).ok_or(Abort::MissingObject(*blob))?;
-        Ok(object.bytes().slice(offset as usize..))
+        self.evaluator.objects.read_blob(blob, offset).ok_or(Abort::MissingObject(*blob))
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {

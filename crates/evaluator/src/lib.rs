@@ -1,8 +1,8 @@
 //! Evaluates thunks in one process and one thread, by the rules of [`hashfold_model::rules`].
 //!
 //! It is the reference for the cluster: both must give the same result for every computation. It
-//! keeps all results in memory, and uses an explicit stack, so the depth of a graph or of a chain
-//! of tail calls is bounded by memory alone.
+//! keeps results in memory or in its source, and uses an explicit stack, so the depth of a graph
+//! or of a chain of tail calls is bounded by memory alone.
 
 mod evaluation;
 mod evaluator;

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use hashfold_audit::{Bundle, PublicKey, Replay, ReplayError, replay_bundle};
 use hashfold_client::api::{Answer, AnswerStatus};
-use hashfold_client::write_closure;
-use hashfold_model::Kind;
+use hashfold_client::{ClosureSource, write_closure};
+use hashfold_model::{Handle, Hash, Kind, Tree};
 use hashfold_sandbox::{EXECUTION_STACK_BYTES, Sandbox, SandboxOptions};
-use std::io::{BufReader, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{fs::File, sync::Arc};
 
@@ -23,6 +23,18 @@ pub struct ReplayArguments {
     /// Require a receipt signed by this key, as printed by `receipt-key`
     #[arg(long, value_name = "KEY")]
     public_key: Option<PublicKey>,
+}
+
+struct ReplayedResult(Replay);
+
+impl ClosureSource for ReplayedResult {
+    fn load_tree(&mut self, hash: Hash) -> io::Result<Arc<Tree>> {
+        self.0.load_tree(hash)
+    }
+
+    fn write_blob(&mut self, blob: &Handle, file: &mut File) -> io::Result<()> {
+        self.0.write_blob(blob, file)
+    }
 }
 
 fn convert_error(error: ReplayError) -> anyhow::Error {
@@ -41,7 +53,7 @@ pub fn run_replay(
     let describe_path = || path.display().to_string();
     let file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { &path })
         .with_context(describe_path)?;
-    let bundle = Bundle::read(BufReader::new(file)).with_context(describe_path)?;
+    let bundle = Bundle::open(file).with_context(describe_path)?;
     let compiler_thread_count = crate::node_command::get_core_count() as usize;
     let sandbox = Sandbox::new(SandboxOptions { compiler_thread_count, ..Default::default() })?;
     hashfold_sandbox::run_self_test(&sandbox)
@@ -50,8 +62,9 @@ pub fn run_replay(
     let builder = std::thread::Builder::new().stack_size(2 * EXECUTION_STACK_BYTES);
     let thread = builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox)))?;
     let result = thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload));
-    let Replay { receipt, signing_key, execution_count, result_objects } =
-        result.map_err(convert_error)?;
+    let mut replay = result.map_err(convert_error)?;
+    let Replay { signing_key, execution_count, .. } = replay;
+    let (computation, result) = (replay.receipt.computation, replay.receipt.result);
 
     eprintln!(
         "The replay reproduced the result. Executions: {execution_count}. Signing key: {signing_key}"
@@ -60,22 +73,20 @@ pub fn run_replay(
         eprintln!("note: pass --public-key to check that this is the cluster's key");
     }
     if let Some(path) = result_path {
-        match &result_objects[&receipt.result.hash] {
-            blob if blob.handle().kind == Kind::Blob => {
-                write_file(&path, |writer| writer.write_all(blob.bytes()))?
-            }
+        match result.kind {
+            Kind::Blob => write_file(&path, |writer| replay.write_blob(&result, writer))?,
             _ if is_standard_output(&path) => {
                 bail!("the result is a tree; pass a directory to --output")
             }
-            _ => write_closure(&result_objects, receipt.result.hash, &path)?,
+            _ => write_closure(&mut ReplayedResult(replay), result, &path)?,
         }
         if is_standard_output(&path) {
             return Ok(ExitStatus::Success);
         }
     }
     let mut output = Output::new(is_json);
-    let status = AnswerStatus::Ok(receipt.result);
-    output.write_answers(&[Answer { name: None, computation: receipt.computation, status }])?;
+    let status = AnswerStatus::Ok(result);
+    output.write_answers(&[Answer { name: None, computation, status }])?;
     output.flush()?;
     Ok(ExitStatus::Success)
 }

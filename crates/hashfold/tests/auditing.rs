@@ -210,3 +210,46 @@ fn provenance_finds_sources_uses_and_first_differences() {
     assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[1]], &["name", "causes"]), expected);
     assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[0]], &["name"]), json!([]));
 }
+
+/// Runs `command`, which must succeed, and returns the highest resident memory that it reported.
+fn measure_peak_memory_bytes(command: &mut std::process::Command) -> u64 {
+    // Each thread's huge pages would add a constant that depends on the machine.
+    command.env("MIMALLOC_ALLOW_THP", "0");
+    let mut child = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    let (status_path, mut peak_kib) = (format!("/proc/{}/status", child.id()), 0);
+    let exit_status = common::wait_for("the command to exit", || {
+        let status = std::fs::read_to_string(&status_path).unwrap();
+        if let Some(value) = status.lines().find_map(|line| line.strip_prefix("VmHWM:")) {
+            peak_kib = value.trim_end_matches("kB").trim().parse().unwrap();
+        }
+        child.try_wait().unwrap()
+    });
+    assert!(exit_status.success() && peak_kib > 0);
+    peak_kib << 10
+}
+
+#[test]
+fn export_and_replay_hold_neither_the_sources_nor_the_intermediates_in_memory() {
+    const DATA_BYTES: usize = 256 << 20;
+    const PART_BYTES: usize = 4 << 20;
+    let audit = Audit::start();
+    let workspace = &audit.cluster.workspace;
+    workspace.write_file("large", generate_bytes(DATA_BYTES, 1));
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "large", "file": "large"}));
+    let parts: Vec<_> = (0..DATA_BYTES / PART_BYTES).map(|seed| seed.to_string()).collect();
+    for seed in &parts {
+        graph.add_step(seed, &format!("generate {PART_BYTES} {seed}"), &[]);
+    }
+    let inputs: Vec<_> = parts.iter().map(String::as_str).chain(["large"]).collect();
+    audit.run_graph(graph.add_step("total", "checksum", &inputs)).expect_status(0);
+
+    let computation = audit.get_computation("total");
+    let mut export =
+        audit.cluster.create_command(&["export", &computation, "--ancestry", "-o", "b"]);
+    export.env("HASHFOLD_TOKEN", &audit.auditor_token);
+    for mut command in [export, workspace.create_command(&["replay", "b"])] {
+        let peak_bytes = measure_peak_memory_bytes(&mut command);
+        assert!(peak_bytes < DATA_BYTES as u64, "{peak_bytes} bytes: {:?}", command.get_args());
+    }
+}

@@ -7,10 +7,10 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
 use futures::TryStreamExt;
 use hashfold_audit::{BundleWriter, Envelope, Manifest, Receipt, list_contents};
+use hashfold_client::Download;
 use hashfold_client::api::{Answer, SourceRecord};
 use hashfold_model::{Hash, JobId, Kind, Set, Tree};
 use indicatif::HumanBytes;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -101,7 +101,7 @@ impl Context {
         path: &Path,
     ) -> Result<()> {
         let describe_error = || describe_write_error(path);
-        let mut file = OutputFile::create(path)?;
+        let file = OutputFile::create(path)?;
         let envelope: Envelope =
             serde_json::from_value(self.client.create_receipt(computation).await?)?;
         let (receipt, _) = Receipt::from_envelope(&envelope)?;
@@ -109,30 +109,40 @@ impl Context {
         let graph = self.client.get_ancestry(computation).await?;
         let (objects, stored_hashes) = list_contents(&graph, &receipt, covers_ancestry);
 
-        let mut writer = BundleWriter::new(&mut file.writer).with_context(describe_error)?;
+        let mut writer = BundleWriter::new(file).with_context(describe_error)?;
         objects
             .iter()
             .try_for_each(|object| writer.write_object(object))
             .with_context(describe_error)?;
-        self.export_closures(stored_hashes, &mut writer).await?;
-        writer
-            .finish(&Manifest { receipt: envelope, covers_ancestry })
-            .with_context(describe_error)?;
-        file.commit().with_context(describe_error)
+        drop((graph, objects));
+        let writer = self.export_closures(stored_hashes, writer, path).await?;
+        let file = writer.finish(&Manifest { receipt: envelope, covers_ancestry });
+        file.and_then(OutputFile::commit).with_context(describe_error)
     }
 
     async fn export_closures(
         &self,
         roots: Vec<Hash>,
-        writer: &mut BundleWriter<impl Write>,
-    ) -> Result<()> {
+        mut writer: BundleWriter<OutputFile>,
+        path: &Path,
+    ) -> Result<BundleWriter<OutputFile>> {
+        let describe_error = || describe_write_error(path);
         let mut visited: Set<Hash> = roots.iter().copied().collect();
         let mut pending = roots;
         while !pending.is_empty() {
             let level = std::mem::take(&mut pending);
             let mut objects = pin!(self.client.stream_objects(&level));
-            while let Some(object) = objects.try_next().await? {
-                writer.write_object(&object).context("cannot write the bundle")?;
+            while let Some(download) = objects.try_next().await? {
+                let object = match download {
+                    Download::Complete(object) => object,
+                    Download::Large(blob) => {
+                        let record =
+                            writer.start_blob(blob.hash, blob.size).with_context(describe_error)?;
+                        writer = self.client.stream_download(blob, record, path).await?.finish();
+                        continue;
+                    }
+                };
+                writer.write_object(&object).with_context(describe_error)?;
                 if object.handle().kind == Kind::Tree {
                     let tree = Tree::decode(object.bytes())?;
                     let entries = tree.entries().iter().map(|entry| entry.handle.hash);
@@ -140,7 +150,7 @@ impl Context {
                 }
             }
         }
-        Ok(())
+        Ok(writer)
     }
 }
 
