@@ -144,6 +144,20 @@ async fn first_lookup_after_an_upgrade_doubts_the_marked_suspect() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn released_job_does_not_block_a_review_and_its_results_are_checked_when_run_again() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_chains(&mut cluster).await;
+    let report = cluster.run_lines(&lines).await;
+    cluster.get_gateway().release_job(TENANT, report.status.job).await.unwrap();
+    add_suspect(&cluster, FAULTY_NODE).await;
+    wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    assert_wrong_answers_are_faulted(&report.outputs, &cluster.run_lines(&lines).await.outputs);
+    let answers = look_up_again(&cluster, TENANT, &report.outputs).await;
+    assert_wrong_answers_are_faulted(&report.outputs, &answers);
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_job_returns_nothing_that_a_new_suspect_gave_it() {
     for delay_ms in (0..60).step_by(6) {
         let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
@@ -206,6 +220,9 @@ async fn descendants_of_every_kind_and_tenant_report_the_fault() {
             let evaluated = gateway.evaluate_step(TENANT, answer.computation).await.unwrap();
             all_answers.push(Answer { name: answer.name.clone(), ..evaluated });
         }
+        // The record of "awaiting" has one outcome, so this tail call may be a hit on it.
+        lines.push(json!({"name": "late-call", "procedure": "branch",
+            "inputs": {"condition": "yes"}, "thunks": {"then": "awaiting"}}));
         all_answers.extend(cluster.run_lines(&lines).await.outputs);
         for answer in all_answers {
             let is_unrelated = answer.name.as_deref() == Some("unrelated");
