@@ -208,7 +208,7 @@ fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
 }
 
 #[test]
-fn earlier_cluster_survives_crashes_during_its_conversion_and_the_loss_of_its_caches() {
+fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_caches() {
     let fixture = Fixture::extract();
     for index in 0..NODE_COUNT {
         for entry in fs::read_dir(fixture.get_store_path(index)).unwrap().map(Result::unwrap) {
@@ -219,7 +219,7 @@ fn earlier_cluster_survives_crashes_during_its_conversion_and_the_loss_of_its_ca
     }
     let store_path = fixture.get_store_path(0);
     fixture.cluster.crash_during_start(|| store_path.join("format.hashfold-store-2").exists());
-    // The conversion advances by entries of the control log. Each round lets more of them through.
+    // Each round lets more writes through. The node crate's tests crash in the later phases.
     let read_log_size =
         || fs::metadata(store_path.join("control-log.log")).map_or(0, |file| file.len());
     for max_write_count in 1..=6 {

@@ -76,8 +76,21 @@ impl Cluster {
         engines: Vec<Arc<dyn Engine>>,
         configure: fn(&mut NodeOptions),
     ) -> Self {
+        let disks = (0..engines.len() as u64).map(SimulatedDisk::new).collect();
+        Self::start_all(disks, engines, configure).await
+    }
+
+    pub async fn start_on_disks(disks: Vec<SimulatedDisk>) -> Self {
+        let engines: Vec<Arc<dyn Engine>> = vec![ENGINE.clone(); disks.len()];
+        Self::start_all(disks, engines, |_| {}).await
+    }
+
+    async fn start_all(
+        disks: Vec<SimulatedDisk>,
+        engines: Vec<Arc<dyn Engine>>,
+        configure: fn(&mut NodeOptions),
+    ) -> Self {
         let node_count = engines.len() as u32;
-        let disks = (0..node_count).map(|node| SimulatedDisk::new(node.into())).collect();
         let network = SimulatedNetwork::new(1);
         let mut cluster = Self {
             nodes: BTreeMap::new(),

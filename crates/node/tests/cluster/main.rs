@@ -20,4 +20,5 @@ mod reruns;
 mod restoration;
 mod sampled_checks;
 mod static_graphs;
+mod upgrade;
 mod verification;

@@ -42,6 +42,22 @@ async fn step_that_exceeded_a_limit_in_its_first_job_is_verified() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn inner_step_is_verified_through_a_later_job_after_its_first_is_released() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("a", "toolbox", "allocate 20000000 echo 41", &[]),
+        create_step("b", "toolbox", "increment", &["a"]),
+    ];
+    let first_job = cluster.run_checked(&lines).await.status.job;
+    // The second job has only memo hits, so it writes no record and passes with any limit.
+    lines[1]["limits"] = json!({"memory_bytes": 16 << 20});
+    assert!(cluster.run_lines(&lines).await.outputs[0].get_result().is_some());
+    cluster.get_gateway().release_job(TENANT, first_job).await.unwrap();
+    assert_verifiable(&cluster, parse_graph(&lines).compute_hashes()[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn step_whose_thunk_was_a_memo_hit_under_larger_limits_is_verified() {
     let mut cluster = Cluster::start(3).await;
     let mut lines = vec![

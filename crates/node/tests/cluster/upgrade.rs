@@ -1,0 +1,128 @@
+//! Cuts the power of an upgraded cluster in each phase of its conversion.
+
+use crate::deletion::wait_until;
+use crate::harness::Cluster;
+use hashfold_control::RetentionStatus;
+use hashfold_model::{Hash, JobId, Kind, TenantId};
+use hashfold_node::{DeletionStatus, Node};
+use hashfold_store::{Disk, SimulatedDisk};
+use serde_json::Value;
+use std::{fs, path::Path, process::Command};
+
+const FIXTURE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../hashfold/tests/upgrade/e766293.tar.xz");
+const NODE_COUNT: u32 = 7;
+
+fn load_disk(directory: &Path, node: u32) -> SimulatedDisk {
+    let disk = SimulatedDisk::new(node.into());
+    for entry in fs::read_dir(directory.join(format!("cluster/node-{node}/store"))).unwrap() {
+        let entry = entry.unwrap();
+        let file = disk.create_file(entry.file_name().to_str().unwrap()).unwrap();
+        file.write_at(0, &fs::read(entry.path()).unwrap()).and_then(|()| file.sync()).unwrap();
+    }
+    disk.sync_directory().unwrap();
+    disk
+}
+
+fn find_tenant(node: &Node, name: &str) -> TenantId {
+    node.control().find_tenant(name).unwrap().id
+}
+
+fn parse_hash(value: &Value) -> Hash {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+async fn cut_power(cluster: &mut Cluster) {
+    (0..NODE_COUNT).for_each(|node| cluster.crash_node(node));
+    for node in 0..NODE_COUNT {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn conversion_resumes_after_a_power_loss_in_each_phase() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    assert!(
+        Command::new("tar")
+            .args(["-xJf", FIXTURE_PATH])
+            .current_dir(path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let expected: Value =
+        serde_json::from_slice(&fs::read(path.join("expected.json")).unwrap()).unwrap();
+    let mut cluster =
+        Cluster::start_on_disks((0..NODE_COUNT).map(|node| load_disk(path, node)).collect()).await;
+    // It would delay the conversion, and the tests of node processes finish it.
+    let job: JobId = expected["unfinished_job"][1]["job"].as_str().unwrap().parse().unwrap();
+    let node = cluster.get_gateway();
+    node.cancel_job(find_tenant(node, "unfinished"), job).await.unwrap();
+
+    type IsInPhase = fn(&RetentionStatus) -> bool;
+    let phases: [(&str, &str, IsInPhase); 4] = [
+        ("logged", "no tree is in a root", |status| {
+            status.needs_migration && status.retention.tree_root_count == 0
+        }),
+        ("logged", "trees are being put into roots", |status| {
+            status.needs_migration && status.retention.tree_root_count > 0
+        }),
+        ("logged", "no root is indexed", |status| {
+            !status.needs_migration && status.retention.indexed_roots.is_empty()
+        }),
+        ("filler", "some roots are indexed", |status| {
+            !status.retention.indexed_roots.is_empty() && !status.list_unindexed_roots().is_empty()
+        }),
+    ];
+    for (name, description, is_in_phase) in phases {
+        let tenant = find_tenant(cluster.get_gateway(), name);
+        let is_due = |node: &Node| is_in_phase(&node.control().get_retention_status(tenant));
+        wait_until(description, || cluster.nodes.values().any(is_due)).await;
+        cut_power(&mut cluster).await;
+    }
+    let node = cluster.get_gateway();
+    let is_converted = |status: &RetentionStatus| {
+        !status.needs_migration && status.list_unindexed_roots().is_empty()
+    };
+    wait_until("the end of the conversion", || {
+        node.control().list_retention_statuses().iter().all(is_converted)
+    })
+    .await;
+
+    // The peers ran the same graph. Their releases and deletions must take nothing from the others.
+    let module = Kind::Blob.hash_bytes(&fs::read(path.join("toolbox.wasm")).unwrap());
+    for name in ["checkpointed", "logged"] {
+        let (tenant, peer) = (find_tenant(node, name), find_tenant(node, &format!("{name}-peer")));
+        for entry in node.control().list_jobs(peer, 0, 100).unwrap() {
+            node.release_job(peer, entry.id).await.unwrap();
+        }
+        let delete_blob = async |tenant, hash| {
+            node.delete_uploads(tenant, vec![hash], false, None).await.unwrap()[0].1
+        };
+        assert_eq!(delete_blob(peer, module).await, DeletionStatus::Deleted);
+        assert!(matches!(delete_blob(tenant, module).await, DeletionStatus::UsedByJob(_)));
+        let tree_entry = Kind::Blob.hash_bytes(format!("{name} b").as_bytes());
+        assert_ne!(delete_blob(tenant, tree_entry).await, DeletionStatus::Deleted);
+        assert!(node.locate_current_objects(tenant, &[tree_entry]).await[0].is_ok());
+
+        let price = node.control().get_tenant(tenant).unwrap().totals.price;
+        let queries = expected["queries"].as_array().unwrap().iter();
+        let reports = queries.filter(|query| {
+            query["token"] == name && query["arguments"][0] == "wait" && query["status"] == 0
+        });
+        let outputs: Vec<&Value> = reports.map(|query| &query["records"][0]).collect();
+        assert_eq!(outputs.len(), 4);
+        for output in outputs {
+            let answer =
+                node.verify_step(tenant, parse_hash(&output["computation"]), true).await.unwrap();
+            assert_eq!(
+                answer.get_result().map(|result| result.hash),
+                Some(parse_hash(&output["result"])),
+                "{answer:?}"
+            );
+        }
+        assert_eq!(node.control().get_tenant(tenant).unwrap().totals.price, price);
+    }
+}
