@@ -149,9 +149,17 @@ impl Node {
         self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
     }
 
+    fn is_local_disk_in_ledger(&self) -> bool {
+        let local_disk = (self.index, self.control.get_status().incarnation);
+        self.control.get_disk_ledger().is_ok_and(|ledger| {
+            ledger.holders.iter().any(|disk| (disk.index, disk.incarnation) == local_disk)
+        })
+    }
+
     pub(super) async fn maintain_disk_ledger(self) {
         loop {
             self.control.wait_until_ready().await;
+            self.replication.confirm_filled_disk(|| self.is_local_disk_in_ledger());
             if self.control.get_status().leader == Some(self.index)
                 && let Err(error) = self.update_disk_ledger().await
             {

@@ -72,6 +72,8 @@ pub struct RepairState {
     copied_bytes: TransferMeter,
     /// When this node last found that it had lost records.
     data_lost_at: Mutex<Option<Instant>>,
+    /// When this node last found that it has a replacement disk, until repair has filled that.
+    disk_replaced_at: Mutex<Option<Instant>>,
     /// The counts that passes maintain.
     health: Mutex<Health>,
 }
@@ -109,7 +111,8 @@ impl RepairState {
     }
 
     pub fn has_recent_data_loss(&self) -> bool {
-        self.data_lost_at.lock().is_some_and(|time| time.elapsed() < DATA_LOSS_RETENTION)
+        let times = [*self.data_lost_at.lock(), *self.disk_replaced_at.lock()];
+        times.iter().flatten().any(|time| time.elapsed() < DATA_LOSS_RETENTION)
     }
 
     pub fn record_foreground_work(&self) {
@@ -240,6 +243,12 @@ impl crate::Replication {
         }
     }
 
+    /// Makes a replacement disk's lack of a record conclusive again if `is_filled`, which must mean
+    /// that all nodes have completed their repairs since its promotion.
+    pub fn confirm_filled_disk(&self, is_filled: impl FnOnce() -> bool) {
+        self.state.repair.disk_replaced_at.lock().take_if(|_| is_filled());
+    }
+
     /// The last view to whose holders this node has handed off all its records.
     pub fn get_placed_view_version(&self) -> u64 {
         self.state.repair.record_handoff.completed_view_version.load(SeqCst)
@@ -266,7 +275,7 @@ async fn watch_view(state: Arc<State>) {
         if std::mem::replace(&mut known_identity, identity) != identity
             && identity.is_some_and(|(incarnation, _)| incarnation > 0)
         {
-            state.repair.record_data_loss();
+            *state.repair.disk_replaced_at.lock() = Some(Instant::now());
         }
         state.repair.watched_view_version.store(view.version(), SeqCst);
         if state.is_empty() {
