@@ -104,11 +104,9 @@ pub enum Command {
     },
     Review(ReviewCommand),
     UpdateDiskLedger(crate::LedgerUpdate),
-    /// Rejected if the job has ended, one of its statements is not open, or a rival is settled.
-    /// Guards a `Publish` in the same batch.
-    ExpectSettlement(Settlement),
-    /// Like `ExpectSettlement`, and then settles the statements and voids the rivals. The job's
-    /// `Finish` follows in the same batch.
+    /// Records the payment, settles the statements and voids the rivals. Rejected if the job has
+    /// ended or has another number of payments, a statement is not open, or a rival is settled.
+    /// Without statements it changes nothing, and guards a `Finish` in the same batch.
     Settle(Settlement),
     Retention(TenantId, RetentionCommand),
     /// Adds one step to the expiry clock if it reads `from_ms`.

@@ -5,7 +5,7 @@
 //! grows, and the record of a job or a statement is invisible to the entry that wrote it and to
 //! earlier ones.
 
-use crate::{JobEntry, RootSet, StatementState, TreeRoot};
+use crate::{JobEntry, Payment, RootSet, StatementState, TreeRoot};
 use hashfold_model::{Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
 use hashfold_store::{Error, Result, Table, Update};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,8 @@ pub enum Value {
     Marker,
     DiskLedger(Box<crate::DiskLedger>),
     Statement(StatementState),
+    /// A job's n-th payment.
+    Payment(Payment),
     /// The epoch in which a tenant last removed an object.
     Tombstone(u64),
     /// The objects that a removal announced.
@@ -85,6 +87,10 @@ pub fn derive_job_key(job: JobId) -> Hash {
 
 pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
     derive_key(&(2u8, tenant, ordinal))
+}
+
+pub fn derive_payment_key(job: JobId, ordinal: u32) -> Hash {
+    derive_key(&(17u8, job, ordinal))
 }
 
 pub fn derive_statement_key(tenant: TenantId, statement: StatementId) -> Hash {

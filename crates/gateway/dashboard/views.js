@@ -183,7 +183,7 @@ export function renderBill(tenants, usage) {
   const byPrice = (first, second) => second.price - first.price;
   const totals = createTable(tenantColumns, tenants.toSorted(byPrice), MAX_ROW_COUNT);
   if (usage?.procedures_error) {
-    return [...totals, createNote(`Job ${usage.job} has no items: ${usage.procedures_error}`)];
+    return [...totals, createNote(`Job ${usage.job} lacks items: ${usage.procedures_error}`)];
   }
   if (!usage?.procedures.length) return totals;
   const itemColumns = [

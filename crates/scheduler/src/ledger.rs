@@ -4,6 +4,7 @@
 //! order in which they were answered, reads the costs that no report carried, and claims each key
 //! after its children. The claims count once the control log settles their statements.
 
+use crate::Bill;
 use hashfold_model::{Cost, Hash, Kind, Map, NodeIndex, PricedExecution, Set, StatementId, wire};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -55,15 +56,6 @@ pub struct RecordedCost {
     pub executor: Option<NodeIndex>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ProcedureTotals {
-    pub execution_count: u64,
-    pub fuel: u64,
-    pub input_bytes: u64,
-    pub output_bytes: u64,
-    pub price: u64,
-}
-
 /// Executions on one node that the job obtained from the memo table, but had not paid for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SharedWork {
@@ -113,8 +105,12 @@ pub struct Ledger {
     sealed_count: usize,
     /// The computation hashes that have left `queue`.
     covered_steps: Set<Hash>,
+    /// The totals of the claimed keys.
     execution_count: u64,
     price: u64,
+    /// What the job has paid already, if it settled once and then could not finish.
+    earlier_bill: Bill,
+    payment_count: u32,
     aborted_price: u64,
     shared_work: BTreeMap<NodeIndex, SharedWork>,
 }
@@ -230,7 +226,8 @@ impl Ledger {
 
     fn charge_key(&mut self, key: Hash, cost: &Cost) {
         let price = self.price.saturating_add(cost.compute_price());
-        if self.budget.is_some_and(|budget| price > budget) {
+        if self.budget.is_some_and(|budget| price.saturating_add(self.earlier_bill.price) > budget)
+        {
             self.is_exhausted = true;
             self.reads.clear();
             return;
@@ -268,20 +265,21 @@ impl Ledger {
 
     pub fn handle_standings(&mut self, standings: Vec<(Hash, Standing)>) {
         for (key, Standing { is_paid, rivals }) in standings {
-            let Some(&Entry::Claimed { statement_index, execution }) = self.entries.get(&key)
-            else {
-                continue;
-            };
-            if !is_paid {
-                self.statements[statement_index as usize].rivals.extend(rivals);
-                continue;
+            if is_paid {
+                self.remove_charge(key);
+            } else if let Some(Entry::Claimed { statement_index, .. }) = self.entries.get(&key) {
+                self.statements[*statement_index as usize].rivals.extend(rivals);
             }
-            if let Some(execution) = execution {
-                self.price -= execution.usage.compute_price();
-                self.execution_count -= 1;
-            }
-            self.entries.insert(key, Entry::Free);
         }
+    }
+
+    fn remove_charge(&mut self, key: Hash) {
+        let Some(&Entry::Claimed { execution, .. }) = self.entries.get(&key) else { return };
+        if let Some(execution) = execution {
+            self.price -= execution.usage.compute_price();
+            self.execution_count -= 1;
+        }
+        self.entries.insert(key, Entry::Free);
     }
 
     /// The job's statements and their rivals. Every read and claim must have been answered.
@@ -294,20 +292,27 @@ impl Ledger {
         (current.map(|statement| statement.id).collect(), rivals.into_iter().collect())
     }
 
-    /// Claims again, under a new statement, the keys of each statement for which `is_stale` holds,
-    /// given its rivals.
+    /// Applies what the control log has decided. `earlier_bill` is the sum of the job's payments,
+    /// and `is_settled` is `None` for an open statement. The keys that a concurrent job may have
+    /// paid for are claimed again, under a new statement.
     pub fn renew_statements(
         &mut self,
-        mut is_stale: impl FnMut(StatementId, &BTreeSet<StatementId>) -> bool,
+        (payment_count, earlier_bill): (u32, Bill),
+        mut is_settled: impl FnMut(StatementId) -> Option<bool>,
     ) {
-        let mut keys = Vec::new();
+        (self.payment_count, self.earlier_bill) = (payment_count, earlier_bill);
+        let (mut paid_keys, mut contested_keys) = (Vec::new(), Vec::new());
         for statement in self.statements.iter_mut().filter(|statement| !statement.is_withdrawn) {
-            if is_stale(statement.id, &statement.rivals) {
-                statement.is_withdrawn = true;
-                keys.append(&mut statement.keys);
-            }
+            let keys = match is_settled(statement.id) {
+                Some(true) => &mut paid_keys,
+                None if statement.rivals.iter().all(|id| is_settled(*id) != Some(true)) => continue,
+                _ => &mut contested_keys,
+            };
+            statement.is_withdrawn = true;
+            keys.append(&mut statement.keys);
         }
-        for key in keys {
+        paid_keys.into_iter().for_each(|key| self.remove_charge(key));
+        for key in contested_keys {
             if let Some(&Entry::Claimed { execution, .. }) = self.entries.get(&key) {
                 self.claim_key(key, execution);
             }
@@ -315,7 +320,7 @@ impl Ledger {
     }
 
     pub fn exceeds_budget(&self) -> bool {
-        let total = self.price.saturating_add(self.aborted_price);
+        let total = self.price().saturating_add(self.aborted_price);
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
     }
 
@@ -341,29 +346,30 @@ impl Ledger {
     }
 
     pub fn execution_count(&self) -> u64 {
-        self.execution_count
+        self.execution_count + self.earlier_bill.execution_count
     }
 
     pub fn price(&self) -> u64 {
-        self.price
+        self.price + self.earlier_bill.price
     }
 
     pub fn shared_work(&self) -> &BTreeMap<NodeIndex, SharedWork> {
         &self.shared_work
     }
 
-    /// Totals by the prefix of the module's hash.
-    pub fn sum_procedures(&self) -> BTreeMap<u64, ProcedureTotals> {
-        let mut procedures: BTreeMap<u64, ProcedureTotals> = BTreeMap::new();
-        for execution in self.iterate_charges().filter_map(|(_, execution)| execution) {
-            let PricedExecution { procedure_prefix, usage } = execution;
-            let totals = procedures.entry(procedure_prefix).or_default();
-            totals.execution_count += 1;
-            totals.fuel = totals.fuel.saturating_add(usage.fuel);
-            totals.input_bytes += usage.input_bytes;
-            totals.output_bytes += usage.output_bytes;
-            totals.price += usage.compute_price();
-        }
-        procedures
+    pub fn payment_count(&self) -> u32 {
+        self.payment_count
+    }
+
+    pub fn earlier_bill(&self) -> &Bill {
+        &self.earlier_bill
+    }
+
+    /// The bill of the claimed keys, without `earlier_bill`.
+    pub fn compute_open_bill(&self) -> Bill {
+        let mut bill = Bill::default();
+        let executions = self.iterate_charges().filter_map(|(_, execution)| execution);
+        executions.for_each(|execution| bill.add_execution(execution));
+        bill
     }
 }

@@ -7,6 +7,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod bill;
 mod inputs;
 mod ledger;
 mod messages;
@@ -15,7 +16,8 @@ mod progress;
 mod queue;
 mod topology;
 
-pub use ledger::{Charge, Ledger, ProcedureTotals, RecordedCost, Spending, Standing};
+pub use bill::{Bill, ProcedureTotals};
+pub use ledger::{Charge, Ledger, RecordedCost, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Report,
     RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,

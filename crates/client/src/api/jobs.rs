@@ -159,7 +159,7 @@ pub struct JobUsage {
     #[serde(flatten)]
     pub status: JobStatus,
     pub procedures: Vec<ProcedureUsage>,
-    /// Why `procedures` is empty although the job has a price, or may yet get one.
+    /// Why `procedures` is incomplete, if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub procedures_error: Option<String>,
 }

@@ -21,14 +21,14 @@ pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use reviews::{Doubts, ReviewCommand};
-pub use statements::{Settlement, StatementState};
+pub use statements::{Payment, Settlement, StatementState};
 pub use version_1::StateV1;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
-use crate::record::Records;
+use crate::record::{Records, Value};
 use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, Tenant, Token};
 use hashfold_model::wire::{self, DecodeError};
-use hashfold_model::{Hash, JobId, NodeIndex, StatementId, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -85,8 +85,8 @@ struct Transaction<'a, R> {
     log_index: u64,
     /// The jobs that this entry finished, whose records it cannot see.
     finished_jobs: BTreeMap<JobId, JobEntry>,
-    /// The same for statements.
-    statements: BTreeMap<(TenantId, StatementId), StatementState>,
+    /// The same for statements and payments.
+    settlement_records: BTreeMap<Hash, Value>,
 }
 
 impl State {
@@ -114,9 +114,14 @@ impl State {
         let mut results = Vec::new();
         match entry.decode_payload()? {
             Payload::Commands(proposals) => {
-                let (finished_jobs, statements) = Default::default();
-                let mut transaction =
-                    Transaction { state: self, records, log_index, finished_jobs, statements };
+                let (finished_jobs, settlement_records) = Default::default();
+                let mut transaction = Transaction {
+                    state: self,
+                    records,
+                    log_index,
+                    finished_jobs,
+                    settlement_records,
+                };
                 for proposal in proposals {
                     let command = wire::decode(&proposal.command)?;
                     let result = match transaction.apply_command(command, proposal.proposer) {
@@ -178,7 +183,6 @@ impl<R: Records> Transaction<'_, R> {
                 self.start_job(job, spec, coordinator, coverage)?;
             }
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
-            Command::ExpectSettlement(settlement) => _ = self.check_settlement(&settlement)?,
             Command::Settle(settlement) => self.settle_statements(settlement)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::Finish { job, end } => self.finish_job(job, end)?,

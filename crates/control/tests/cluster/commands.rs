@@ -2,9 +2,10 @@
 
 use crate::harness::*;
 use hashfold_control::{
-    Command, ControlError, Coverage, Fault, Lookup, Principal, Quotas, Rejection, Role, hash_token,
+    Command, ControlError, Coverage, Fault, Lookup, Principal, Quotas, Rejection, Role, Settlement,
+    hash_token,
 };
-use hashfold_model::{Hash, TenantId};
+use hashfold_model::{Hash, StatementId, TenantId};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -195,5 +196,34 @@ async fn deletion_and_submission_exclude_each_other() {
     for (deletion_epoch, is_pending) in [(0, true), (1, false)] {
         control.propose(Command::EndDeletion { tenant, deletion_epoch }).await.unwrap();
         assert_eq!(control.get_tenant(tenant).unwrap().pending_deletion.is_some(), is_pending);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_rivals_settles_whichever_names_the_other() {
+    let cluster = Cluster::start(3).await;
+    let create_settlement = |job: u8, rivals: &[u64]| Settlement {
+        statements: vec![StatementId(job.into())],
+        rivals: rivals.iter().copied().map(StatementId).collect(),
+        ..Settlement::create_guard(derive_job(job.into()), 0)
+    };
+    for (first, second) in [
+        (create_settlement(1, &[2]), create_settlement(2, &[])),
+        (create_settlement(3, &[]), create_settlement(4, &[3])),
+    ] {
+        for settlement in [&first, &second] {
+            let start = create_start(settlement.statements[0].0 as _, 0, None);
+            cluster.propose(0, start).await.unwrap();
+        }
+        let batch = [&first, &second].map(|settlement| Command::Settle(settlement.clone()));
+        let expected = reject(Rejection::StaleSettlement(second.job));
+        assert_eq!(cluster.propose(0, Command::Batch(batch.into())).await, expected);
+        assert_eq!(cluster.propose(0, Command::Settle(second.clone())).await, expected);
+        let count_payments = |job| cluster.get_control(0).list_payments(job).unwrap().len();
+        assert_eq!((count_payments(first.job), count_payments(second.job)), (1, 0));
+
+        let stale_guard = Command::Settle(Settlement::create_guard(first.job, 0));
+        assert!(cluster.propose(0, stale_guard).await.is_err());
+        cluster.propose(0, Command::Settle(first.create_next_guard())).await.unwrap();
     }
 }

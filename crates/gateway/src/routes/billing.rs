@@ -69,7 +69,11 @@ async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
     let status = convert_status(node::JobStatus::from_entry(&entry));
     let (items, procedures_error) = match gateway.node.load_job_usage(&entry).await {
         _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
-        Ok(items) => (items, None),
+        Ok(items) => {
+            let itemized_price: u64 = items.iter().map(|item| item.price).sum();
+            let error = || format!("its report lists {itemized_price} of {} credits", status.price);
+            (items, (itemized_price != status.price).then(error))
+        }
         Err(error) => (Vec::new(), (status.price > 0).then(|| error.to_string())),
     };
     let procedures = items.into_iter().map(|item| ProcedureUsage {

@@ -56,7 +56,7 @@ impl Context {
         let usage = self.client.get_usage().await?;
         for JobUsage { status, procedures_error, .. } in &usage {
             if let Some(error) = procedures_error {
-                eprintln!("warning: the bill has no items for job {}: {error}", status.job);
+                eprintln!("warning: the bill lacks items of job {}: {error}", status.job);
             }
         }
         if is_csv {

@@ -10,6 +10,7 @@ mod settlement;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};
+pub(crate) use settlement::sum_payments;
 
 use crate::Node;
 use crate::rpc::{DelegateRecords, Persist, ReportSpending, ReportSteps};

@@ -2,10 +2,11 @@
 
 use super::driver::{Event, RunDriver, RunGoal};
 use crate::billing::Payments;
-use hashfold_control::{Settlement, StatementState};
+use hashfold_control::{MAX_INLINE_BYTES, Payment, Settlement, StatementState};
 use hashfold_model::{Kind, wire};
-use hashfold_scheduler::Ledger;
+use hashfold_scheduler::{Bill, Ledger};
 
+const ITEMS_FORMAT_VERSION: u8 = 1;
 const MAX_READ_COUNT: u32 = 4;
 
 impl RunDriver {
@@ -14,6 +15,9 @@ impl RunDriver {
         let fields = (context.job, self.node.index, self.node.runs.create_serial());
         let seed = Kind::Blob.hash_bytes(&wire::encode(&fields));
         *self.progress.ledger_mut() = Ledger::new(context.budget, seed);
+        if self.goal == RunGoal::Return {
+            self.renew_statements();
+        }
     }
 
     /// Only a job has a bill. A nested run passes its charges on, and a check repeats paid steps.
@@ -40,20 +44,39 @@ impl RunDriver {
         }
     }
 
-    /// Repeats the claims that a concurrent job may have paid for since they were made.
+    /// Applies the job's own payments, and repeats the claims that a concurrent job may have paid
+    /// for. After a storage error the control log rejects the settlement, and this is called again.
     pub(super) fn renew_statements(&mut self) {
-        let mut payments = Payments::new(&self.node, self.progress.context().tenant);
-        // After an error the control log rejects the settlement, and this is called again.
-        let mut get_state = |statement| payments.get_state(statement).ok().flatten();
-        self.progress.ledger_mut().renew_statements(|statement, rivals| {
-            get_state(statement).is_some()
-                || rivals.iter().any(|rival| get_state(*rival) == Some(StatementState::Settled))
-        });
+        let context = self.progress.context();
+        let own_payments = self.node.control.list_payments(context.job).unwrap_or_default();
+        let mut payments = Payments::new(&self.node, context.tenant);
+        let earlier_bill = sum_payments(&own_payments);
+        self.progress
+            .ledger_mut()
+            .renew_statements((own_payments.len() as u32, earlier_bill), |statement| {
+                Some(payments.get_state(statement).ok()?? == StatementState::Settled)
+            });
     }
 
-    /// Call it after `flush_records`. The ledger's totals are the price of this settlement.
+    /// Call it after `flush_records`. The ledger's totals are the job's price once this is settled.
     pub fn seal_settlement(&mut self) -> Settlement {
-        let (statements, rivals) = self.progress.ledger_mut().seal_statements();
-        Settlement { job: self.progress.context().job, statements, rivals }
+        let job = self.progress.context().job;
+        let ledger = self.progress.ledger_mut();
+        let (statements, rivals) = ledger.seal_statements();
+        let Bill { execution_count, price, procedures } = ledger.compute_open_bill();
+        // The report has the items. These serve only a coordinator that has to write it later.
+        let items = Some(wire::encode_versioned(ITEMS_FORMAT_VERSION, &procedures));
+        let items = items.filter(|items| items.len() <= MAX_INLINE_BYTES).unwrap_or_default();
+        let payment = Payment { execution_count, price, items: items.into() };
+        Settlement { job, ordinal: ledger.payment_count(), payment, statements, rivals }
     }
+}
+
+pub(crate) fn sum_payments(payments: &[Payment]) -> Bill {
+    let mut bill = Bill::default();
+    for Payment { execution_count, price, items } in payments {
+        let procedures = wire::decode_versioned(ITEMS_FORMAT_VERSION, items).unwrap_or_default();
+        bill.add_bill(&Bill { execution_count: *execution_count, price: *price, procedures });
+    }
+    bill
 }

@@ -7,10 +7,12 @@ use super::supervisor::LiveJob;
 use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
 use super::{AnswerStatus, JobError, JobOptions};
 use crate::Node;
-use crate::coordinator::RunDriver;
-use hashfold_control::{Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection};
+use crate::coordinator::{RunDriver, sum_payments};
+use hashfold_control::{
+    Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
+};
 use hashfold_model::{Hash, Outcome, wire};
-use hashfold_scheduler::{Progress, RunContext, StepResolution};
+use hashfold_scheduler::{Bill, Progress, RunContext, StepResolution};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -169,10 +171,12 @@ impl Node {
             let entries = list_new_publications(progress, &report);
             tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
-            let guard = Command::ExpectSettlement(settlement.clone());
+            let guard = Command::Settle(settlement.create_next_guard());
             // A fault that this run has not seen stops the batch, and the loop applies it.
-            let commands = [guard, publish].into_iter().chain(self.create_sample_command(progress));
-            let commands = commands.chain([Command::Settle(settlement), finish]).collect();
+            let commands = [Command::Settle(settlement), publish]
+                .into_iter()
+                .chain(self.create_sample_command(progress));
+            let commands = commands.chain([guard, finish]).collect();
             let result = match self.propose_results(removal_guard, &report.outputs, commands).await
             {
                 // A removal took an output before this job was its root.
@@ -236,15 +240,18 @@ impl Node {
         self.finish_unbilled_job(entry, live, sample).await;
     }
 
-    /// Ends a cancelled job without a settlement, so its claims never count.
+    /// Ends a cancelled job without a further payment, so its open claims never count.
     async fn finish_unbilled_job(&self, entry: &JobEntry, live: &LiveJob, sample: Option<Command>) {
-        let totals = JobTotals { execution_count: 0, price: 0, ..live.status.lock().totals };
         let report = StoredReport::default();
         loop {
+            let payments = self.control.list_payments(entry.id).unwrap_or_default();
+            let guard = Command::Settle(Settlement::create_guard(entry.id, payments.len() as u32));
+            let Bill { execution_count, price, .. } = sum_payments(&payments);
+            let totals = JobTotals { execution_count, price, ..live.status.lock().totals };
             let command =
                 self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
             if let Ok(command) = command
-                && let commands = sample.iter().cloned().chain([command]).collect()
+                && let commands = sample.iter().cloned().chain([guard, command]).collect()
                 && self.control.propose(Command::Batch(commands)).await.is_ok()
             {
                 return;

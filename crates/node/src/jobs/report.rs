@@ -151,7 +151,9 @@ pub(super) fn build_report(
 }
 
 fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
-    let procedures = progress.ledger().sum_procedures();
+    let mut bill = progress.ledger().compute_open_bill();
+    bill.add_bill(progress.ledger().earlier_bill());
+    let procedures = bill.procedures;
     let graph = progress.graph();
     let mut modules: Map<u64, Hash> = Map::default();
     for step in progress.demanded_steps() {

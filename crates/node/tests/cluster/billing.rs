@@ -1,7 +1,7 @@
 //! A tenant pays once for each answer, whatever other tenants, concurrent jobs and faults do.
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::Command;
+use hashfold_control::{Command, Lookup};
 use hashfold_model::{JobId, NodeIndex, Object, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState};
 use serde_json::{Value, json};
@@ -234,4 +234,25 @@ async fn loss_of_a_minority_repeats_no_charge() {
     sleep(Duration::from_secs(5)).await;
     let report = run_as(&cluster, TENANT, &create_graph(400), None).await;
     assert!(report.status.totals.execution_count <= 201, "{:?}", report.status);
+}
+
+/// The publication of this many outputs takes several entries of the control log.
+#[tokio::test(start_paused = true)]
+async fn job_whose_coordinator_fails_during_its_publication_is_charged_in_full() {
+    const STEP_COUNT: u64 = 4000;
+    let (mut cluster, mut lines) = start_cluster(3).await;
+    let create_leaf =
+        |index| create_step(&format!("{index}"), "toolbox", &format!("sum {index}"), &[]);
+    lines.extend((0..STEP_COUNT).map(create_leaf));
+    let hashes = parse_graph(&lines).compute_hashes();
+    let job = submit_lines(&cluster, (2, TENANT), &lines, None).await;
+    let control = cluster.nodes[&2].control().clone();
+    while control.read_local_publications(TENANT, &hashes[..1]).unwrap() == [Lookup::NotFound] {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.crash_node(2);
+    let report = cluster.wait_for_report(job).await;
+    assert!(report.status.coordinator != 2, "the job finished before the crash");
+    assert_eq!((report.status.totals.price, report.usage[0].price), (STEP_COUNT, STEP_COUNT));
+    assert_eq!(report.status.totals.memo_hit_count, 0);
 }

@@ -113,6 +113,7 @@ impl Progress {
                 && self.is_covered(**step)
                 && (state.is_paid || !charged_prefixes.remove(&state.key_prefix))
         };
-        self.topology.order().iter().filter(is_hit).count() as u64
+        let count = self.topology.order().iter().filter(is_hit).count() as u64;
+        count.saturating_sub(self.ledger.earlier_bill().execution_count)
     }
 }
