@@ -131,13 +131,16 @@ impl Node {
         }
     }
 
-    /// After three failures or joins, a write may share no replica with an earlier one.
+    /// After failures, partitions or joins, a write may share no replica with an earlier one.
     async fn add_displaced_claims(
         &self,
         tenant: TenantId,
         claims: &[(Hash, StatementId)],
         records: &mut [StepRecord],
     ) {
+        if self.control.get_tenant(tenant).is_some_and(|tenant| tenant.job_count == 1) {
+            return;
+        }
         let indexes = self.replication.list_displaced_records(claims.iter().map(|(key, _)| key));
         let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
         let mut results = self.replication.search_step_records(&keys).await;

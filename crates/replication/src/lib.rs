@@ -147,12 +147,12 @@ impl Replication {
         self.begin_foreground_work().search_records(keys, |_| false).await
     }
 
-    /// The indexes of the `keys` whose first three voters have all failed or joined recently. The
-    /// union that a write of such a key returns may lack every earlier write.
+    /// The indexes of the `keys` of which a usual holder has failed or joined recently. The union
+    /// that a write of such a key returns may lack a write that went to substitutes.
     pub fn list_displaced_records<'a>(&self, keys: impl Iterator<Item = &'a Hash>) -> Vec<usize> {
         let router = self.state.create_router();
         let mut segments = placement::SegmentCache::new(router.view(), |position| {
-            !router.has_stable_holder(position)
+            !router.has_stable_holders(position)
         });
         let displaced = keys.enumerate().filter(|(_, key)| *segments.get(key.get_prefix()));
         displaced.map(|(index, _)| index).collect()

@@ -188,9 +188,9 @@ impl Router {
         self.view.is_up(node) && self.is_reachable(node)
     }
 
-    /// Whether one of the first three voters is reachable, and was a live voter with its present
-    /// disk in every recent view. Recent writes of `position` have then included it.
-    pub fn has_stable_holder(&self, position: Position) -> bool {
+    /// Whether each of the first three voters is reachable, and was a live voter with its present
+    /// disk in every recent view.
+    pub fn has_stable_holders(&self, position: Position) -> bool {
         let is_stable = |node: NodeIndex| {
             let incarnation = self.view.find_member(node).map(|member| member.incarnation);
             let was_holder = |member: &Member| {
@@ -199,7 +199,7 @@ impl Router {
             self.is_live(node)
                 && self.iterate_views().all(|view| view.find_member(node).is_some_and(was_holder))
         };
-        self.view.select_nodes(position, REPLICA_COUNT, is_voting).into_iter().any(is_stable)
+        self.view.select_nodes(position, REPLICA_COUNT, is_voting).into_iter().all(is_stable)
     }
 
     /// Makes this router pass over `node` while other nodes remain.

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
 use hashfold_control::{Command, Lookup};
 use hashfold_model::{JobId, NodeIndex, Object, TenantId};
-use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState};
+use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState, Node};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -246,8 +246,10 @@ async fn job_whose_coordinator_fails_during_its_publication_is_charged_in_full()
     lines.extend((0..STEP_COUNT).map(create_leaf));
     let hashes = parse_graph(&lines).compute_hashes();
     let job = submit_lines(&cluster, (2, TENANT), &lines, None).await;
-    let control = cluster.nodes[&2].control().clone();
-    while control.read_local_publications(TENANT, &hashes[..1]).unwrap() == [Lookup::NotFound] {
+    let is_published = |node: &Node| {
+        node.control().read_local_publications(TENANT, &hashes[..1]).unwrap() != [Lookup::NotFound]
+    };
+    while !cluster.nodes.values().any(is_published) {
         sleep(Duration::from_millis(1)).await;
     }
     cluster.crash_node(2);

@@ -37,6 +37,13 @@ impl Progress {
             state.is_unconfirmed = !state.is_published;
             self.set_outcome(step, outcome, smallvec![node]);
             self.settle_step(step, false);
+            if let Some(cost) = &record.cost
+                && !self.steps[step as usize].is_paid
+                && !self.context.is_check
+                && self.graph.iterate_demands(step).next().is_none()
+            {
+                self.confirm_cost(step, cost);
+            }
         }
     }
 

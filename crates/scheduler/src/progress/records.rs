@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::RunContext;
 use hashfold_model::{
-    Cost, Evidence, Hash, Limits, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
+    Cost, Evidence, Hash, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -14,8 +14,7 @@ pub struct ComputationRecord {
     key: Hash,
     evidence: SmallVec<[Evidence; 1]>,
     witness: Option<Witness>,
-    /// Set if the record may answer other tenants.
-    required_limits: Option<Limits>,
+    cost: Option<Box<Cost>>,
     diagnostic: String,
     is_settled: bool,
 }
@@ -30,7 +29,7 @@ impl ComputationRecord {
         let record = StepRecord {
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
-            cost: self.required_limits.map(|limits| Cost::new(None, Vec::new(), limits)),
+            cost: self.cost.as_deref().cloned(),
             origins: (context.depth == 0).then_some(origin).into_iter().collect(),
             diagnostic: self.diagnostic.clone(),
             ..StepRecord::default()
@@ -50,11 +49,18 @@ impl Progress {
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
-            required_limits: has_cost.then(|| self.graph.get_limits(step)),
+            cost: has_cost.then(|| Cost::new(None, Vec::new(), self.graph.get_limits(step)).into()),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
         };
         self.new_records.push(record);
+    }
+
+    /// Repeats the record of a hit without demands, with its cost. One replica may have had the only
+    /// copy, and an awaiting step or a consumer must not outlive the price of what it used (I7).
+    pub(super) fn confirm_cost(&mut self, step: StepIndex, cost: &Cost) {
+        self.queue_computation_record(step);
+        self.new_records.last_mut().expect("a record was queued").cost = Some(cost.clone().into());
     }
 
     pub(super) fn record_disagreement(
