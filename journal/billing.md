@@ -1,0 +1,51 @@
+# Charging each tenant exactly once
+
+## Problem
+
+A worker charged a step if the reply to its record write showed its job as the only claimant. The bill was therefore a
+count of events, and every way to execute without that event lost money:
+
+- `eval` of a step that no output demanded cost 0 credits instead of 2,177.
+- With a small cache, reducers first ran as recomputations, which wrote no claim. They were half of the job's price.
+- Two concurrent jobs could both see two claimants, and neither paid. A cancelled job's unreported steps stayed claimed.
+- A job that stopped at its budget left everything beyond it free.
+- The memo table was shared, so of 50 guesses of another tenant's input only the true one had a price of 0.
+
+## Options
+
+None of the rejected options was built, so their costs are computed, not measured.
+
+| option | why not |
+| --- | --- |
+| A memo table for each tenant | It gives up shared execution. |
+| The paid keys in the control log | 8 bytes a step are 1.6 MB for the main job, on each of 3,000 nodes, for good. |
+| The first claim in a record wins | Leaderless replicas have no first. A winner that is cancelled or fails also pays nothing. |
+| Each job stores its paid keys, and later jobs subtract them | A job would load the tenant's whole history. Ordering all of a tenant's `Finish` entries would also serialize unrelated jobs. |
+| Claims in records, made valid by the control log | Chosen. Records index the keys, and the log orders only the jobs that overlap. |
+
+[docs/billing.md](../docs/billing.md) describes the result.
+
+## Wrong guesses
+
+- **A claim can name its job.** A coordinator that restarts does not know what it claimed before. If the job is then
+  cancelled, those claims count without having been billed. So a claim names a statement, which one process owns.
+- **It is enough to reject a job whose rival has settled.** Only one of two writers is sure to see the other. If that one
+  settles first, the other pays too. So settling also voids the rivals.
+- **One statement for each job.** A small job that overlaps the nightly job would make it repeat all its claims, again
+  and again. Statements therefore have at most 8,192 keys.
+- **`Publish`, `Settle` and `Finish` share a log entry.** Above 3,000 outputs they do not. A coordinator that failed in
+  between left published steps, which are free, in no bill. The payment is now recorded before the publication.
+- **A record that a lookup returns will last.** It may be on one replica and not synced. A hit writes the outcome again,
+  and must write the cost with it.
+- **Every answer in a record of format version 1 is paid.** A job that was running at the upgrade had not been billed
+  yet. The upgrade test found its price 1 credit short.
+- **Only the price reveals a hit.** So did a step that succeeded beyond its own `limits`, the wording of a budget's
+  error, a failure that was published without payment, and the count of finished steps in a timeline.
+
+## What remains
+
+- With three of seven nodes down, a tenant that had paid before got 11 of 201 new executions free in one test run, since
+  their records might have been lost. Charging them instead would repeat the charge of as many old ones. A second claim at an
+  independent position would make both rarer, at twice the writes.
+- A step with demands has two claims. The one under its computation hash shares a write with its record. The one under
+  its resolved key is a further record in the same batch, as is the claim of a step without demands.
