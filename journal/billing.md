@@ -44,8 +44,10 @@ None of the rejected options was built, so their costs are computed, not measure
 
 ## What remains
 
-- With three of seven nodes down, a tenant that had paid before got 11 of 201 new executions free in one test run, since
-  their records might have been lost. Charging them instead would repeat the charge of as many old ones. A second claim at an
-  independent position would make both rarer, at twice the writes.
+- With three nodes down, a key's claims can be out of reach. I first kept the earlier waiver for such keys. It made 11 of
+  201 new executions free in a test with seven nodes, and the simulation reached it with a mere partition. Now the tenant's
+  recent graphs are searched, and the key is charged unless one has it. That finds computation hashes only, so a resolved
+  key or a run-time thunk can be charged twice. A second claim at an independent position would make that rarer, at twice
+  the writes.
 - A step with demands has two claims. The one under its computation hash shares a write with its record. The one under
   its resolved key is a further record in the same batch, as is the claim of a step without demands.

@@ -5,7 +5,7 @@
 use crate::Node;
 use hashfold_control::{ControlError, StatementState};
 use hashfold_model::{
-    Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, StatementId, StepRecord, TenantId,
+    Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, Set, StatementId, StepRecord, TenantId,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::{RecordedCost, Standing};
@@ -145,7 +145,7 @@ impl Node {
         let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
         let mut results = self.replication.search_step_records(&keys).await;
         let count_down_members = || self.get_view().members().iter().filter(|m| !m.is_up).count();
-        // This node may be cut off itself, which must not lower the bill.
+        // This node may be cut off itself, and would then charge a key again.
         let deadline = Instant::now() + PARTITION_TIMEOUT;
         while results.iter().any(|(_, conclusion)| conclusion.is_err())
             && self.has_three_nodes_down()
@@ -155,12 +155,17 @@ impl Node {
             tokio::time::sleep(RETRY_DELAY).await;
             results = self.replication.search_step_records(&keys).await;
         }
-        let may_have_lost_payment = count_down_members() >= REPLICA_COUNT
-            && self.control.get_tenant(tenant).is_some_and(|tenant| tenant.totals.price > 0);
+        let mut doubtful_keys = Set::default();
         for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
             records[index].merge(&found.unwrap_or_default());
-            if conclusion.is_err() && may_have_lost_payment {
-                records[index].merge(&create_claim_record(tenant, StatementId::PAID));
+            doubtful_keys.extend(conclusion.err().map(|_| claims[index].0));
+        }
+        if !doubtful_keys.is_empty() {
+            let paid_keys = self.find_paid_steps(tenant, doubtful_keys).await;
+            for (_, record) in
+                claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key))
+            {
+                record.merge(&create_claim_record(tenant, StatementId::PAID));
             }
         }
     }

@@ -7,6 +7,7 @@ mod estimate;
 mod lifecycle;
 mod lost_objects;
 mod origins;
+mod paid_steps;
 mod queries;
 mod recovery;
 mod report;

@@ -219,7 +219,7 @@ async fn cancellations_and_failed_coordinators_do_not_change_the_total() {
 
 /// With three of seven nodes lost, one key in 35 has no replica of its record.
 #[tokio::test(start_paused = true)]
-async fn loss_of_a_minority_repeats_no_charge() {
+async fn loss_of_a_minority_neither_repeats_nor_waives_a_charge() {
     let (mut cluster, modules) = start_cluster(7).await;
     let create_graph = |leaf_count| {
         let leaves = (0..leaf_count)
@@ -233,7 +233,7 @@ async fn loss_of_a_minority_repeats_no_charge() {
     [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
     sleep(Duration::from_secs(5)).await;
     let report = run_as(&cluster, TENANT, &create_graph(400), None).await;
-    assert!(report.status.totals.execution_count <= 201, "{:?}", report.status);
+    assert_eq!(report.status.totals.execution_count, 201);
 }
 
 /// The publication of this many outputs takes several entries of the control log.
