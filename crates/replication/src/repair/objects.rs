@@ -214,7 +214,8 @@ impl<'a> Pass<'a> {
         failure_count
     }
 
-    /// Before a drop, one replica cannot show that the record does not name this node.
+    /// Before a drop, one replica cannot show that the record does not name this node. Nor can it
+    /// show a revocation: it may have missed a later upload, whose copies would then go unrepaired.
     async fn read_object_records(
         &self,
         replicas: &[Replica],
@@ -223,16 +224,19 @@ impl<'a> Pass<'a> {
         let state = self.state;
         let hashes: Vec<Hash> = replicas.iter().map(|replica| replica.handle.hash).collect();
         let mut records = state.read_records::<ObjectRecord>(&hashes).await;
-        if drops_copies {
-            let names_this_node =
-                |record: &ObjectRecord| record.placement.holders.contains(&state.local_index);
-            let inconclusive = (hashes.iter().zip(&mut records))
-                .filter(|(_, record)| !record.as_ref().is_some_and(names_this_node));
-            let (hashes, slots): (Vec<Hash>, Vec<_>) = inconclusive.unzip();
-            let results = state.search_records(&hashes, |_| true).await;
-            for (slot, (record, _)) in slots.into_iter().zip(results) {
-                *slot = record.or(slot.take());
-            }
+        let is_inconclusive = |hash: Hash, record: &Option<ObjectRecord>| match record {
+            Some(record) if state.is_revoked(hash, record) => true,
+            Some(record) if record.placement.holders.contains(&state.local_index) => false,
+            _ => drops_copies,
+        };
+        let inconclusive = hashes
+            .iter()
+            .zip(&mut records)
+            .filter(|(hash, record)| is_inconclusive(**hash, record));
+        let (hashes, slots): (Vec<Hash>, Vec<_>) = inconclusive.unzip();
+        let results = state.search_records(&hashes, |_| true).await;
+        for (slot, (record, _)) in slots.into_iter().zip(results) {
+            *slot = record.or(slot.take());
         }
         records
     }
