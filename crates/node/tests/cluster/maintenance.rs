@@ -261,3 +261,16 @@ async fn a_step_whose_only_description_is_lost_is_not_worth_a_retry() {
     let result = cluster.get_gateway().evaluate_step(TENANT, computation).await;
     assert!(matches!(result, Err(hashfold_node::JobError::Lost(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_waited_long_for_its_first_view_proves_absence() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.crash_node(0);
+    cluster.network.isolate_node(0);
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.network.heal();
+    wait_until_ok_to_stop(&cluster, None).await;
+    let results = cluster.nodes[&0].locate_or_restore_objects(TENANT, &[Hash::default()]).await;
+    assert_eq!(results, [Err(LocateError::NotFound)]);
+}

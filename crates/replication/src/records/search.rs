@@ -61,7 +61,10 @@ impl Search {
             }
         }
         // A node that left handed over its records first, unless the disk ledger lists it as lost.
-        replica_sets.retain(|set| set.iter().all(|node| view.find_member(*node).is_some()));
+        // The view of a starting node has no holders.
+        replica_sets.retain(|set| {
+            !set.is_empty() && set.iter().all(|node| view.find_member(*node).is_some())
+        });
         let mut holders = view.select_holders(position);
         holders.retain(|node| nodes.contains(node));
         nodes.retain(|node| !holders.contains(node));
