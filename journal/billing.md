@@ -37,6 +37,8 @@ None of the rejected options was built, so their costs are computed, not measure
   between left published steps, which are free, in no bill. The payment is now recorded before the publication.
 - **A record that a lookup returns will last.** It may be on one replica and not synced. A hit writes the outcome again,
   and must write the cost with it.
+- **A search that finds no cost means that there is none.** Just after a restart of all nodes, the holders did not answer
+  yet, and the step was free. An inconclusive search is now repeated.
 - **Every answer in a record of format version 1 is paid.** A job that was running at the upgrade had not been billed
   yet. The upgrade test found its price 1 credit short.
 - **Only the price reveals a hit.** So did a step that succeeded beyond its own `limits`, the wording of a budget's

@@ -7,7 +7,7 @@ use hashfold_control::{ControlError, StatementState};
 use hashfold_model::{
     Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, Set, StatementId, StepRecord, TenantId,
 };
-use hashfold_replication::Effort;
+use hashfold_replication::{Effort, Unavailable};
 use hashfold_scheduler::{RecordedCost, Standing};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -101,12 +101,16 @@ impl Node {
         let lacks_cost = |index: &usize| records[*index].as_ref().is_none_or(|r| r.cost.is_none());
         let indexes: Vec<usize> = (0..keys.len()).filter(lacks_cost).collect();
         let missed_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
-        let found = self.replication.read_step_records(&missed_keys, Effort::Thorough).await;
-        indexes.into_iter().zip(found).for_each(|(index, record)| records[index] = record);
+        let found =
+            self.search_through_partition(&missed_keys, |record| record.cost.is_some()).await;
+        indexes.into_iter().zip(found).for_each(|(index, (record, _))| records[index] = record);
 
         let mut payments = Payments::new(self, tenant);
         let describe = |(key, record): (Hash, Option<StepRecord>)| {
             let record = record.unwrap_or_default();
+            if record.cost.is_none() {
+                tracing::warn!(%key, ?tenant, "no reachable record has the cost, so the key is not charged");
+            }
             let executor = record.evidence.first().map(|evidence| evidence.node);
             RecordedCost { key, is_paid: payments.is_paid(&record), executor, cost: record.cost }
         };
@@ -143,18 +147,7 @@ impl Node {
         }
         let indexes = self.replication.list_displaced_records(claims.iter().map(|(key, _)| key));
         let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
-        let mut results = self.replication.search_step_records(&keys).await;
-        let count_down_members = || self.get_view().members().iter().filter(|m| !m.is_up).count();
-        // This node may be cut off itself, and would then charge a key again.
-        let deadline = Instant::now() + PARTITION_TIMEOUT;
-        while results.iter().any(|(_, conclusion)| conclusion.is_err())
-            && self.has_three_nodes_down()
-            && count_down_members() < REPLICA_COUNT
-            && Instant::now() < deadline
-        {
-            tokio::time::sleep(RETRY_DELAY).await;
-            results = self.replication.search_step_records(&keys).await;
-        }
+        let results = self.search_through_partition(&keys, |_| !self.has_three_nodes_down()).await;
         let mut doubtful_keys = Set::default();
         for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
             records[index].merge(&found.unwrap_or_default());
@@ -167,6 +160,27 @@ impl Node {
             {
                 record.merge(&create_claim_record(tenant, StatementId::PAID));
             }
+        }
+    }
+
+    /// Repeats a search while it is inconclusive for a record that is not `is_sufficient`, unless
+    /// three nodes are marked down. This node may be cut off, or the others may be starting.
+    async fn search_through_partition(
+        &self,
+        keys: &[Hash],
+        is_sufficient: impl Fn(&StepRecord) -> bool,
+    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
+        let deadline = Instant::now() + PARTITION_TIMEOUT;
+        loop {
+            let results = self.replication.search_step_records(keys).await;
+            let is_final = results.iter().all(|(record, conclusion)| {
+                conclusion.is_ok() || record.as_ref().is_some_and(&is_sufficient)
+            });
+            let down_count = self.get_view().members().iter().filter(|m| !m.is_up).count();
+            if is_final || down_count >= REPLICA_COUNT || Instant::now() >= deadline {
+                return results;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 

@@ -216,13 +216,13 @@ impl Node {
         Ok(Resumption::Execute)
     }
 
-    async fn look_up_reduction(&self, task: &Task, continuation: &Continuation) -> Resumption {
+    async fn look_up_reduction(&self, task: &Task, continuation: &mut Continuation) -> Resumption {
         if task.mode != ExecutionMode::First || continuation.find_procedure().is_none() {
             return Resumption::Execute;
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        match self.find_usable_evidence(task, records.pop().flatten()).await {
+        match self.find_usable_evidence(task, continuation, records.pop().flatten()).await {
             Some(evidence) => Resumption::Known(evidence.outcome, [evidence.node][..].into()),
             None => Resumption::Execute,
         }

@@ -39,13 +39,16 @@ impl Node {
     pub(super) async fn find_usable_evidence(
         &self,
         task: &Task,
+        continuation: &mut Continuation,
         record: Option<StepRecord>,
     ) -> Option<Evidence> {
         let context = &task.run.context;
         let is_usable = |record: &StepRecord| {
             context.is_check || self.is_usable_hit(context.tenant, record, task.limits)
         };
-        let evidence = record.filter(is_usable)?.find_hit(&context.suspects)?;
+        let record = record.filter(is_usable)?;
+        let evidence = record.find_hit(&context.suspects)?;
+        continuation.hit_cost = record.cost;
         let Outcome::Value(handle) = evidence.outcome else { return Some(evidence) };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         if task.run.context.distrusts_records {
@@ -57,12 +60,12 @@ impl Node {
     }
 
     async fn look_up_steps(self, tasks: Vec<Task>) {
-        let continuations: Vec<Continuation> = tasks.iter().map(Continuation::new).collect();
+        let mut continuations: Vec<Continuation> = tasks.iter().map(Continuation::new).collect();
         let keys: Vec<Hash> = continuations.iter().map(|continuation| continuation.key).collect();
         let records = self.replication.read_step_records(&keys, Effort::Fast).await;
         let mut hits = Vec::with_capacity(tasks.len());
-        for (task, record) in tasks.iter().zip(records) {
-            hits.push(self.find_usable_evidence(task, record).await);
+        for ((task, continuation), record) in tasks.iter().zip(&mut continuations).zip(records) {
+            hits.push(self.find_usable_evidence(task, continuation, record).await);
         }
         self.update_worker(|state| {
             for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {

@@ -46,6 +46,9 @@ pub(crate) struct Continuation {
     pub(super) tail_call_price: u64,
     /// The resolved keys of the applications that the current reduction has awaited.
     pub(super) children: Vec<Hash>,
+    /// The cost in the record of the current reduction. A hit records it again, since the replica
+    /// that answered may lose it.
+    pub(super) hit_cost: Option<Cost>,
     /// The answers of awaited thunks that the job's coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
@@ -101,6 +104,7 @@ impl Continuation {
             tail_calls: Vec::new(),
             tail_call_price: 0,
             children: Vec::new(),
+            hit_cost: None,
             charges: Vec::new(),
             fetch_count: 0,
             compiled_module: None,
@@ -137,6 +141,7 @@ impl Continuation {
             procedure_prefix: module.get_prefix(),
             usage: self.usage,
         });
+        self.hit_cost = None;
         Cost::new(execution, std::mem::take(&mut self.children), limits)
     }
 

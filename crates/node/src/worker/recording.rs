@@ -35,6 +35,7 @@ pub(super) struct CompletedStep {
     key: Hash,
     limits: Limits,
     costs: StepCosts,
+    hit_cost: Option<Cost>,
     tail_calls: Vec<TailCall>,
     finished: FinishedStep,
 }
@@ -92,6 +93,7 @@ impl CompletedStep {
             computation: task.computation,
             key: continuation.key,
             limits: task.limits,
+            hit_cost: continuation.hit_cost.take(),
             costs: StepCosts::new(&mut continuation.tail_calls, continuation.key, cost),
             finished: FinishedStep {
                 key_prefix,
@@ -120,7 +122,9 @@ impl CompletedStep {
     }
 
     fn create_cost(&self, position: usize) -> Option<Cost> {
-        let Some(call) = self.tail_calls.get(position) else { return self.costs.last.clone() };
+        let Some(call) = self.tail_calls.get(position) else {
+            return self.costs.last.clone().or_else(|| self.hit_cost.clone());
+        };
         let duration_us = self.finished.duration_us;
         Some(Cost { duration_us, ..create_caller_cost(&call.key, self.limits) })
     }
