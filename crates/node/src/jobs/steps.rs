@@ -14,7 +14,7 @@ use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mar
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Node {
-    /// Returns the step's outcome through a free job, which recomputes it if its bytes are gone.
+    /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
         &self,
         tenant: TenantId,
