@@ -6,14 +6,15 @@
 
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
-use crate::jobs::{Description, JobError, JobOptions};
+use crate::jobs::{Description, JobError, JobOptions, list_needed_objects};
 use crate::rpc::ReviewJob;
 use hashfold_control::{
     Command, ControlError, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand,
 };
 use hashfold_model::{
-    Evidence, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord, TenantId,
+    Edge, Evidence, Graph, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord, TenantId,
 };
+use hashfold_replication::LocateError;
 use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
 use parking_lot::Mutex;
 use smallvec::smallvec;
@@ -42,7 +43,20 @@ struct Review {
     doubts: Doubts,
     /// Published steps that rely on a suspect, and that could not be executed again.
     unconfirmed_keys: Vec<Hash>,
+    /// Another job published steps whose inputs this job names but no longer has.
+    is_partial: bool,
     finished_at: Instant,
+}
+
+impl Review {
+    /// A partial review is all that the job can give, yet it vouches for no key, as if the job were gone.
+    fn create_reply(&self) -> Result<Vec<Hash>, JobError> {
+        match (self.is_partial, self.unconfirmed_keys.first()) {
+            (false, _) => Ok(self.unconfirmed_keys.clone()),
+            (true, None) => Err(JobError::NotFound),
+            (true, Some(key)) => Err(JobError::Unavailable(format!("{key} is not confirmed"))),
+        }
+    }
 }
 
 /// The latest review of each job. Its lock is held during the next one.
@@ -97,10 +111,10 @@ impl Node {
                     || review.finished_at.elapsed() < REPETITION_INTERVAL
             });
             if let Some(review) = usable.filter(|review| review.doubts.includes(&doubts)) {
-                return Ok(review.unconfirmed_keys.clone());
+                return review.create_reply();
             }
             let review = node.review_job(job, usable).await?;
-            Ok(latest.insert(review).unconfirmed_keys.clone())
+            latest.insert(review).create_reply()
         });
         reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
     }
@@ -127,14 +141,17 @@ impl Node {
         let read = || self.control.read_local_publications(tenant, &description.hashes);
         let mut publications = self.run_in_place(description.hashes.len(), read)?;
         let suspect_count = faults.get_doubts().suspect_count;
-        let mut unconfirmed_keys = match previous {
+        let (mut unconfirmed_keys, is_partial) = match previous {
             Some(review) if review.doubts.suspect_count == suspect_count => {
-                review.unconfirmed_keys.clone()
+                (review.unconfirmed_keys.clone(), review.is_partial)
             }
             _ if faults.has_unreviewed_suspects() => {
-                self.confirm_publications(&entry, &description, &publications).await
+                let is_partial = self
+                    .omit_steps_without_inputs(tenant, &description.graph, &mut publications)
+                    .await;
+                (self.confirm_publications(&entry, &description, &publications).await, is_partial)
             }
-            _ => Vec::new(),
+            _ => (Vec::new(), false),
         };
         if faults.has_unreviewed_suspects() {
             self.control.wait_for_read_barrier().await?;
@@ -146,7 +163,7 @@ impl Node {
         let latest_faults = self.get_faults();
         unconfirmed_keys.retain(|key| !latest_faults.contains(key));
         let doubts = Doubts { suspect_count, ..faults.get_doubts() };
-        Ok(Review { doubts, unconfirmed_keys, finished_at: Instant::now() })
+        Ok(Review { doubts, unconfirmed_keys, is_partial, finished_at: Instant::now() })
     }
 
     pub(super) async fn fault_descendants(
@@ -162,6 +179,39 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Clears the publications of steps that depend on a deleted object. Returns whether there were any.
+    async fn omit_steps_without_inputs(
+        &self,
+        tenant: TenantId,
+        graph: &Graph,
+        publications: &mut [Lookup],
+    ) -> bool {
+        let mut is_needed: Vec<bool> =
+            publications.iter().map(|p| matches!(p, Lookup::Found(_))).collect();
+        mark_ancestors(graph, &mut is_needed);
+        let (indexes, hashes): (Vec<u32>, Vec<Hash>) =
+            list_needed_objects(graph, &is_needed).into_iter().unzip();
+        let mut is_deleted = vec![false; graph.objects().len()];
+        for (index, location) in
+            indexes.into_iter().zip(self.locate_or_restore_objects(tenant, &hashes).await)
+        {
+            is_deleted[index as usize] = location == Err(LocateError::NotFound);
+        }
+        let mut lacks_input: Vec<bool> = Vec::with_capacity(graph.step_count());
+        for (step, publication) in (0..).zip(publications) {
+            let is_missing = |edge: &Edge| match edge.is_thunk() {
+                true => lacks_input[edge.get_target() as usize],
+                false => is_deleted[edge.get_target() as usize],
+            };
+            let is_omitted = graph.get_edges(step).iter().any(is_missing);
+            if is_omitted {
+                *publication = Lookup::NotFound;
+            }
+            lacks_input.push(is_omitted);
+        }
+        is_deleted.contains(&true)
     }
 
     /// Evaluates the published steps without their publications, so that whatever only a suspect

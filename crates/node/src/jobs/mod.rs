@@ -24,7 +24,7 @@ pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_e
 pub use retention::DeletionStatus;
 pub(crate) use retention::LoggedTombstones;
 pub use steps::extract_ancestry;
-pub(crate) use submission::list_outputs;
+pub(crate) use submission::{list_needed_objects, list_outputs};
 pub(crate) use supervisor::{JobRegistry, LiveStatus};
 pub use types::{
     Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,

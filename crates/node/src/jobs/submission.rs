@@ -336,7 +336,7 @@ impl Node {
     }
 }
 
-pub(super) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
+pub(crate) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
     let mut is_object_needed = vec![false; graph.objects().len()];
     for step in (0..).zip(is_needed).filter(|(_, is_needed)| **is_needed).map(|(step, _)| step) {
         for edge in graph.get_edges(step) {
