@@ -42,7 +42,7 @@ pub enum Promise {
 }
 
 /// The nodes do not keep these promises yet, so they are checked only with `--scenario`.
-const PENDING_PROMISES: &[Promise] = &[Promise::Deletion, Promise::Billing];
+const PENDING_PROMISES: &[Promise] = &[Promise::Deletion];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
