@@ -4,6 +4,7 @@ import json
 import multiprocessing
 import subprocess
 import sys
+from datetime import timedelta
 from pathlib import Path
 from unittest.mock import patch
 
@@ -101,6 +102,18 @@ def test_cancelled_job_raises(cluster: hashfold.Client) -> None:
     assert job.cancel().state == "cancelled"
     with pytest.raises(hashfold.JobCancelledError):
         job.get_result()
+
+
+def test_released_job_gives_up_its_input(cluster: hashfold.Client, tmp_path: Path) -> None:
+    path = tmp_path / "input"
+    path.write_text(str(path))
+    (input_hash,) = cluster.put_paths(path)
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["checksum"], inputs=[graph.add_file(path)])
+    job = cluster.run_graph(graph, expire_after=timedelta(days=90))
+    assert cluster.delete_objects([input_hash]) == {input_hash: "kept"}
+    assert job.release() >= job.get_result().size
+    assert cluster.delete_objects([input_hash]) == {input_hash: "deleted"}
 
 
 def test_progress_is_shown(

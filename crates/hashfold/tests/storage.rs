@@ -1,4 +1,4 @@
-//! `storage` and `delete`.
+//! `storage`, `delete`, `release` and `--expire-after`.
 
 mod common;
 
@@ -67,4 +67,49 @@ fn deleting_a_directory_frees_its_space_and_keeps_the_input_of_a_result() {
     cluster.expect_success(&["put", "tree"]);
     cluster.expect_success(&["get", &tree, "-o", "copy"]);
     assert!(workspace.read_file("copy/large") == workspace.read_file("tree/large"));
+}
+
+#[test]
+fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
+    let cluster = Cluster::start(5);
+    let workspace = &cluster.workspace;
+    workspace.write_file("input", generate_bytes(8 << 20, 0));
+    let input = hash_blob(workspace.read_file("input"));
+    GraphText::new()
+        .add_line(json!({"name": "input", "file": "input"}))
+        .add_line(json!({"name": "tail", "select": "input", "offset": 1, "length": 7 << 20}))
+        .write_file(workspace, "graph.jsonl");
+    let get_stored_bytes =
+        || get_count(&cluster.expect_success(&["storage"]).get_last_record(), "stored_bytes");
+    let records = cluster.expect_success(&["run", "graph.jsonl"]).parse_records();
+    let (result, job) = (get_text(&records[0], "result"), get_text(&records[1], "job"));
+    let computation = get_text(&records[0], "computation");
+    let (stored_bytes, disk_bytes) =
+        (get_stored_bytes(), measure_directory(&workspace.get_path("cluster")));
+    let refusal = cluster.run_command(&["delete", &input]).expect_status(2).get_last_record();
+    assert_eq!(refusal["reason"], format!("job {job} depends on it"));
+
+    let record = cluster.expect_success(&["release", job]).get_last_record();
+    assert_eq!(record, json!({"job": job, "removed_bytes": 7 << 20}));
+    assert_eq!(get_stored_bytes(), stored_bytes - (7 << 20));
+    cluster.run_command(&["get", result]).expect_status(2);
+    cluster.run_command(&["verify", computation]).expect_status(2);
+    assert_eq!(
+        cluster.expect_success(&["lookup", computation]).get_last_record()["result"],
+        result
+    );
+    assert_eq!(cluster.expect_success(&["uses", &input]).parse_records().len(), 0);
+    assert_eq!(cluster.expect_success(&["usage"]).get_last_record()["job"], job);
+    wait_until("the result's replicas are collected", || {
+        measure_directory(&workspace.get_path("cluster")) < disk_bytes - (20 << 20)
+    });
+
+    for duration in ["soon", "5", "1M"] {
+        cluster.run_command(&["run", "graph.jsonl", "--expire-after", duration]).expect_status(2);
+    }
+    let arguments = ["run", "graph.jsonl", "--expire-after", "5s", "--output-directory", "outputs"];
+    cluster.expect_success(&arguments);
+    assert_eq!(hash_blob(workspace.read_file("outputs/tail")), result);
+    wait_until("the job expires", || get_stored_bytes() == stored_bytes - (7 << 20));
+    cluster.expect_success(&["delete", &input]);
 }

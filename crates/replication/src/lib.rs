@@ -378,7 +378,7 @@ impl Replication {
         self.state.run_within_quota(tenant, limit_bytes, size_bytes, upload).await
     }
 
-    /// Only with `merges_replicas` does a grant show every acknowledged epoch and pin.
+    /// Only with `merges_replicas` can a grant be complete.
     pub async fn read_grants(
         &self,
         tenant: TenantId,

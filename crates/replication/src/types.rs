@@ -167,6 +167,8 @@ pub enum QuotaError {
 pub struct GrantedObject {
     pub hash: Hash,
     pub state: GrantState,
+    /// The grant has every acknowledged epoch and pin.
+    pub is_complete: bool,
     pub(crate) tenant: TenantId,
     pub(crate) record: ObjectRecord,
 }

@@ -108,6 +108,9 @@ async fn list_uses(
     let entries = gateway.list_entries(caller.tenant, page).await?;
     let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
     for job in entries.iter().map(|entry| entry.id) {
+        if gateway.node.control().is_job_released(caller.tenant, job)? {
+            continue;
+        }
         let graph = gateway.load_job_graph(caller.tenant, job).await?;
         gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
         let search_graph = move || {

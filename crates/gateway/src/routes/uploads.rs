@@ -93,8 +93,7 @@ async fn upload_objects(
     caller.require_submitter()?;
     let (frame, _reservation) = gateway.read_body(body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
-    let handles = objects.iter().map(|(object, _)| object.handle());
-    let size = handles.filter(|handle| handle.kind == Kind::Blob).map(|blob| blob.size).sum();
+    let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
     let upload = gateway.node.upload_objects(caller.tenant, objects);
     gateway.run_upload(caller.tenant, Some(size), upload).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -1,6 +1,8 @@
 //! Starts this build on a whole cluster that an earlier release wrote with `write_fixture.py`.
 
-use crate::common::{Cluster, CommandOutput, Workspace, get_count, get_text};
+use crate::common::{
+    Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob, wait_until,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -155,6 +157,35 @@ impl Fixture {
         assert_eq!(self.list_bills(), bills);
     }
 
+    /// The earlier trees and jobs keep their objects until they are deleted and released.
+    fn check_retention(&self) {
+        for Upload { token, path, hash } in
+            self.expected.uploads.iter().filter(|upload| upload.path.ends_with("/tree"))
+        {
+            let [entry, input] = ["tree/inner/b", "numbers/a"].map(|path| {
+                hash_blob(self.cluster.workspace.read_file(&format!("{token}/{path}")))
+            });
+            let record =
+                self.run_command(token, &["delete", &entry]).expect_status(2).get_last_record();
+            assert_eq!(record["status"], "kept", "{path}");
+            self.expect_record(token, &["delete", "--recursive", hash]);
+            self.run_command(token, &["get", &entry]).expect_status(2);
+
+            let inputs = self.expect_record(token, &["put", &format!("{token}/numbers")]);
+            let arguments = ["delete", "--recursive", get_text(&inputs, "hash")];
+            self.run_command(token, &arguments).expect_status(2);
+            for job in self
+                .run_command(token, &["jobs", "--limit", "1000"])
+                .expect_status(0)
+                .parse_records()
+            {
+                self.expect_record(token, &["release", get_text(&job, "job")]);
+            }
+            self.expect_record(token, &arguments);
+            self.run_command(token, &["get", &input]).expect_status(2);
+        }
+    }
+
     fn check_everything(&self) {
         self.check_queries();
         self.check_uploads();
@@ -231,4 +262,20 @@ fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_c
     }
     fixture.cluster.restart();
     fixture.check_everything();
+}
+
+#[test]
+fn earlier_trees_and_jobs_become_roots_across_crashes() {
+    let fixture = Fixture::extract();
+    // The first entries after a start migrate the tenants. A deletion completes that.
+    let log_path = fixture.get_store_path(0).join("control-log.log");
+    for _ in 0..2 {
+        fixture.cluster.restart();
+        let read_log_size = || fs::metadata(&log_path).map_or(0, |file| file.len());
+        let size = read_log_size();
+        wait_until("the log grows", || read_log_size() != size);
+        fixture.cluster.kill_nodes(&Vec::from_iter(0..NODE_COUNT));
+    }
+    fixture.cluster.restart();
+    fixture.check_retention();
 }

@@ -191,10 +191,20 @@ impl Node {
         mut lost_hashes: Vec<Hash>,
     ) -> bool {
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &lost_hashes).await;
-        lost_hashes.retain(|hash| !deleted_hashes.contains(hash));
         let lost_count = lost_hashes.len();
-        for coverage in self.list_packed_jobs(tenant).await.into_iter().filter_map(|e| e.coverage) {
-            match self.archive.restore_covered_objects(&coverage, tenant, &lost_hashes).await {
+        for entry in self.list_packed_jobs(tenant).await {
+            let Some(coverage) = &entry.coverage else { continue };
+            // A job that follows an object's last removal proves that it was uploaded again.
+            let earlier_epochs = 1..=JobSettings::from_entry(&entry).options.removal_epoch;
+            let is_granted = |hash: &Hash| {
+                !deleted_hashes.contains(hash)
+                    || self
+                        .control
+                        .read_tombstone(tenant, *hash)
+                        .is_ok_and(|epoch| earlier_epochs.contains(&epoch))
+            };
+            let hashes: Vec<Hash> = lost_hashes.iter().copied().filter(is_granted).collect();
+            match self.archive.restore_covered_objects(coverage, tenant, &hashes).await {
                 Ok(restored) => lost_hashes.retain(|hash| !restored.contains(hash)),
                 Err(error) => tracing::debug!(%error, "cannot read the packs of a recent job"),
             }

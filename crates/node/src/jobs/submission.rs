@@ -90,6 +90,7 @@ impl Node {
         let _admission = self.admit_job(tenant, step_count)?;
         self.check_job_quota(tenant, job).await?;
         let guard = RemovalGuard::for_inputs(self, tenant);
+        let options = JobOptions { removal_epoch: guard.epoch, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
         let quota = quota.filter(|_| !options.is_free && description.len() > MAX_INLINE_BYTES);
         let store_description = || {

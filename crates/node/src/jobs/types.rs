@@ -76,6 +76,8 @@ pub struct JobOptions {
     pub expire_after_ms: Option<u64>,
     /// Set only by the node. The job evaluates a step of this one, and is released with it.
     pub parent: Option<JobId>,
+    /// Set only by the node. The job's inputs were granted after the removals through this epoch.
+    pub removal_epoch: u64,
 }
 
 /// The contents of `JobSpec::options`.

@@ -86,6 +86,11 @@ impl Grant {
         }
     }
 
+    /// A deletion in format 1 has no tombstone, so a replica that missed it shows such a grant.
+    pub(super) fn is_version_1_upload(&self) -> bool {
+        self.upload_epoch.is_none() && self.get_upload_epoch().is_some()
+    }
+
     pub(super) fn has_version_1_deletion(&self) -> bool {
         self.version_1_counter > Some(0)
     }

@@ -3,7 +3,7 @@
 use super::{Grant, GrantState, ObjectRecord};
 use crate::placement::Router;
 use crate::{LocateError, Unavailable, state::State};
-use hashfold_model::{Hash, Location, NodeList, Set, TenantId};
+use hashfold_model::{Hash, Kind, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
 
 /// The recorded holders that are up or, if there are none, those that are down.
@@ -39,23 +39,38 @@ impl State {
         let mut records = self.find_object_records(Some(tenant), hashes, minimum_state).await;
         self.discard_records_without_copies(hashes, &mut records).await;
         let router = self.create_router();
-        let (mut stored_hashes, mut unconfirmed) = (Set::default(), Vec::new());
+        let epoch = self.get_closed_epoch(tenant);
+        let (mut stored_hashes, mut unconfirmed, mut renewed) =
+            (Set::default(), Vec::new(), Vec::new());
         for (hash, record) in hashes.iter().zip(records) {
             let Ok(record) = record else { continue };
             let location = create_location(&router, *hash, &record);
             // Uploading again also restores an object whose holders are all down.
-            if location.holders.iter().any(|node| router.view().is_up(*node)) {
-                stored_hashes.insert(*hash);
-                unconfirmed.extend(
-                    (confirms_all || self.has_tombstone(*hash, &record)).then_some(location),
-                );
+            if !location.holders.iter().any(|node| router.view().is_up(*node)) {
+                continue;
             }
+            let needs_renewal = minimum_state == GrantState::Uploaded
+                && epoch > 0
+                && record.find_grant(tenant).is_some_and(Grant::is_version_1_upload);
+            match (needs_renewal, record.kind) {
+                (false, _) if confirms_all || self.has_tombstone(*hash, &record) => {
+                    unconfirmed.push(location)
+                }
+                (false, _) => {}
+                (true, Kind::Blob) => renewed.push(location),
+                // Only its upload makes a tree a root.
+                (true, _) => continue,
+            }
+            stored_hashes.insert(*hash);
         }
-        if !unconfirmed.is_empty() {
-            let results =
-                self.persist_objects(Grant::new(tenant), unconfirmed.clone(), async { true }).await;
-            for (location, _) in
-                unconfirmed.iter().zip(results).filter(|(_, result)| result.is_err())
+        for (grant, locations) in
+            [(Grant::new(tenant), unconfirmed), (Grant::for_upload(tenant, epoch), renewed)]
+        {
+            if locations.is_empty() {
+                continue;
+            }
+            let results = self.persist_objects(grant, locations.clone(), async { true }).await;
+            for (location, _) in locations.iter().zip(results).filter(|(_, result)| result.is_err())
             {
                 stored_hashes.remove(&location.handle.hash);
             }

@@ -8,6 +8,9 @@ use crate::{GrantedObject, LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Set, TenantId};
 use std::sync::Arc;
 
+/// A read is repeated while the members change.
+const MAX_VIEW_COUNT: usize = 4;
+
 impl State {
     pub fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
         self.options.tombstones.as_ref().map_or(0, |source| source.get_closed_epoch(tenant))
@@ -68,32 +71,51 @@ impl State {
         hashes: &[Hash],
         merges_replicas: bool,
     ) -> Vec<Result<GrantedObject, LocateError>> {
-        let (view, minimum_state) = (self.get_view(), GrantState::HeldForRoot);
-        let mut records = match merges_replicas {
-            false => self.find_object_records(Some(tenant), hashes, minimum_state).await,
-            true => {
-                let results =
-                    self.search_records::<ObjectRecord>(hashes, |_| false).await.into_iter();
-                // Silent replicas may have further pins.
-                let convert = |(record, status): (Option<_>, Result<_, _>)| {
-                    status.map_err(|Unavailable| LocateError::Unavailable)?;
-                    record.ok_or(LocateError::NotFound)
-                };
-                results.map(convert).collect()
+        for _ in 0..MAX_VIEW_COUNT {
+            let view = self.get_view();
+            let results = self.read_grants_once(tenant, hashes, merges_replicas).await;
+            // A newer grant may be on members that `view` lacks.
+            let relies_on_view = results.iter().any(|result| merges_replicas || result.is_err());
+            if relies_on_view && !self.wait_for_read_barrier().await {
+                break;
             }
-        };
-        let relies_on_view = merges_replicas || records.iter().any(Result::is_err);
-        if !hashes.is_empty() && relies_on_view && !self.is_view_current(&view).await {
-            records.fill(Err(LocateError::Unavailable));
+            if !relies_on_view || self.get_view().version() == view.version() {
+                return results;
+            }
         }
-        let create_object = |(hash, record): (&Hash, Result<ObjectRecord, _>)| {
-            let record = record?;
-            match self.get_grant_state(Some(tenant), *hash, &record) {
-                Ok(GrantState::Revoked) => Err(LocateError::NotFound),
-                Ok(state) => Ok(GrantedObject { hash: *hash, tenant, state, record }),
-                Err(Unavailable) => Err(LocateError::Unavailable),
-            }
+        vec![Err(LocateError::Unavailable); hashes.len()]
+    }
+
+    async fn read_grants_once(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        hashes: &[Hash],
+        merges_replicas: bool,
+    ) -> Vec<Result<GrantedObject, LocateError>> {
+        let records = if merges_replicas {
+            self.search_records::<ObjectRecord>(hashes, |_| false).await
+        } else {
+            let results =
+                self.find_object_records(Some(tenant), hashes, GrantState::HeldForRoot).await;
+            let convert_result = |result| match result {
+                Err(LocateError::Unavailable) => (None, Err(Unavailable)),
+                result => (result.ok(), Ok(())),
+            };
+            results.into_iter().map(convert_result).collect()
         };
+        let create_object =
+            |(hash, (record, status)): (&Hash, (Option<ObjectRecord>, Result<_, _>))| {
+                let absence = status.map_or(LocateError::Unavailable, |()| LocateError::NotFound);
+                let (record, is_complete) =
+                    (record.ok_or(absence)?, merges_replicas && status.is_ok());
+                match self.get_grant_state(Some(tenant), *hash, &record) {
+                    Ok(GrantState::Revoked) => Err(absence),
+                    Ok(state) => {
+                        Ok(GrantedObject { hash: *hash, state, is_complete, tenant, record })
+                    }
+                    Err(Unavailable) => Err(LocateError::Unavailable),
+                }
+            };
         hashes.iter().zip(records).map(create_object).collect()
     }
 

@@ -1,8 +1,9 @@
 use super::cluster::*;
 use crate::objects::{ObjectRecord, Offer};
+use crate::records::Record;
 use crate::{Grant, LocateError, ReplicationOptions, Tombstones, Unavailable};
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, Map, Object, TenantId};
+use hashfold_model::{ClusterView, Hash, Kind, Map, Object, TenantId, wire};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -191,4 +192,31 @@ async fn a_holder_that_missed_new_members_keeps_an_object_that_was_uploaded_agai
         dropped_counts.push(count_missing());
     }
     assert_eq!(dropped_counts, [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_outlasts_a_version_1_deletion_that_one_replica_had_missed() {
+    let (cluster, log) = TombstoneLog::start_cluster(5);
+    let (replication, blob) = (cluster.get_replication(0), create_blob(0, 100));
+    let hash = get_hash(&blob);
+    replication.store_objects(OTHER_TENANT, 0, vec![blob.clone()]).await.unwrap();
+    let placement =
+        ObjectRecord::new(blob.handle(), 0, cluster.list_object_holders(&hash)).placement;
+    let write_version_1_grant = async |counter: u32| {
+        let bytes = wire::encode_versioned(
+            1,
+            &(Kind::Blob, 100u64, &placement, vec![(TENANT, counter, false)]),
+        );
+        replication
+            .state
+            .write_records(vec![(hash, ObjectRecord::decode(&bytes).unwrap())])
+            .await
+            .unwrap();
+    };
+    write_version_1_grant(0).await;
+    log.add_tombstones(TENANT, &[]);
+
+    assert_eq!(replication.find_uploaded_objects(TENANT, &[hash], false).await.len(), 1);
+    write_version_1_grant(1).await;
+    assert!(replication.locate_objects(Some(TENANT), &[hash]).await[0].is_ok());
 }

@@ -71,7 +71,13 @@ impl<'a> RootSearch<'a> {
                 }
             };
             let is_given_up = match *self.purpose {
-                Purpose::Release(_) => object.state != GrantState::Uploaded,
+                Purpose::Release(_) if object.state == GrantState::Uploaded => false,
+                Purpose::Release(_) if !object.is_complete => {
+                    let message =
+                        format!("an upload of object {hash} may be on nodes that are down");
+                    return Err(create_unavailable_error(message));
+                }
+                Purpose::Release(_) => true,
                 // A tree's later upload is a root, which keeps it.
                 Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => {
                     self.deleted_trees.insert(*hash);
@@ -87,11 +93,9 @@ impl<'a> RootSearch<'a> {
 
         let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
         for object in &objects {
-            object
-                .get_grant()
-                .pins
-                .iter()
-                .for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
+            let pins =
+                if object.is_complete { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
+            pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
         }
         let mut doubts = Vec::new();
         for (pin, hashes) in pinned_hashes {
