@@ -189,7 +189,7 @@ impl Scenario {
         let step = state.remover.step;
         match step {
             _ if usize::from(state.remover.attempt) == ATTEMPT_COUNT => return None,
-            0 | 1 | 4 | 5 if (step % 4 == 0) != self.has(ReadPinsBeforeIndex) => {
+            0 | 1 | 4 | 5 if step.is_multiple_of(4) != self.has(ReadPinsBeforeIndex) => {
                 state.remover.unindexed_roots = state.list_unindexed_roots();
             }
             0 | 1 | 4 | 5 => state.remover.pins = state.objects.map(|object| object.pins),

@@ -110,9 +110,10 @@ pub fn format_status(status: &JobStatus) -> String {
     };
     let waiting = status.waiting_for.as_ref().map(|cause| format!("; waiting for {cause}"));
     format!(
-        "job {job} {}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
+        "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
          {} transferred, {price} credits{}",
         state.as_str(),
+        if status.is_released { " and released" } else { "" },
         HumanBytes(status.transferred_bytes),
         waiting.unwrap_or_default(),
     )

@@ -99,6 +99,7 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
         result
     );
     assert_eq!(cluster.expect_success(&["uses", &input]).parse_records().len(), 0);
+    assert_eq!(cluster.expect_success(&["status", job]).get_last_record()["is_released"], true);
     assert_eq!(cluster.expect_success(&["usage"]).get_last_record()["job"], job);
     wait_until("the result's replicas are collected", || {
         measure_directory(&workspace.get_path("cluster")) < disk_bytes - (20 << 20)

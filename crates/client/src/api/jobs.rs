@@ -70,6 +70,8 @@ pub struct JobStatus {
     pub submitted_at_ms: u64,
     /// What blocks an unfinished job.
     pub waiting_for: Option<String>,
+    /// The job was released, or has expired.
+    pub is_released: bool,
 }
 
 /// The JSON form of an [`Answer`].

@@ -66,7 +66,7 @@ async fn estimate_job(
 
 /// The totals are in the control log, so a job whose report is unreachable only lacks its items.
 async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
-    let status = convert_status(node::JobStatus::from_entry(&entry));
+    let status = convert_status(gateway, entry.spec.tenant, node::JobStatus::from_entry(&entry));
     let (items, procedures_error) = match gateway.node.load_job_usage(&entry).await {
         _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
         Ok(items) => {

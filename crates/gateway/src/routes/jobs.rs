@@ -34,7 +34,11 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(cancel_job))
 }
 
-pub fn convert_status(status: node::JobStatus) -> JobStatus {
+pub fn convert_status(
+    gateway: &GatewayState,
+    tenant: TenantId,
+    status: node::JobStatus,
+) -> JobStatus {
     let JobTotals { step_count, execution_count, memo_hit_count, transferred_bytes, price } =
         status.totals;
     JobStatus {
@@ -55,6 +59,7 @@ pub fn convert_status(status: node::JobStatus) -> JobStatus {
         coordinator: status.coordinator,
         submitted_at_ms: status.submitted_at_ms,
         waiting_for: status.waiting_for,
+        is_released: gateway.node.control().is_job_released(tenant, status.job) == Ok(true),
     }
 }
 
@@ -146,7 +151,7 @@ impl GatewayState {
         let duration =
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
-            status: convert_status(report.status),
+            status: convert_status(self, tenant, report.status),
             small_results: self.node.find_small_results(&report.outputs),
             outputs: report.outputs,
         };
@@ -157,7 +162,7 @@ impl GatewayState {
         } else if let Ok(report) = timeout(duration, self.node.wait_for_report(tenant, job)).await {
             return report.map(convert_report);
         }
-        let status = convert_status(self.node.get_job_status(tenant, job).await?);
+        let status = convert_status(self, tenant, self.node.get_job_status(tenant, job).await?);
         if milestone == Milestone::Finished && status.state.is_finished() {
             return self.node.wait_for_report(tenant, job).await.map(convert_report);
         }
@@ -278,7 +283,7 @@ async fn get_job_status(
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
     let status = gateway.node.get_job_status(caller.tenant, job).await;
-    Ok(Json(convert_status(status.map_err(convert_error(job))?)))
+    Ok(Json(convert_status(&gateway, caller.tenant, status.map_err(convert_error(job))?)))
 }
 
 /// Stop a job, and get its final status
@@ -333,5 +338,6 @@ async fn list_jobs(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Vec<JobStatus>>> {
     let entries = gateway.list_entries(caller.tenant, page).await?;
-    Ok(Json(entries.iter().map(node::JobStatus::from_entry).map(convert_status).collect()))
+    let statuses = entries.iter().map(node::JobStatus::from_entry);
+    Ok(Json(statuses.map(|status| convert_status(&gateway, caller.tenant, status)).collect()))
 }

@@ -86,6 +86,9 @@ fn create_record((hash, status): (Hash, DeletionStatus)) -> DeletionRecord {
         DeletionStatus::UsedByJob(job) => {
             (DeletionState::Kept, Some(format!("job {job} depends on it")))
         }
+        DeletionStatus::UploadedLater => {
+            (DeletionState::Kept, Some("it was uploaded again during the deletion".into()))
+        }
         DeletionStatus::EntryOf(tree) => {
             (DeletionState::Kept, Some(format!("tree {tree} contains it")))
         }

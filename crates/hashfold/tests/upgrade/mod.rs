@@ -1,8 +1,6 @@
 //! Starts this build on a whole cluster that an earlier release wrote with `write_fixture.py`.
 
-use crate::common::{
-    Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob, wait_until,
-};
+use crate::common::{Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -262,20 +260,5 @@ fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_c
     }
     fixture.cluster.restart();
     fixture.check_everything();
-}
-
-#[test]
-fn earlier_trees_and_jobs_become_roots_across_crashes() {
-    let fixture = Fixture::extract();
-    // The first entries after a start migrate the tenants. A deletion completes that.
-    let log_path = fixture.get_store_path(0).join("control-log.log");
-    for _ in 0..2 {
-        fixture.cluster.restart();
-        let read_log_size = || fs::metadata(&log_path).map_or(0, |file| file.len());
-        let size = read_log_size();
-        wait_until("the log grows", || read_log_size() != size);
-        fixture.cluster.kill_nodes(&Vec::from_iter(0..NODE_COUNT));
-    }
-    fixture.cluster.restart();
     fixture.check_retention();
 }

@@ -103,7 +103,7 @@ impl Node {
     }
 
     /// The description and the publications give everything but usage and some error messages.
-    pub(super) async fn rebuild_report(
+    async fn rebuild_report(
         &self,
         tenant: TenantId,
         Description { graph, hashes }: &Description,

@@ -230,14 +230,14 @@ async fn a_delayed_attempt_of_a_confirmed_deletion_takes_no_later_upload() {
             put_objects(node, &objects).await;
         }
         let epoch = node.read_removal_epoch(TENANT).await.ok();
-        for _ in 0..2 {
-            node.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
-            assert_eq!(is_readable(node, hashes[0]).await, is_readable(node, hashes[1]).await);
-            if !is_readable(node, hashes[1]).await {
-                put_objects(node, &objects).await;
-            }
-        }
-        assert_eq!(node.read_removal_epoch(TENANT).await.ok(), epoch.map(|epoch| epoch + 1));
+        node.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
+        put_objects(node, &objects).await;
+        let statuses = node.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
+        assert!(
+            statuses.iter().all(|(_, status)| *status == DeletionStatus::UploadedLater),
+            "{statuses:?}"
+        );
+        assert!(is_readable(node, hashes[0]).await && is_readable(node, hashes[1]).await);
     }
 }
 

@@ -1,11 +1,11 @@
 //! Makes results durable: every object that they reach is confirmed on three voters, and granted.
 
 use super::upload::group_by_height;
-use super::{Grant, ObjectRecord, Offer, Placement};
+use super::{Grant, GrantState, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::transfer::estimate_length;
-use crate::{PersistError, TransferMeter, state::State};
-use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position};
+use crate::{LocateError, PersistError, TransferMeter, state::State};
+use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position, TenantId};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -43,7 +43,10 @@ impl State {
         let mut objects = closure.objects;
         objects.retain(|object| !errors.contains_key(&object.handle.hash));
         let confirmed_at = Instant::now();
-        let replicas = self.ensure_replicas(&objects, &grant).await;
+        let mut replicas = self.ensure_replicas(&objects, &grant).await;
+        if grant == Grant::new(grant.tenant) {
+            self.recover_grants(grant.tenant, &objects, &mut replicas).await;
+        }
         if !may_grant.await {
             return vec![Err(PersistError::Unavailable); root_hashes.len()];
         }
@@ -130,6 +133,35 @@ impl State {
             }
         }
         replicas
+    }
+
+    /// `objects` are reached from granted ones, so one without a grant has lost its record.
+    async fn recover_grants(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        objects: &[Location],
+        replicas: &mut [Replicas],
+    ) {
+        let restored_grant = Grant::for_restoration(tenant, self.get_closed_epoch(tenant));
+        let items = objects.iter().map(|object| object.handle.hash).zip(replicas);
+        let doubtful = items.filter(|(hash, item)| {
+            let state = item.recorded_grant.as_ref().zip(self.read_tombstone(tenant, *hash).ok());
+            state.is_none_or(|(grant, tombstone)| grant.get_state(tombstone) == GrantState::Revoked)
+        });
+        let (hashes, items): (Vec<Hash>, Vec<_>) = doubtful.unzip();
+        if hashes.is_empty() {
+            return;
+        }
+        let results =
+            self.find_object_records(Some(tenant), &hashes, GrantState::HeldForRoot).await;
+        for ((hash, item), result) in hashes.into_iter().zip(items).zip(results) {
+            item.recorded_grant = match result {
+                Ok(record) => record.find_grant(tenant).cloned(),
+                // A removal has overtaken the caller.
+                Err(LocateError::NotFound) if self.read_tombstone(tenant, hash) != Ok(0) => None,
+                Err(_) => Some(restored_grant.clone()),
+            };
+        }
     }
 
     fn choose_position(&self, handle: &Handle) -> Position {

@@ -126,6 +126,9 @@ impl Node {
             let Some((job, options)) = job else { continue };
             expiries.extend(options.expire_after_ms.map(|duration_ms| (*job, duration_ms)));
             if let Some(parent) = options.parent {
+                if self.control.is_job_released(tenant, parent)? {
+                    expiries.push((*job, 0));
+                }
                 pins.entry(derive_parent_pin(parent))
                     .or_default()
                     .add_roots(&RootSet::from_iter([*root]));

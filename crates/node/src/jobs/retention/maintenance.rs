@@ -20,16 +20,13 @@ impl Node {
         self.tasks.spawn(self.clone().advance_expiry_clock());
     }
 
-    /// Collects this node's copies of the objects of each removal that it applies.
+    /// Collects this node's copies of the objects of each removal. A restart begins with the first.
     async fn follow_removals(self) {
         let mut collected_epochs = Map::<TenantId, u64>::default();
-        let mut is_starting = true;
         loop {
             for status in self.control.list_retention_statuses() {
                 let closed_epoch = status.get_closed_epoch();
-                // Repair compares everything after a restart, and so covers the earlier removals.
-                let first_epoch = if is_starting { closed_epoch.saturating_sub(1) } else { 0 };
-                let epoch = collected_epochs.entry(status.tenant).or_insert(first_epoch);
+                let epoch = collected_epochs.entry(status.tenant).or_default();
                 let mut hashes = Vec::new();
                 while *epoch < closed_epoch
                     && let Ok(announced) = self.control.read_removal(status.tenant, *epoch + 1)
@@ -39,12 +36,12 @@ impl Node {
                         hashes.extend(announced.into_iter().filter(is_local))
                     });
                     *epoch += 1;
+                    tokio::task::yield_now().await;
                 }
                 if !hashes.is_empty() {
                     self.tasks.spawn(self.clone().collect_copies(hashes));
                 }
             }
-            is_starting = false;
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -32,6 +32,8 @@ pub enum DeletionStatus {
     UsedByJob(JobId),
     /// This tree of the tenant stays, and contains the object.
     EntryOf(Hash),
+    /// The object was uploaded after a removal that followed the start of this deletion.
+    UploadedLater,
 }
 
 fn create_unavailable_error(error: impl ToString) -> JobError {

@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// Fits one log entry. More objects take several removals, trees first.
 const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
+/// Announcements are kept, and a request can name any number of unknown hashes.
+const MAX_ANNOUNCED_ABSENT_COUNT: usize = 16;
 /// How long a refusal waits for the removal of its description, which then continues alone.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -232,9 +234,9 @@ impl Node {
             let mut announced_hashes = removable_hashes.clone();
             // A later upload of these must have a later epoch than this request.
             if let Purpose::Deletion { .. } = purpose {
-                announced_hashes.extend(
-                    candidates.iter().filter(|hash| statuses[*hash] == DeletionStatus::NotFound),
-                );
+                let absent =
+                    candidates.iter().filter(|hash| statuses[*hash] == DeletionStatus::NotFound);
+                announced_hashes.extend(absent.take(MAX_ANNOUNCED_ABSENT_COUNT));
             }
             total.statuses.extend(statuses);
             if !announced_hashes.is_empty() || !jobs.is_empty() {

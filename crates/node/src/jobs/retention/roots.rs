@@ -2,9 +2,9 @@
 
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
-use crate::{AnswerStatus, JobError, Node};
+use crate::{Answer, JobError, Node};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root};
-use hashfold_model::{GraphBuilder, Hash, Kind, Map, TenantId};
+use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, TenantId};
 use hashfold_replication::{GrantedObject, LocateError};
 use hashfold_scheduler::mark_ancestors;
 use std::sync::Arc;
@@ -128,22 +128,29 @@ impl Node {
         };
         let answers = match (self.load_stored_report(entry).await, &entry.end) {
             (Err(_), Some(end)) if self.is_attachment_lost(entry.id, &end.report).await => {
-                let description = self.hash_description(graph.clone()).await;
-                self.rebuild_report(entry.spec.tenant, &description).await?.outputs
+                Vec::new()
             }
             (result, _) => result?.outputs,
         };
+        let mut results: Vec<Handle> = answers.iter().filter_map(Answer::get_result).collect();
+        let mut keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
+        let outputs = list_outputs(&graph);
+        // A cancelled job reports no outputs, but may have published some.
+        if answers.is_empty() && entry.end.is_some() {
+            let hashes = self.hash_description(graph.clone()).await.hashes;
+            keys = outputs.iter().map(|step| hashes[*step as usize]).collect();
+        }
         let mut is_needed =
             vec![entry.end.is_none() || scope == InputScope::All; graph.step_count()];
-        let keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
         let publications = self.control.read_local_publications(entry.spec.tenant, &keys)?;
-        for (step, publication) in list_outputs(&graph).into_iter().zip(publications) {
+        for (step, publication) in outputs.into_iter().zip(publications) {
             is_needed[step as usize] |= publication != Lookup::NotFound;
+            if let (Lookup::Found(outcome), []) = (publication, &answers[..]) {
+                results.extend(outcome.get_value());
+            }
         }
-        let results = answers.iter().filter_map(|answer| match answer.status {
-            AnswerStatus::Ok(handle) => Some((handle.hash, DeletionStatus::Result(entry.id))),
-            _ => None,
-        });
+        let results =
+            results.into_iter().map(|result| (result.hash, DeletionStatus::Result(entry.id)));
         let inputs = self.run_in_place(graph.step_count(), || {
             mark_ancestors(&graph, &mut is_needed);
             list_needed_objects(&graph, &is_needed)

@@ -87,7 +87,9 @@ impl<'a> RootSearch<'a> {
                     object.get_grant().get_upload_epoch() <= Some(max_epoch)
                 }
             };
-            verdict.statuses.insert(*hash, DeletionStatus::Deleted);
+            let status =
+                if is_given_up { DeletionStatus::Deleted } else { DeletionStatus::UploadedLater };
+            verdict.statuses.insert(*hash, status);
             objects.extend(is_given_up.then_some(object));
         }
 
@@ -178,7 +180,7 @@ impl<'a> RootSearch<'a> {
         // Among the candidates, only a tree that was uploaded after the deletion gets this status.
         Ok(trees
             .filter(|tree| !is_deleted(tree))
-            .map(|(tree, _)| (tree, DeletionStatus::Deleted))
+            .map(|(tree, _)| (tree, DeletionStatus::UploadedLater))
             .collect())
     }
 }
