@@ -191,11 +191,43 @@ async fn the_cache_is_bounded_keeps_pinned_and_used_objects_and_survives_a_resta
         let usage = store.get_usage();
         assert!(usage.disk_cache_bytes <= limit_bytes && usage.memory_cache_bytes <= 32 << 10);
     }
+    assert!(is_readable(&store, pinned));
     run_background_work().await;
     process.restart(false);
     let store = open_store(&process, limit_bytes).unwrap();
-    assert!([pinned, used, &objects[999]].iter().all(|object| is_readable(&store, object)));
+    assert_eq!([used, &objects[999]].map(|object| is_readable(&store, object)), [true; 2]);
     assert_eq!(store.find_handle(&get_hash(unused)), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pinned_objects_of_many_times_the_caches_are_spilled_and_freed_after_their_pins() {
+    let process = Process::new(0);
+    let limit_bytes = 20 << 10;
+    let store = open_store(&process, limit_bytes).unwrap();
+    let objects = generate_objects(0, 3000, 0);
+    let pins: Vec<_> = objects.iter().map(|object| store.insert_pinned(object.clone())).collect();
+    run_background_work().await;
+    let usage = store.get_usage();
+    assert!(usage.disk_cache_bytes > 20 * limit_bytes && usage.memory_cache_bytes <= 32 << 10);
+    assert!(objects.iter().all(|object| is_readable(&store, object)));
+    drop(pins);
+    run_background_work().await;
+    assert!(store.get_usage().disk_cache_bytes <= limit_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_discarded_unwritten_only_if_all_its_pins_allow_it() {
+    let process = Process::new(0);
+    let store = open_store(&process, 1 << 30).unwrap();
+    let [discarded, kept] = ["discarded", "kept"].map(Object::from_blob);
+    let other_pin = store.pin(get_hash(&kept));
+    for object in [&discarded, &kept] {
+        store.insert_pinned(object.clone()).allow_discarding();
+    }
+    assert_eq!(store.find_handle(&get_hash(&discarded)), None);
+    drop(other_pin);
+    run_background_work().await;
+    assert!(store.verify_object(&get_hash(&kept)).unwrap());
 }
 
 #[tokio::test(start_paused = true)]

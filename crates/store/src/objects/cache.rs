@@ -24,14 +24,16 @@ struct State<K, V> {
 
 /// Evicts in insertion order, but requeues an entry that was read, so a hit takes a shared lock.
 pub struct Cache<K, V> {
-    capacity: u64,
+    capacity: AtomicU64,
+    /// A copy of the state's weight.
+    weight: AtomicU64,
     state: RwLock<State<K, V>>,
 }
 
 impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
     pub fn new(capacity: u64) -> Self {
         let state = State { slots: Map::default(), queue: VecDeque::new(), weight: 0 };
-        Self { capacity, state: RwLock::new(state) }
+        Self { capacity: capacity.into(), weight: 0.into(), state: RwLock::new(state) }
     }
 
     pub fn get(&self, key: &K) -> Option<V> {
@@ -42,7 +44,7 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
     }
 
     pub fn insert(&self, key: K, value: V, weight: u64) {
-        if weight > self.capacity {
+        if weight > self.capacity.load(Relaxed) {
             return;
         }
         let state = &mut *self.state.write();
@@ -53,7 +55,18 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
             None => state.queue.push_back(key),
         }
         state.weight += weight;
-        while state.weight > self.capacity
+        self.evict_excess(state);
+    }
+
+    pub fn set_capacity(&self, capacity: u64) {
+        self.capacity.store(capacity, Relaxed);
+        if self.get_weight() > capacity {
+            self.evict_excess(&mut self.state.write());
+        }
+    }
+
+    fn evict_excess(&self, state: &mut State<K, V>) {
+        while state.weight > self.capacity.load(Relaxed)
             && let Some(oldest) = state.queue.pop_front()
         {
             let slot = state.slots.get_mut(&oldest).expect("a queued key has a slot");
@@ -65,6 +78,7 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
                 state.slots.remove(&oldest);
             }
         }
+        self.weight.store(state.weight, Relaxed);
     }
 
     /// Whether `key` is present and was read after its insertion.
@@ -80,7 +94,7 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
     }
 
     pub fn get_weight(&self) -> u64 {
-        self.state.read().weight
+        self.weight.load(Relaxed)
     }
 }
 

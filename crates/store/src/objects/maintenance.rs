@@ -1,4 +1,4 @@
-//! Background work: write-behind, cache eviction, compaction and index syncs.
+//! Background work: spilling, cache eviction, compaction and index syncs.
 
 use super::record::Extent;
 use super::segments::{Change, SegmentSet};
@@ -8,8 +8,9 @@ use hashfold_model::{Handle, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Nothing waits for either worker, so both collect changes for a while.
-const WRITE_BEHIND_DELAY: Duration = Duration::from_millis(20);
+/// The node is quiet when it has cached no object for between one and two of these.
+const QUIET_DELAY: Duration = Duration::from_millis(250);
+/// Nothing waits for maintenance, so it collects changes for a while.
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the memory of a compaction, and the time for which it delays a commit.
 const MOVE_BATCH_BYTES: u64 = 2 << 20;
@@ -23,9 +24,12 @@ enum EvictionUnit {
 
 impl Shared {
     pub(super) fn spawn_workers(self: &Arc<Self>) {
-        let (shared, trigger) = (self.clone(), self.write_behind_trigger.clone());
-        let write = move || shared.write_queued_objects();
-        self.shutdown.spawn_worker(&self.tasks, trigger, WRITE_BEHIND_DELAY, write);
+        let (shared, trigger) = (self.clone(), self.spill_trigger.clone());
+        let spill = move || shared.spill_in_background();
+        self.shutdown.spawn_worker(&self.tasks, trigger, Duration::ZERO, spill);
+        let (shared, trigger) = (self.clone(), self.lifetimes.idle_trigger.clone());
+        self.shutdown
+            .spawn_worker(&self.tasks, trigger, QUIET_DELAY, move || shared.write_if_quiet());
         let (shared, trigger) = (self.clone(), self.maintenance_trigger.clone());
         let maintain = move || shared.run_maintenance();
         self.shutdown.spawn_worker(&self.tasks, trigger, MAINTENANCE_DELAY, maintain);
@@ -97,9 +101,20 @@ impl Shared {
         segments.append_objects(&batch)
     }
 
+    /// An eviction visits every pinned object, so while those exceed the limit, the cache must grow
+    /// by a part of them before the next one.
+    pub(super) fn evict_if_due(&self) -> Result<()> {
+        let floor_bytes = *self.eviction_floor_bytes.lock();
+        if self.get_usage().disk_cache_bytes <= floor_bytes + floor_bytes / 2 {
+            return Ok(());
+        }
+        self.evict_to(self.options.disk_cache_bytes)
+    }
+
     /// Evicts the least recently used cache segments and blobs until `limit_bytes` remain.
-    pub(super) fn evict_to(&self, limit_bytes: u64) -> Result<()> {
-        let _eviction = self.eviction_lock.lock();
+    fn evict_to(&self, limit_bytes: u64) -> Result<()> {
+        let mut floor_bytes = self.eviction_floor_bytes.lock();
+        *floor_bytes = 0;
         let mut used_bytes = self.get_usage().disk_cache_bytes;
         if used_bytes <= limit_bytes {
             return Ok(());
@@ -124,15 +139,20 @@ impl Shared {
                 EvictionUnit::Blob(handle) => self.evict_blob(&handle)?,
             });
         }
+        if used_bytes > limit_bytes {
+            *floor_bytes = used_bytes;
+            // Nothing else would free the space once the pins are gone.
+            self.request_maintenance();
+        }
         Ok(())
     }
 
     /// Returns the number of bytes freed.
     fn evict_blob(&self, handle: &Handle) -> Result<u64> {
         let removed = self.blobs.remove_blob(&handle.hash, |info, _| {
-            let pin_counts = self.pin_counts.lock();
+            let lifetimes = self.lifetimes.table.read();
             let is_evictable =
-                info.retention == Retention::Cached && !pin_counts.contains_key(&handle.hash);
+                info.retention == Retention::Cached && !lifetimes.is_pinned(&handle.hash);
             if is_evictable {
                 self.remove_from_memory(handle);
             }
@@ -147,13 +167,13 @@ impl Shared {
         let (mut kept_records, mut kept_bytes) = (Vec::new(), 0);
         for records in self.cache_segments.list_live_records(segment)?.chunks(256) {
             // An object that is found after it was pinned must stay, so the lock covers the removal.
-            let pin_counts = self.pin_counts.lock();
+            let lifetimes = self.lifetimes.table.read();
             let mut changes = Vec::new();
             for (hash, extent) in records {
                 // Reads from memory do not count as accesses to the segment.
                 let is_hot = kept_bytes + extent.get_record_bytes() <= length / 4
                     && self.memory.has_hits(&(*hash, None));
-                if is_hot || pin_counts.contains_key(hash) {
+                if is_hot || lifetimes.is_pinned(hash) {
                     kept_bytes += extent.get_record_bytes();
                     kept_records.push((*hash, *extent));
                 } else {

@@ -3,45 +3,47 @@
 //! Small objects share segment files, and a large blob has its own file. Every byte read from the
 //! disk is checked against its hash; a damaged copy is dropped and reads as absent.
 //!
-//! A durable object survives a crash once its insertion has returned. A cached object moves from
-//! the write-behind queue to the memory cache and the disk; lookups search in that order, so they
-//! cannot miss it while it moves. A crash may lose cached objects, and may undo a removal.
+//! A durable object survives a crash once its insertion has returned. A cached object starts in
+//! memory and may move to the disk; lookups search in that order, so they cannot miss it while it
+//! moves. A crash may lose cached objects, and may undo a removal.
 
 mod blob_writer;
 mod blobs;
 mod cache;
 mod chunks;
+mod lifetimes;
 mod maintenance;
 mod read;
 mod record;
 mod segments;
+mod spilling;
 mod write;
 
 pub use blob_writer::BlobWriter;
 pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
+pub use lifetimes::PinGuard;
 
 use crate::background::{Shutdown, ShutdownGuard};
 use crate::{Disk, Result};
 use blobs::BlobSet;
 use bytes::Bytes;
 use cache::{Cache, RecentReads};
-use hashfold_model::{Handle, Hash, Map, Object, Position};
+use hashfold_model::{Handle, Hash, Object, Position};
 use hashfold_transport::Tasks;
-use parking_lot::{Mutex, RwLock};
+use lifetimes::{ENTRY_OVERHEAD_BYTES, Lifetimes};
+use parking_lot::Mutex;
 use segments::SegmentSet;
 use std::sync::{Arc, atomic::AtomicU64};
 use tokio::sync::{Notify, broadcast};
-use write::{CommitRequest, WriteBehindQueue};
+use write::CommitRequest;
 
-/// The memory that a cache entry uses besides its bytes.
-const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const LOSS_CHANNEL_CAPACITY: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct ObjectStoreOptions {
     /// The prefix of the store's file names.
     pub name: String,
-    /// A quarter is for objects that are not yet written.
+    /// Objects that are not yet written may take most of it.
     pub memory_cache_bytes: u64,
     /// Pinned objects may exceed it.
     pub disk_cache_bytes: u64,
@@ -106,8 +108,6 @@ enum MemoryValue {
     Chunk(Bytes),
 }
 
-type PinCounts = Arc<Mutex<Map<Hash, u32>>>;
-
 struct Shared {
     disk: Arc<dyn Disk>,
     tasks: Tasks,
@@ -117,15 +117,15 @@ struct Shared {
     blobs: BlobSet,
     memory: Cache<MemoryKey, MemoryValue>,
     recent_reads: RecentReads,
-    write_behind_queue: RwLock<WriteBehindQueue>,
-    write_behind_lock: Mutex<()>,
-    write_behind_trigger: Arc<Notify>,
-    write_behind_failed_at: Mutex<Option<tokio::time::Instant>>,
+    lifetimes: Arc<Lifetimes>,
+    spill_state: Mutex<spilling::SpillState>,
+    spill_trigger: Arc<Notify>,
+    spill_failed_at: Mutex<Option<tokio::time::Instant>>,
     commit_queue: Mutex<Vec<CommitRequest>>,
     /// Makes concurrent commits wait without occupying a thread each.
     commit_turn: tokio::sync::Mutex<()>,
-    pin_counts: PinCounts,
-    eviction_lock: Mutex<()>,
+    /// Held during an eviction. It has the size that the last one could not get below.
+    eviction_floor_bytes: Mutex<u64>,
     maintenance_trigger: Arc<Notify>,
     losses: broadcast::Sender<Replica>,
     shutdown: Arc<Shutdown>,
@@ -137,22 +137,6 @@ pub struct ObjectStore {
     // Declared first so that background work stops before the indexes close.
     _shutdown: Arc<ShutdownGuard>,
     shared: Arc<Shared>,
-}
-
-/// Keeps a cached object from being evicted.
-pub struct PinGuard {
-    pin_counts: PinCounts,
-    hash: Hash,
-}
-
-impl Drop for PinGuard {
-    fn drop(&mut self) {
-        let mut pin_counts = self.pin_counts.lock();
-        match pin_counts.get_mut(&self.hash) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = pin_counts.remove(&self.hash),
-        }
-    }
 }
 
 impl ObjectStore {
@@ -167,18 +151,17 @@ impl ObjectStore {
             blobs: BlobSet::open(&disk, &options.name, access_counter.clone())?,
             durable_segments: open_segments("durable", true, options.segment_bytes)?,
             cache_segments: open_segments("cache", false, cache_segment_bytes)?,
-            memory: Cache::new(options.memory_cache_bytes / 4 * 3),
+            memory: Cache::new(options.memory_cache_bytes),
             recent_reads: RecentReads::new(),
-            write_behind_queue: RwLock::default(),
-            write_behind_lock: Mutex::default(),
-            write_behind_trigger: Arc::default(),
+            lifetimes: Arc::default(),
+            spill_state: Mutex::default(),
+            spill_trigger: Arc::default(),
             commit_queue: Mutex::default(),
             commit_turn: tokio::sync::Mutex::default(),
-            pin_counts: PinCounts::default(),
-            eviction_lock: Mutex::default(),
+            eviction_floor_bytes: Mutex::default(),
             maintenance_trigger: Arc::default(),
             losses: broadcast::Sender::new(LOSS_CHANNEL_CAPACITY),
-            write_behind_failed_at: Mutex::default(),
+            spill_failed_at: Mutex::default(),
             shutdown: Arc::default(),
             tasks: tasks.clone(),
             disk,
@@ -200,8 +183,7 @@ impl ObjectStore {
 
     /// May precede the insertion of the object.
     pub fn pin(&self, hash: Hash) -> PinGuard {
-        *self.shared.pin_counts.lock().entry(hash).or_default() += 1;
-        PinGuard { pin_counts: self.shared.pin_counts.clone(), hash }
+        PinGuard::new(&self.shared.lifetimes, hash)
     }
 
     pub fn get_usage(&self) -> StoreUsage {
@@ -223,7 +205,8 @@ impl Shared {
             durable_bytes: blobs.durable_bytes + durable.live_bytes,
             durable_count: blobs.durable_count + durable.live_count,
             disk_cache_bytes: blobs.disk_cache_bytes + cache.indexed_length,
-            memory_cache_bytes: self.memory.get_weight() + self.write_behind_queue.read().weight,
+            memory_cache_bytes: self.memory.get_weight()
+                + self.lifetimes.table.read().unwritten_bytes(),
         }
     }
 

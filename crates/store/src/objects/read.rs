@@ -139,7 +139,7 @@ impl Shared {
     }
 
     pub(super) fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
-        let unwritten = self.write_behind_queue.read().objects.get(hash).cloned();
+        let unwritten = self.lifetimes.table.read().find_object(hash);
         unwritten.or_else(|| match self.memory.get(&(*hash, None))? {
             MemoryValue::Object(object) => Some(object),
             MemoryValue::Chunk(_) => None,

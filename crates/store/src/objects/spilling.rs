@@ -1,0 +1,189 @@
+//! Inserts cached objects, and writes them to the disk when that is due.
+
+use super::chunks::is_large_blob;
+use super::lifetimes::Unwritten;
+use super::{MemoryValue, ObjectStore, PinGuard, Retention, Shared};
+use crate::Result;
+use hashfold_model::Object;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const FAILURE_RETENTION: Duration = Duration::from_secs(2);
+/// Bounds the buffer of one write, and the time for which an inserting thread waits.
+const MAX_BATCH_BYTES: u64 = 32 << 20;
+
+/// Its lock is held while unwritten objects are written or removed.
+#[derive(Default)]
+pub struct SpillState {
+    /// The insertion count at the last check for quiet.
+    insertion_count: u64,
+    /// Since the node was last quiet.
+    written_bytes: u64,
+}
+
+impl ObjectStore {
+    /// Blocks only if the memory for unwritten objects is full. If the disk is full too, an object
+    /// that is not pinned is kept only in the memory cache.
+    pub fn insert_cached(&self, object: Object) {
+        self.shared.insert_object(object, false);
+    }
+
+    /// Like pinning the object and then inserting it.
+    pub fn insert_pinned(&self, object: Object) -> PinGuard {
+        let hash = object.handle().hash;
+        self.shared.insert_object(object, true);
+        PinGuard::from_counted_pin(&self.shared.lifetimes, hash)
+    }
+
+    /// Whether the disk has just refused cached objects, so that new ones may be dropped too.
+    pub fn is_cache_failing(&self) -> bool {
+        self.shared.is_cache_failing()
+    }
+}
+
+impl Shared {
+    fn is_cache_failing(&self) -> bool {
+        self.spill_failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_RETENTION)
+    }
+
+    /// Above the first size of unwritten objects, a background task writes some. Above the second,
+    /// an inserting thread does.
+    fn get_spill_thresholds(&self) -> (u64, u64) {
+        let eighth = self.options.memory_cache_bytes / 8;
+        (5 * eighth, 7 * eighth)
+    }
+
+    fn insert_object(&self, object: Object, adds_pin: bool) {
+        let mut table = self.lifetimes.table.write();
+        let is_pinned = table.insert_object(object, adds_pin);
+        let unwritten_bytes = table.unwritten_bytes();
+        drop(table);
+        if !is_pinned {
+            self.lifetimes.idle_trigger.notify_one();
+        }
+        self.memory.set_capacity(self.options.memory_cache_bytes.saturating_sub(unwritten_bytes));
+        let (background_bytes, blocking_bytes) = self.get_spill_thresholds();
+        if unwritten_bytes > background_bytes {
+            self.spill_trigger.notify_one();
+        }
+        if unwritten_bytes <= blocking_bytes {
+            return;
+        }
+        if self.is_cache_failing() {
+            // Only the background task retries.
+            let _spilling = self.spill_state.lock();
+            let objects = self.lifetimes.table.read().list_unwritten(u64::MAX, false);
+            self.forget_unpinned_objects(objects, true);
+        } else if let Err(error) = self.spill_objects(blocking_bytes) {
+            tracing::debug!(%error, "cached objects were not written to disk");
+        }
+    }
+
+    pub(super) fn spill_in_background(&self) -> Result<()> {
+        self.spill_objects(self.get_spill_thresholds().0)
+    }
+
+    /// Writes batches until at most `limit_bytes` are unwritten.
+    fn spill_objects(&self, limit_bytes: u64) -> Result<()> {
+        let batch_bytes = (self.options.memory_cache_bytes / 4).clamp(1, MAX_BATCH_BYTES);
+        loop {
+            let mut state = self.spill_state.lock();
+            let table = self.lifetimes.table.read();
+            if table.unwritten_bytes() <= limit_bytes || self.shutdown.is_requested() {
+                return Ok(());
+            }
+            let mut objects = table.list_unwritten(batch_bytes, true);
+            drop(table);
+            // Once this burst has filled the disk cache, a dead value would only evict another.
+            if state.written_bytes > self.options.disk_cache_bytes {
+                let dead = objects.extract_if(.., |unwritten| unwritten.is_dead).collect();
+                self.forget_unpinned_objects(dead, false);
+            }
+            state.written_bytes +=
+                objects.iter().map(|u| u.object.bytes().len() as u64).sum::<u64>();
+            self.write_objects(objects, false)?;
+            parking_lot::MutexGuard::unlock_fair(state);
+        }
+    }
+
+    /// Writes the unpinned objects, unless another was inserted since the last call.
+    pub(super) fn write_if_quiet(&self) -> Result<()> {
+        loop {
+            let mut state = self.spill_state.lock();
+            let table = self.lifetimes.table.read();
+            let insertion_count = table.insertion_count();
+            if std::mem::replace(&mut state.insertion_count, insertion_count) != insertion_count {
+                self.lifetimes.idle_trigger.notify_one();
+                return Ok(());
+            }
+            state.written_bytes = 0;
+            let objects = table.list_unwritten(MAX_BATCH_BYTES, false);
+            drop(table);
+            if objects.is_empty() || self.shutdown.is_requested() {
+                return Ok(());
+            }
+            self.write_objects(objects, true)?;
+        }
+    }
+
+    /// With `stays_in_memory`, the objects move to the memory cache.
+    fn write_objects(&self, objects: Vec<Unwritten>, stays_in_memory: bool) -> Result<()> {
+        let result = self.write_cached_objects(objects.iter().map(|unwritten| &unwritten.object));
+        if result.is_ok() {
+            self.forget_objects(objects, stays_in_memory);
+        } else {
+            *self.spill_failed_at.lock() = Some(Instant::now());
+            self.forget_unpinned_objects(objects, true);
+        }
+        self.request_maintenance();
+        result.and_then(|()| self.evict_if_due())
+    }
+
+    /// For objects that are not on the disk. One may have been pinned since it was listed.
+    fn forget_unpinned_objects(&self, objects: Vec<Unwritten>, stays_in_memory: bool) {
+        for Unwritten { object, .. } in objects.into_iter().filter(|listed| !listed.is_pinned) {
+            let hash = object.handle().hash;
+            if stays_in_memory {
+                self.keep_in_memory((hash, None), MemoryValue::Object(object.clone()));
+            }
+            let mut table = self.lifetimes.table.write();
+            if !table.is_pinned(&hash) {
+                table.remove_object(&hash);
+            }
+        }
+    }
+
+    fn forget_objects(&self, objects: Vec<Unwritten>, stays_in_memory: bool) {
+        for group in objects.chunks(64) {
+            let mut table = self.lifetimes.table.write();
+            group.iter().for_each(|listed| _ = table.remove_object(&listed.object.handle().hash));
+            let unwritten_bytes = table.unwritten_bytes();
+            drop(table);
+            self.memory
+                .set_capacity(self.options.memory_cache_bytes.saturating_sub(unwritten_bytes));
+            for Unwritten { object, .. } in group.iter().filter(|_| stays_in_memory) {
+                self.keep_in_memory(
+                    (object.handle().hash, None),
+                    MemoryValue::Object(object.clone()),
+                );
+            }
+        }
+    }
+
+    fn write_cached_objects<'a>(&self, objects: impl Iterator<Item = &'a Object>) -> Result<()> {
+        let mut small_objects = Vec::new();
+        for object in objects {
+            let hash = &object.handle().hash;
+            if is_large_blob(&object.handle()) {
+                if self.blobs.find_version(hash).is_none() {
+                    self.write_large_blob(object, Retention::Cached)?;
+                }
+            } else if self.cache_segments.find_extent(hash)?.is_none()
+                && self.durable_segments.find_extent(hash)?.is_none()
+            {
+                small_objects.push((object.clone(), Retention::Cached, None));
+            }
+        }
+        self.retry_if_full(|| self.cache_segments.append_objects(&small_objects))
+    }
+}
