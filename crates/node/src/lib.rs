@@ -124,8 +124,9 @@ impl Node {
             tasks.clone(),
         )?;
         let index = transport.get_local_index();
+        let (worker, releases) = worker::Worker::new(&options, index);
         let node = Self(Arc::new(Services {
-            worker: worker::Worker::new(&options, index),
+            worker,
             runs: coordinator::RunRegistry::new(options.seed),
             jobs: jobs::JobRegistry::default(),
             reviews: faults::Reviews::new(),
@@ -145,7 +146,7 @@ impl Node {
             engine,
             view,
         }));
-        node.start_worker()?;
+        node.start_worker(releases)?;
         node.start_coordinator();
         node.start_job_supervisor();
         node.start_retention_tasks();

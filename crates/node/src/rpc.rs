@@ -7,7 +7,7 @@ use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Standing,
-    Ticket, WorkerStatus,
+    StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -34,8 +34,6 @@ pub struct Assign {
     pub run: RunId,
     pub context: RunContext,
     pub assignment: Assignment,
-    /// The job's `Start` may not be committed, so the worker must not write records yet.
-    pub is_provisional: bool,
 }
 define_rpc!(Assign, 400, Option<WorkerStatus>);
 
@@ -46,6 +44,38 @@ pub struct Deliver {
     pub values: Vec<KnownValue>,
 }
 define_rpc!(Deliver, 401, ());
+
+#[derive(Serialize, Deserialize)]
+pub struct DeliverBulk(pub Deliver);
+define_rpc!(DeliverBulk, 460, (), Lane::Bulk);
+
+/// If it is lost, the values stay live until their run ends.
+#[derive(Serialize, Deserialize)]
+pub struct ReleaseLoans(pub Vec<(RunId, u64)>);
+define_rpc!(ReleaseLoans, 461, ());
+
+/// The sender has steps that will wait this long for a slot.
+#[derive(Serialize, Deserialize)]
+pub struct Advertise {
+    pub wait: Duration,
+}
+define_rpc!(Advertise, 462, ());
+
+#[derive(Serialize, Deserialize)]
+pub struct RequestSteps(pub StepRequest);
+define_rpc!(RequestSteps, 463, StepReply);
+
+#[derive(Serialize, Deserialize)]
+pub struct StepReply {
+    pub handover: Option<Assign>,
+    /// What the sender advertises now.
+    pub wait: Option<Duration>,
+}
+
+/// The reply has those of the runs that have ended.
+#[derive(Serialize, Deserialize)]
+pub struct FindEndedRuns(pub Vec<RunId>);
+define_rpc!(FindEndedRuns, 464, Vec<RunId>);
 
 /// The reply is false if the run has ended.
 #[derive(Serialize, Deserialize)]

@@ -323,6 +323,22 @@ impl Replication {
         self.begin_foreground_work().fetch_closures(objects, meter).await
     }
 
+    /// The hashes of `tree` and of what it reaches through the trees that can be fetched.
+    pub async fn list_closure(&self, tree: Location, meter: &TransferMeter) -> Vec<Hash> {
+        let closure = self.begin_foreground_work().expand_closure(vec![tree], meter).await;
+        closure.objects.iter().map(|object| object.handle.hash).collect()
+    }
+
+    /// Those of `hashes` that no other node admits to having.
+    pub async fn find_missing_objects(&self, hashes: Vec<Hash>) -> Vec<Hash> {
+        if hashes.is_empty() {
+            return hashes;
+        }
+        let sources = self.begin_foreground_work().search_every_node(&hashes).await;
+        let missing = hashes.into_iter().zip(sources).filter(|(_, nodes)| nodes.is_empty());
+        missing.map(|(hash, _)| hash).collect()
+    }
+
     /// Returns a tree, a thunk or a blob of at most one chunk, by its hash alone.
     pub async fn fetch_by_hash(
         &self,

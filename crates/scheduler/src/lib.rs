@@ -2,13 +2,13 @@
 //! return values.
 //!
 //! A *run* is the evaluation of one graph: a job's description, or thunks that a procedure awaits.
-//! The run's coordinator holds a [`Progress`], which plans and corrects the placement of steps.
-//! Each node holds one [`Queue`], which orders the steps of all runs assigned to it.
+//! The run's coordinator holds a [`Progress`], which plans the steps and settles their outcomes.
+//! Each node holds one [`Queue`], which owns the steps and values of all runs on it.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod bill;
-mod inputs;
+mod dispatch;
 mod ledger;
 mod messages;
 mod planner;
@@ -19,12 +19,13 @@ mod topology;
 pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{Charge, Ledger, RecordedCost, Spending, Standing};
 pub use messages::{
-    AssignedStep, Assignment, ExecutionMode, FinishedStep, KnownValue, MissingInput, Report,
-    RunContext, RunId, StepReport, StepResult, ValueId, WorkerStatus,
+    AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, Loan, MissingInput,
+    Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, ValueId, WorkerStatus,
 };
-pub use planner::{PlacementPolicy, WorkerCapacity};
+pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{CheckPurpose, ComputationRecord, Progress, StepError, StepResolution};
 pub use queue::{
-    Delivery, Effects, Fetch, Queue, QueueOptions, RemainingWork, Speculation, Task, Ticket,
+    Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,
+    QueueOptions, Task, Ticket,
 };
 pub use topology::{Topology, mark_ancestors};

@@ -1,9 +1,9 @@
-//! What coordinators and workers tell each other. Every message is safe to repeat.
+//! What coordinators and workers tell one another. Every message is safe to repeat.
 
 use crate::{Charge, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
-    CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Hash, JobId, Limits, Location, NodeIndex,
+    CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Hash, JobId, Limits, Location, Map, NodeIndex,
     NodeList, Operation, Outcome, StepIndex, TenantId, Witness,
 };
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,42 @@ pub struct KnownValue {
     pub key_prefix: Option<u64>,
     /// The bytes of a small blob.
     pub bytes: Option<Bytes>,
+    pub loan: Option<Loan>,
+}
+
+/// The lender keeps a value live until the receiver releases the loan.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub lender: NodeIndex,
+    pub id: u64,
+}
+
+/// Counts a step's assignments, and the handovers since the last. A message about an earlier binding
+/// is out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Binding(u32);
+
+impl Binding {
+    /// Also bounds the moves of a step whose receivers are each busy by the time that it arrives.
+    const HANDOVER_MASK: u32 = 15;
+
+    pub(crate) fn advance_by_assignment(self) -> Self {
+        Self((self.0 | Self::HANDOVER_MASK) + 1)
+    }
+
+    pub(crate) fn advance_by_handover(self) -> Self {
+        debug_assert!(self.allows_handover());
+        Self(self.0 + 1)
+    }
+
+    pub(crate) fn allows_handover(self) -> bool {
+        self.0 & Self::HANDOVER_MASK < Self::HANDOVER_MASK
+    }
+
+    /// Whether handovers alone lead from `earlier` to `self`.
+    pub(crate) fn is_handover_of(self, earlier: Self) -> bool {
+        earlier < self && self < earlier.advance_by_assignment()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +167,7 @@ impl ExecutionMode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AssignedStep {
     pub step: StepIndex,
+    pub binding: Binding,
     /// A lower rank runs first.
     pub rank: u32,
     /// Indexes `Assignment::operations`.
@@ -140,15 +177,31 @@ pub struct AssignedStep {
     pub edges: SmallVec<[Edge; 5]>,
     /// `None` for a step without demands, whose computation hash is its resolved key.
     pub computation: Option<Hash>,
-    /// The other nodes that wait for the value.
-    pub consumers: NodeList,
-    /// Whether one of `consumers` reads the bytes.
+    /// The homes of the step's consumers.
+    pub destinations: NodeList,
+    /// Whether a consumer reads the bytes.
     pub pushes_bytes: bool,
+    /// The value has many consumers.
+    pub is_shared: bool,
+    /// The value is an output of the run, so it is live until the run ends.
+    pub is_output: bool,
     /// The value will be returned to the client, so it must become durable.
     pub is_returned: bool,
+    /// A later job is unlikely to need the value.
+    pub is_transient: bool,
+    /// The step may be handed to any other worker.
+    pub is_movable: bool,
     /// The earlier executions that timed out. Each lengthens the timeout.
     pub timeout_count: u8,
     pub mode: ExecutionMode,
+}
+
+/// Replaces the fields of the same names in a step that was assigned earlier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    pub step: StepIndex,
+    pub destinations: NodeList,
+    pub pushes_bytes: bool,
 }
 
 /// Additions to a worker's part of a run. An empty assignment asks for the worker's status.
@@ -162,6 +215,46 @@ pub struct Assignment {
     /// The computation hashes of the targets of lazy edges.
     pub lazy_thunks: Vec<(StepIndex, Hash)>,
     pub steps: Vec<AssignedStep>,
+    pub routes: Vec<Route>,
+    /// Whether the coordinator has further steps for the worker. `None` in a handover.
+    pub has_more_steps: Option<bool>,
+    /// The job's `Start` may not be committed, so the worker must not write records yet.
+    pub is_provisional: bool,
+    /// The index of each operation, by its address.
+    #[serde(skip)]
+    operation_indexes: Map<usize, u32>,
+}
+
+impl Assignment {
+    /// Sets the step's indexes, listing each operation once.
+    pub(crate) fn add_step(
+        &mut self,
+        step: AssignedStep,
+        operation: &Arc<Operation>,
+        limits: Limits,
+    ) {
+        let add_operation = || {
+            self.operations.push(operation.clone());
+            self.operations.len() as u32 - 1
+        };
+        let entry = self.operation_indexes.entry(Arc::as_ptr(operation).addr());
+        let operation = *entry.or_insert_with(add_operation);
+        if self.limits.last() != Some(&limits) {
+            self.limits.push(limits);
+        }
+        self.steps.push(AssignedStep { operation, limits: self.limits.len() as u32 - 1, ..step });
+    }
+}
+
+/// What an idle worker tells a busy one when it asks for steps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepRequest {
+    pub idle_slot_count: u32,
+    pub max_step_count: u32,
+    /// The rate at which the idle worker receives inputs.
+    pub bytes_per_second: u64,
+    /// The hash prefixes of large shared inputs that it has fetched.
+    pub shared_inputs: Vec<u64>,
 }
 
 /// A step whose outcome is acknowledged under its resolved key.
@@ -170,14 +263,15 @@ pub struct FinishedStep {
     /// Lets the coordinator confirm that the step used the recorded values of its arguments.
     pub key_prefix: u64,
     pub outcome: Outcome,
+    /// The first holder keeps the value live. The others were sent its bytes.
     pub holders: NodeList,
+    /// The bytes are freed once the consumer has finished.
+    pub is_transient: bool,
     /// The node that executed the step, which is not the reporter after a memo hit.
     pub executor: NodeIndex,
     pub was_executed: bool,
     /// `None` after a memo hit of the step itself.
     pub witness: Option<Witness>,
-    /// The time in a slot of the last attempt, or 0 after a memo hit.
-    pub duration_us: u64,
     /// Three nodes have synced the value.
     pub is_durable: bool,
     /// The step's executions, and the answers of its thunks unless they were reported already.
@@ -197,6 +291,8 @@ pub struct MissingInput {
 #[expect(clippy::large_enum_variant, reason = "nearly every result is `Finished`")]
 pub enum StepResult {
     Finished(FinishedStep),
+    /// The step has not started, and now belongs to this worker.
+    HandedOver(NodeIndex),
     /// The step exceeded a limit of its job, or an awaited thunk has no outcome.
     Aborted(String, Spending),
     /// A thunk that the step awaited or tail-called has a determinism fault.
@@ -218,6 +314,7 @@ pub enum StepResult {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepReport {
     pub step: StepIndex,
+    pub binding: Binding,
     pub result: StepResult,
 }
 
@@ -233,8 +330,8 @@ pub struct WorkerStatus {
     pub active_count: u32,
     /// Steps that await thunks.
     pub suspended_count: u32,
-    /// The step that started last, if it still executes. It may have been revoked too late.
-    pub running_step: Option<StepIndex>,
+    /// All steps that need nothing from the coordinator to finish.
+    pub pending_count: u32,
     pub execution_count: u64,
     pub executing_us: u64,
     /// Slot time that was unused while a step waited for data.

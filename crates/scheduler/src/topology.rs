@@ -3,59 +3,102 @@
 use crate::ValueId;
 use hashfold_model::{Graph, StepIndex};
 
-/// An input with this many consumers is expected on most of their nodes.
+/// A value with this many consumers is expected on most of their nodes.
 const SHARED_CONSUMER_COUNT: u32 = 8;
-const UNDEMANDED: u32 = u32::MAX;
 
 pub struct Topology {
-    /// The demanded steps in depth-first post-order, so that intermediates are consumed early.
+    /// The demanded steps in serial order: see `compute_serial_order`.
     order: Vec<StepIndex>,
-    /// Each step's position in `order`.
-    ranks: Vec<u32>,
+    is_demanded: Vec<bool>,
     /// `consumers[consumer_starts[step]..consumer_starts[step + 1]]` has an entry for each edge.
     consumer_starts: Vec<u32>,
     consumers: Vec<StepIndex>,
     object_consumer_counts: Vec<u32>,
-    leads_to_shared_value: Vec<bool>,
 }
 
 impl Topology {
     pub fn new(graph: &Graph, outputs: &[StepIndex]) -> Self {
-        let (order, ranks) = compute_order(graph, outputs);
-        let mut consumer_starts = vec![0; graph.step_count() + 1];
+        let step_count = graph.step_count();
+        let mut is_demanded = vec![false; step_count];
+        outputs.iter().for_each(|output| is_demanded[*output as usize] = true);
+        let mut consumer_starts = vec![0; step_count + 1];
         let mut object_consumer_counts = vec![0; graph.objects().len()];
-        for edge in order.iter().flat_map(|step| graph.get_edges(*step)) {
-            match ValueId::from_edge(*edge) {
-                Some(ValueId::Step(input)) => consumer_starts[input as usize] += 1,
-                Some(ValueId::Object(index)) => object_consumer_counts[index as usize] += 1,
-                None => {}
+        let mut demand_counts = vec![0; step_count];
+        for step in (0..step_count).rev() {
+            if !is_demanded[step] {
+                continue;
+            }
+            for edge in graph.get_edges(step as StepIndex) {
+                match ValueId::from_edge(*edge) {
+                    Some(ValueId::Step(input)) => {
+                        is_demanded[input as usize] = true;
+                        consumer_starts[input as usize] += 1;
+                        demand_counts[step] += 1;
+                    }
+                    Some(ValueId::Object(index)) => object_consumer_counts[index as usize] += 1,
+                    None => {}
+                }
             }
         }
         for index in 1..consumer_starts.len() {
             consumer_starts[index] += consumer_starts[index - 1];
         }
-        let mut consumers = vec![0; consumer_starts[graph.step_count()] as usize];
-        let has_many_consumers = |step: usize| {
-            let start = step.checked_sub(1).map_or(0, |previous| consumer_starts[previous]);
-            consumer_starts[step] - start >= SHARED_CONSUMER_COUNT
-        };
-        let mut leads_to_shared_value: Vec<bool> =
-            (0..graph.step_count()).map(has_many_consumers).collect();
-        for step in order.iter().rev() {
-            for input in graph.iterate_demands(*step) {
-                leads_to_shared_value[input as usize] |= leads_to_shared_value[*step as usize];
+        let mut consumers = vec![0; consumer_starts[step_count] as usize];
+        for step in (0..step_count as StepIndex).rev().filter(|step| is_demanded[*step as usize]) {
+            for input in graph.iterate_demands(step) {
                 consumer_starts[input as usize] -= 1;
-                consumers[consumer_starts[input as usize] as usize] = *step;
+                consumers[consumer_starts[input as usize] as usize] = step;
             }
         }
-        Self {
-            order,
-            ranks,
+        let mut topology = Self {
+            order: Vec::new(),
+            is_demanded,
             consumer_starts,
             consumers,
             object_consumer_counts,
-            leads_to_shared_value,
+        };
+        topology.order = topology.compute_serial_order(graph, outputs, demand_counts);
+        topology
+    }
+
+    /// The order in which one slot would keep few values live: depth first, taking a consumer as
+    /// soon as it is ready. The many consumers of a shared value wait for their turn instead, since
+    /// running them frees nothing.
+    fn compute_serial_order(
+        &self,
+        graph: &Graph,
+        outputs: &[StepIndex],
+        mut pending_counts: Vec<u32>,
+    ) -> Vec<StepIndex> {
+        let mut order = Vec::with_capacity(graph.step_count());
+        let mut is_ordered = vec![false; graph.step_count()];
+        let (mut path, mut ready) = (Vec::new(), Vec::new());
+        for output in outputs {
+            path.push((*output, graph.get_edges(*output).iter()));
+            while let Some((step, edges)) = path.last_mut() {
+                let mut demands = edges.filter_map(|edge| edge.get_demand());
+                if let Some(input) = demands.find(|input| !is_ordered[*input as usize]) {
+                    path.push((input, graph.get_edges(input).iter()));
+                    continue;
+                }
+                ready.extend(Some(*step).filter(|step| !is_ordered[*step as usize]));
+                path.pop();
+                while let Some(step) = ready.pop() {
+                    is_ordered[step as usize] = true;
+                    order.push(step);
+                    for consumer in self.get_consumers(step).iter().rev() {
+                        pending_counts[*consumer as usize] -= 1;
+                        let is_unshared = |input| !self.is_shared(ValueId::Step(input));
+                        if pending_counts[*consumer as usize] == 0
+                            && graph.iterate_demands(*consumer).any(is_unshared)
+                        {
+                            ready.push(*consumer);
+                        }
+                    }
+                }
+            }
         }
+        order
     }
 
     pub fn order(&self) -> &[StepIndex] {
@@ -63,12 +106,7 @@ impl Topology {
     }
 
     pub fn is_demanded(&self, step: StepIndex) -> bool {
-        self.ranks[step as usize] != UNDEMANDED
-    }
-
-    #[inline]
-    pub fn get_rank(&self, step: StepIndex) -> u32 {
-        self.ranks[step as usize]
+        self.is_demanded[step as usize]
     }
 
     #[inline]
@@ -85,38 +123,10 @@ impl Topology {
         }
     }
 
-    /// Whether the value of `step`, or of a step that depends on it, is shared.
-    #[inline]
-    pub fn leads_to_shared_value(&self, step: StepIndex) -> bool {
-        self.leads_to_shared_value[step as usize]
-    }
-
     #[inline]
     pub fn is_shared(&self, value: ValueId) -> bool {
         self.count_consumers(value) >= SHARED_CONSUMER_COUNT
     }
-}
-
-fn compute_order(graph: &Graph, outputs: &[StepIndex]) -> (Vec<StepIndex>, Vec<u32>) {
-    let mut order = Vec::with_capacity(graph.step_count());
-    let mut ranks = vec![UNDEMANDED; graph.step_count()];
-    let mut stack = Vec::new();
-    for output in outputs {
-        if ranks[*output as usize] == UNDEMANDED {
-            stack.push((*output, graph.get_edges(*output).iter()));
-        }
-        while let Some((step, edges)) = stack.last_mut() {
-            let mut demands = edges.filter_map(|edge| edge.get_demand());
-            if let Some(input) = demands.find(|input| ranks[*input as usize] == UNDEMANDED) {
-                stack.push((input, graph.get_edges(input).iter()));
-            } else {
-                ranks[*step as usize] = order.len() as u32;
-                order.push(*step);
-                stack.pop();
-            }
-        }
-    }
-    (order, ranks)
 }
 
 /// Extends the marked steps to every step that their descriptions name, lazy ones included.

@@ -4,14 +4,17 @@ use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
-use hashfold_model::{Hash, Location, Map, NodeIndex, StepIndex};
+use crate::worker::{Hold, Release};
+use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
 use hashfold_store::PinGuard;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
-const MINIMUM_TICK: Duration = Duration::from_millis(3);
+const MINIMUM_TICK: Duration = Duration::from_millis(10);
 const MAXIMUM_TICK: Duration = Duration::from_millis(100);
+/// It paces steps that fail at once on every node.
+const MIN_REPLANNING_INTERVAL: Duration = Duration::from_millis(3);
 /// The longest time between two ticks, or two plans, that their own duration causes.
 const MAXIMUM_PAUSE: Duration = Duration::from_millis(500);
 /// A tick visits every worker.
@@ -23,6 +26,8 @@ const SMALL_RUN_STEP_COUNT: usize = 4;
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 /// With this many workers, the coordinator of a large run has no time to execute steps.
 const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 128;
+/// A debug build checks the invariants of a run of up to this size at every tick.
+const MAX_CHECKED_STEP_COUNT: usize = 2000;
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
@@ -66,6 +71,8 @@ pub(crate) struct RunDriver {
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
     pub(super) pins: Map<Hash, PinGuard>,
+    /// A hold ends the run, instead of this driver.
+    is_held: bool,
     pub(super) is_locating: bool,
     pub(super) location_attempt_count: u32,
 }
@@ -93,6 +100,7 @@ impl RunDriver {
             records: RecordQueue::new(now),
             has_failed_call: false,
             pins: Map::default(),
+            is_held: false,
             is_locating: false,
             location_attempt_count: 0,
         };
@@ -134,6 +142,16 @@ impl RunDriver {
             let receiving = self.receiver.recv_many(&mut events, usize::MAX);
             tokio::time::timeout_at(self.next_tick, receiving).await.ok();
         }
+    }
+
+    /// Keeps the outputs of a finished run live until the hold ends.
+    pub fn into_hold(mut self) -> Hold {
+        self.is_held = true;
+        self.node.worker.loans.create_hold(Release::Run(self.id, self.list_workers()))
+    }
+
+    fn list_workers(&self) -> NodeList {
+        self.progress.iterate_worker_totals().map(|(node, _)| node).collect()
     }
 
     /// Waits until every settled outcome is acknowledged under its computation hash (I4), and the
@@ -232,10 +250,12 @@ impl RunDriver {
         let has_failed_call = std::mem::take(&mut self.has_failed_call);
         self.update_workers(has_failed_call);
         self.apply_faults();
-        self.progress.rebalance();
         self.progress.probe_workers();
         self.progress.release_delayed_steps();
         self.record_lost_holders();
+        if cfg!(debug_assertions) && self.progress.graph().step_count() <= MAX_CHECKED_STEP_COUNT {
+            self.progress.check_invariants();
+        }
         if now >= self.next_state_log {
             self.next_state_log = now + STATE_LOG_INTERVAL;
             let job = self.progress.context().job;
@@ -256,8 +276,8 @@ impl RunDriver {
             let step_count = self.progress.graph().step_count();
             let start_time = Instant::now();
             self.node.run_in_place(step_count, || self.progress.update_plan());
-            // The minimum also paces steps that fail at once on every node.
-            let interval = MINIMUM_TICK.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
+            let interval =
+                MIN_REPLANNING_INTERVAL.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
             self.next_replanning = start_time + extend_interval(interval, start_time.elapsed());
         }
         if self.progress.needs_replanning() {
@@ -267,9 +287,10 @@ impl RunDriver {
 
     /// With `is_provisional`, workers execute and replicate, but record nothing until `drive`.
     pub fn send_assignments(&mut self, is_provisional: bool) {
-        while let Some((worker, assignment)) = self.progress.poll_assignment() {
+        while let Some((worker, mut assignment)) = self.progress.poll_assignment() {
+            assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
-            let request = Assign { run: self.id, context, assignment, is_provisional };
+            let request = Assign { run: self.id, context, assignment };
             let transport = self.node.transport.clone();
             self.spawn_event(async move {
                 let reply = transport.call(worker, request, CALL_TIMEOUT).await;
@@ -291,12 +312,14 @@ fn extend_interval(interval: Duration, duration: Duration) -> Duration {
 
 impl Drop for RunDriver {
     fn drop(&mut self) {
-        self.node.runs.senders.lock().remove(&self.id.serial);
-        let workers: Vec<_> = self.progress.iterate_worker_totals().map(|(node, _)| node).collect();
-        if !workers.is_empty() && !self.node.tasks.is_shut_down() {
-            self.node.transport.multicast(&workers, EndRun(self.id));
+        if self.node.tasks.is_shut_down() {
+            return;
         }
-        if !self.node.tasks.is_shut_down() && !std::thread::panicking() {
+        if !self.is_held {
+            self.node.runs.remove_run(self.id);
+            self.node.transport.multicast(&self.list_workers(), EndRun(self.id));
+        }
+        if !std::thread::panicking() {
             self.node.start_sample(&self.progress);
         }
     }

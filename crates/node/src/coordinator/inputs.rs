@@ -38,6 +38,9 @@ impl Node {
             let planning = (self.index, self.options.placement, seed);
             let mut progress =
                 Progress::new(graph.clone(), hashes.clone(), outputs, context, planning);
+            if self.view.borrow().members().len() > 1 {
+                progress.set_check_rate(self.options.check_rate);
+            }
             for (index, object) in self.cache_literals(&graph) {
                 let holders = [self.index][..].into();
                 progress.set_object(index, Location { handle: object.handle(), holders });

@@ -13,10 +13,10 @@ pub(crate) use nested::{Evaluated, NestedRequest};
 pub(crate) use settlement::sum_payments;
 
 use crate::Node;
-use crate::rpc::{DelegateRecords, Persist, ReportSpending, ReportSteps};
+use crate::rpc::{DelegateRecords, FindEndedRuns, Persist, ReportSpending, ReportSteps};
 use driver::Event;
 use hashfold_model::{ClusterView, Map};
-use hashfold_scheduler::WorkerCapacity;
+use hashfold_scheduler::{RunId, WorkerCapacity};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::mpsc;
@@ -33,6 +33,10 @@ impl RunRegistry {
         Self { next_serial: AtomicU64::new(seed), senders: Mutex::default() }
     }
 
+    pub fn remove_run(&self, run: RunId) {
+        self.senders.lock().remove(&run.serial);
+    }
+
     /// A number that no other call returns, and that varies between processes.
     pub fn create_serial(&self) -> u64 {
         self.next_serial.fetch_add(1, Ordering::Relaxed)
@@ -43,7 +47,13 @@ impl Node {
     pub(crate) fn start_coordinator(&self) {
         self.register(|node, from, ReportSteps { run, report }| async move {
             let senders = node.runs.senders.lock();
-            senders.get(&run.serial).is_some_and(|s| s.send(Event::Report(from, report)).is_ok())
+            // A finished nested run has no receiver, but still keeps its outputs live.
+            senders.get(&run.serial).map(|s| s.send(Event::Report(from, report))).is_some()
+        });
+        self.register(|node, _, FindEndedRuns(mut runs)| async move {
+            let senders = node.runs.senders.lock();
+            runs.retain(|run| !senders.contains_key(&run.serial));
+            runs
         });
         self.register(|node, _, DelegateRecords(records)| async move {
             node.write_delegated_records(records).await

@@ -4,7 +4,7 @@ use super::{RunDriver, RunGoal};
 use crate::Node;
 use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending};
-use crate::worker::{Stop, WorkerJob};
+use crate::worker::{Hold, Stop, WorkerJob};
 use futures::future::join_all;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
@@ -41,6 +41,8 @@ pub(crate) struct Evaluated {
     pub answered_keys: Vec<Hash>,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
+    /// Keeps the values live.
+    pub hold: Option<Hold>,
 }
 
 impl Node {
@@ -184,7 +186,8 @@ impl Node {
             request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
         }
         spending.append(driver.progress.take_spending());
-        drop(driver);
+        let result =
+            result.map(|evaluated| Evaluated { hold: Some(driver.into_hold()), ..evaluated });
 
         // A budget needs a current total, and a step without an outcome passes no charges up.
         let is_urgent = request.context.budget.is_some() || result.is_err();
@@ -270,5 +273,5 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
     let answered_keys = progress.list_answered_keys();
-    Ok(Evaluated { outcomes, answered_keys, charges: Vec::new(), transferred_bytes })
+    Ok(Evaluated { outcomes, answered_keys, charges: Vec::new(), transferred_bytes, hold: None })
 }

@@ -8,7 +8,7 @@ use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions, list_outputs};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{JobId, Map, Set, StepIndex};
+use hashfold_model::{JobId, Map, Set};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use parking_lot::Mutex;
 use std::sync::{Arc, Weak};
@@ -42,21 +42,17 @@ impl RunningSamples {
 }
 
 impl Node {
-    fn draw_sample(&self, progress: &Progress) -> Vec<StepIndex> {
-        let has_other_node = self.view.borrow().members().len() > 1;
-        progress.sample_executed_steps(if has_other_node { self.options.check_rate } else { 0.0 })
-    }
-
     /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
         let job = progress.context().job;
-        let has_sample = self.samples.contains_job(job) || !self.draw_sample(progress).is_empty();
+        let has_sample =
+            self.samples.contains_job(job) || !progress.sample_executed_steps().is_empty();
         has_sample.then_some(Command::Review(ReviewCommand::BeginSample(job)))
     }
 
     /// Checks a sample of an ended run in the background.
     pub(crate) fn start_sample(&self, progress: &Progress) {
-        let (steps, context) = (self.draw_sample(progress), progress.context());
+        let (steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
         if steps.is_empty() && !is_noted_job() {
@@ -138,7 +134,7 @@ impl Node {
         let faults = self.get_faults();
         progress.apply_faults(|key| faults.contains(key));
         self.announce_faults(&mut progress).await;
-        let mut steps = self.draw_sample(&progress);
+        let mut steps = progress.sample_executed_steps();
         steps.extend(progress.list_awaiting_steps(entry.coordinator));
         steps.sort_unstable();
         steps.dedup();

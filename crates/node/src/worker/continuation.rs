@@ -2,9 +2,10 @@
 
 use super::Task;
 use super::execution::{Continuation, Stop};
+use super::lookups::Hit;
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
-use super::timeouts::count_timeouts;
+use super::running::count_timeouts;
 use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
@@ -24,8 +25,6 @@ pub(super) const MAX_PLACEMENT_DEPTH: u32 = MAX_AWAIT_DEPTH / 2;
 const MAX_PULLED_BYTES: u64 = 1 << 20;
 /// An execution that still misses an object after this many fetches should run elsewhere.
 const MAX_FETCH_COUNT: u32 = 1000;
-/// A replay needs all its fetched objects at once, and they may exceed the cache.
-const MAX_UNPINNED_FETCH_COUNT: u32 = 16;
 
 /// The evaluation of awaited thunks. It continues if the awaiting instance is discarded.
 pub(super) type Evaluation = Shared<BoxFuture<'static, Arc<Result<Evaluated, Stop>>>>;
@@ -63,6 +62,7 @@ impl Continuation {
             self.awaited.insert(*thunk, *outcome);
             if let Outcome::Value(handle) = *outcome {
                 self.locations.insert(handle.hash, Location { handle, holders: holders.clone() });
+                self.holds.extend(evaluated.hold.clone().map(|hold| (handle.hash, hold)));
             }
         }
         Ok(())
@@ -70,7 +70,7 @@ impl Continuation {
 }
 
 /// Whether `task`, or a step that awaits it, has lost values more than once.
-pub(super) fn has_repeated_loss(task: &Task) -> bool {
+fn has_repeated_loss(task: &Task) -> bool {
     task.run.context.distrusts_records
         || matches!(
             task.mode,
@@ -150,13 +150,15 @@ impl Node {
             Ok(Resumption::Execute) => state.queue.resume_step(task.ticket, Box::new(continuation)),
             Ok(Resumption::Known(outcome, holders)) => {
                 let executor = holders.first().copied().unwrap_or(self.index);
+                let hold = (outcome.get_value())
+                    .map(|value| self.hold_result(state, &task, &mut continuation, (value, false)));
                 let completed = CompletedStep::from_known_outcome(
                     (&task, self.index),
                     continuation,
                     outcome,
                     (executor, holders),
                 );
-                state.complete_step(completed, false);
+                state.complete_step(completed, (false, hold), None);
             }
             Ok(Resumption::FailedArgument(failure)) => {
                 let (outcome, source) =
@@ -167,9 +169,13 @@ impl Node {
                     outcome,
                     source,
                 );
-                state.complete_step(completed.with_diagnostic(failure.to_string()), false);
+                state.complete_step(
+                    completed.with_diagnostic(failure.to_string()),
+                    (false, None),
+                    None,
+                );
             }
-            Err(stop) => state.stop_step(&task, continuation, stop),
+            Err(stop) => self.stop_step(state, task, continuation, stop),
         });
     }
 
@@ -202,9 +208,7 @@ impl Node {
                 if continuation.fetch_count > MAX_FETCH_COUNT {
                     return Err(Stop::Unable);
                 }
-                if continuation.fetch_count > MAX_UNPINNED_FETCH_COUNT || has_repeated_loss(task) {
-                    self.retain_value(handle.hash);
-                }
+                continuation.holds.push((handle.hash, self.store.pin(handle.hash).into()));
                 // The step was never looked up if it was speculative, but executing it is right.
                 let location = continuation.locate_object(task, handle);
                 let results = self.replication.fetch_objects(vec![location], &task.run.meter).await;
@@ -222,10 +226,14 @@ impl Node {
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        match self.find_usable_evidence(task, continuation, records.pop().flatten()).await {
-            Some(evidence) => Resumption::Known(evidence.outcome, [evidence.node][..].into()),
-            None => Resumption::Execute,
-        }
+        let Some(Hit { evidence, cost, hold }) =
+            self.find_usable_hit(task, records.pop().flatten()).await
+        else {
+            return Resumption::Execute;
+        };
+        continuation.hit_cost = cost;
+        continuation.holds.extend(hold.map(|hold| (continuation.key, hold)));
+        Resumption::Known(evidence.outcome, [evidence.node][..].into())
     }
 
     /// Evaluates the demands of a returned thunk, and makes it the current reduction. The step
@@ -297,8 +305,13 @@ impl Node {
         }
         let locations = remote.iter().map(|h| continuation.locate_object(task, *h));
         // An input that cannot be fetched is reported by the execution, if it reads it.
-        let fetching = self.replication.fetch_closures(locations.collect(), &task.run.meter);
-        Ok(tokio::join!(biased; self.look_up_reduction(task, continuation), fetching).0)
+        let fetching = self.fetch_and_hold(locations.collect(), &task.run.meter);
+        let (resumption, holds) =
+            tokio::join!(biased; self.look_up_reduction(task, continuation), fetching);
+        let fetched =
+            remote.iter().zip(holds).filter_map(|(handle, hold)| Some((handle.hash, hold.ok()?)));
+        continuation.holds.extend(fetched);
+        Ok(resumption)
     }
 
     /// Evaluates the current reduction as a thunk of its own, at `destination` or else at its
@@ -311,8 +324,7 @@ impl Node {
     ) -> Result<Resumption, Stop> {
         let arguments = continuation.values.iter().map(Value::to_argument).collect();
         let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
-        self.store.insert_cached(Object::from_thunk(&thunk));
-        let key = continuation.key;
+        let (key, _pin) = (continuation.key, self.store.insert_pinned(Object::from_thunk(&thunk)));
         let evaluation = self.start_evaluation(task, continuation, vec![key], destination);
         continuation.add_evaluation(&*evaluation.await)?;
         let outcome = continuation.awaited[&key];

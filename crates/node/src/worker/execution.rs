@@ -1,23 +1,26 @@
 //! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
 
-use super::continuation::{Suspension, has_repeated_loss};
+use super::continuation::Suspension;
+use super::holds::Hold;
 use super::host::NodeHost;
 use super::recording::CompletedStep;
+use super::running::Interruption;
 use super::{State, Task};
 use crate::Node;
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
     Abort, Argument, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle, Hash,
     Kind, Limit, Limits, Location, Map, NodeList, Operation, Outcome, PricedExecution, Selector,
-    Thunk, Usage, Value, rules,
+    Set, Thunk, Usage, Value, rules,
 };
-use hashfold_scheduler::{Charge, ExecutionMode, Speculation, Spending, StepResult};
+use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const RECOMPUTED_VALUE_RETENTION: Duration = Duration::from_secs(60);
+/// A tail call runs without a lookup, unless it needs more fuel than this.
+const SPECULATIVE_FUEL: u64 = 4_000_000;
 
 /// An application that returned a thunk.
 pub(super) struct TailCall {
@@ -37,7 +40,10 @@ pub(crate) struct Continuation {
     pub(super) usage: Usage,
     /// The shared code of the latest application.
     code: Option<CodeOrigin>,
+    /// The current reduction is a tail call that has not been looked up.
     pub(super) is_speculative: bool,
+    /// Keeps what the step has stored, fetched or awaited, each with its hash.
+    pub(super) holds: Vec<(Hash, Hold)>,
     pub(super) awaited: Map<Hash, Outcome>,
     /// Objects that the step learned of at run time.
     pub(super) locations: Map<Hash, Location>,
@@ -59,13 +65,8 @@ pub(crate) struct Continuation {
 }
 
 pub(super) enum Ending {
-    Outcome {
-        outcome: Outcome,
-        diagnostic: String,
-    },
+    Outcome { outcome: Outcome, diagnostic: String },
     Suspended(Suspension),
-    /// A speculative first reduction turned out to be long.
-    NeedsLookup,
     Stopped(Stop),
 }
 
@@ -98,7 +99,8 @@ impl Continuation {
             values: task.values.clone(),
             usage: Usage::default(),
             code: None,
-            is_speculative: task.speculation.is_some(),
+            is_speculative: false,
+            holds: Vec::new(),
             awaited: Map::default(),
             locations: Map::default(),
             tail_calls: Vec::new(),
@@ -169,6 +171,12 @@ impl Continuation {
     /// Makes `operation` on `values` the current reduction.
     pub(super) fn begin_reduction(&mut self, operation: Operation, values: SmallVec<[Value; 5]>) {
         self.key = rules::compute_resolved_key(&operation, &values, &mut Vec::new());
+        // A tree or a thunk may reach anything that the step has.
+        if values.iter().all(|value| value.get_handle().is_some_and(|h| h.kind == Kind::Blob)) {
+            let hashes: Set<Hash> =
+                values.iter().filter_map(Value::get_handle).map(|h| h.hash).collect();
+            self.holds.retain(|(hash, _)| hashes.contains(hash));
+        }
         (self.operation, self.values) = (Arc::new(operation), values);
         self.awaited.clear();
         (self.usage, self.fetch_count, self.min_relocation_bytes) = (Usage::default(), 0, 0);
@@ -188,7 +196,7 @@ impl State {
         let ticket = task.ticket;
         tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
         let result = match stop {
-            Stop::Missing(object) => return self.queue.report_missing_object(ticket, object),
+            Stop::Missing(object) => return self.queue.block_step(ticket, object),
             Stop::Aborted(message) => {
                 let price = continuation.tail_call_price + continuation.usage.compute_price();
                 let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
@@ -228,20 +236,9 @@ impl Node {
             }
             _ => false,
         };
-        if let Ending::Outcome { outcome: Outcome::Value(handle), .. } = &ending
-            && has_repeated_loss(task)
-        {
-            self.retain_value(handle.hash);
-        }
         let (blocked, waiting) = (host.blocked_time, host.data_wait_time);
         let executing = start_time.elapsed().saturating_sub(blocked);
         Attempt { continuation, ending, is_local, executing, waiting }
-    }
-
-    /// Values that together exceed the caches would evict one another on every retry.
-    pub(super) fn retain_value(&self, hash: Hash) {
-        let entry = (Instant::now() + RECOMPUTED_VALUE_RETENTION, self.store.pin(hash));
-        self.worker.retained_values.lock().insert(hash, entry);
     }
 
     /// Returns `None` after a tail call that can run at once.
@@ -259,10 +256,7 @@ impl Node {
             return Some(Ending::Suspended(Suspension::Compilation(module, code)));
         }
         let is_speculative = host.continuation.is_speculative;
-        let speculation = (task.speculation.filter(|_| host.continuation.tail_calls.is_empty()))
-            .unwrap_or(Speculation::Short);
-        let fuel =
-            task.limits.fuel.min(if is_speculative { speculation.get_fuel() } else { u64::MAX });
+        let fuel = task.limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
         let affordable_fuel = host.continuation.compute_affordable_fuel(task);
         let [memory_bytes, output_bytes] = [task.limits.memory_bytes, task.limits.output_bytes]
             .map(|limit| limit.min(self.options.max_step_bytes));
@@ -308,11 +302,7 @@ impl Node {
                 return None;
             }
             (Err(Abort::Limit(_) | Abort::Suspended), _) if is_speculative => {
-                if continuation.tail_calls.is_empty() {
-                    Ending::NeedsLookup
-                } else {
-                    Ending::Suspended(Suspension::Lookup)
-                }
+                Ending::Suspended(Suspension::Lookup)
             }
             (Err(_), Some(ending)) => ending,
             (Err(Abort::Limit(Limit::Fuel(_))), None) if affordable_fuel < fuel => {
@@ -361,13 +351,39 @@ impl Node {
         Some((operation, arguments.iter().map(resolve_argument).collect::<Option<_>>()?))
     }
 
-    pub(super) fn conclude_attempt(&self, state: &mut State, task: Task, attempt: Attempt) {
-        let Attempt { continuation, ending, is_local, executing, waiting } = attempt;
+    /// A result that is no local blob may be, or may name, anything that the step had.
+    pub(super) fn hold_result(
+        &self,
+        state: &State,
+        task: &Task,
+        continuation: &mut Continuation,
+        (value, is_local): (Handle, bool),
+    ) -> Hold {
+        if is_local && value.kind == Kind::Blob {
+            let stored =
+                continuation.holds.pop_if(|(hash, hold)| *hash == value.hash && hold.is_pin());
+            return stored.map_or_else(|| self.store.pin(value.hash).into(), |(_, hold)| hold);
+        }
+        let inputs = if is_local { Vec::new() } else { state.queue.list_input_holds(task.ticket) };
+        continuation.holds.drain(..).map(|(_, hold)| hold).chain(inputs).collect()
+    }
+
+    pub(super) fn conclude_attempt(
+        &self,
+        state: &mut State,
+        task: Task,
+        attempt: Attempt,
+        interruption: Option<Interruption>,
+    ) {
+        let Attempt { mut continuation, ending, is_local, executing, waiting } = attempt;
         state.queue.add_execution_time(&task, executing, waiting);
         state.execution_count += 1;
         state.executing_time += executing;
         match ending {
             Ending::Outcome { outcome, diagnostic } => {
+                let hold = (outcome.get_value()).map(|value| {
+                    self.hold_result(state, &task, &mut continuation, (value, is_local))
+                });
                 let holders = match outcome {
                     Outcome::Value(handle) if !is_local => {
                         let mut holders = continuation.locate_object(&task, handle).holders;
@@ -386,14 +402,24 @@ impl Node {
                     (self.index, holders),
                     executing,
                 );
-                state.complete_step(completed, is_local);
+                state.complete_step(completed, (is_local, hold), Some(executing));
             }
             Ending::Suspended(suspension) => {
                 state.queue.suspend_step(task.ticket);
                 self.tasks.spawn(self.clone().resume_when_ready(task, continuation, suspension));
             }
-            Ending::NeedsLookup => state.queue.request_lookup(&task),
-            Ending::Stopped(stop) => state.stop_step(&task, continuation, stop),
+            // An execution that finished before it noticed its interruption is valid.
+            Ending::Stopped(Stop::Unable) => match interruption {
+                Some(Interruption::Hit(hit)) => {
+                    state.complete_hit((&task, self.index), Continuation::new(&task), hit)
+                }
+                Some(Interruption::Preempted) => state.queue.requeue_step(task.ticket),
+                Some(Interruption::TimedOut) => {
+                    state.stop_step(&task, continuation, Stop::TimedOut)
+                }
+                None => state.stop_step(&task, continuation, Stop::Unable),
+            },
+            Ending::Stopped(stop) => self.stop_step(state, task, continuation, stop),
         }
     }
 }

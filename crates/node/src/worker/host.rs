@@ -1,7 +1,7 @@
 //! What an execution reads and awaits: the local store first, then other nodes.
 
 use super::Task;
-use super::continuation::{Suspension, has_repeated_loss};
+use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
 use super::relocation::ReplayEstimate;
@@ -260,6 +260,7 @@ impl Host for NodeHost<'_> {
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
         LocalHost(self.node).read_tree(tree).or_else(|_| {
+            self.continuation.holds.push((tree.hash, self.node.store.pin(tree.hash).into()));
             let location = self.continuation.locate_object(self.task, *tree);
             let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
             self.wait_for_data(tree, async move {
@@ -270,12 +271,9 @@ impl Host for NodeHost<'_> {
     }
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {
-        self.last_stored = Some(object.handle().hash);
-        // Before the insertion, which may evict at once.
-        if has_repeated_loss(self.task) {
-            self.node.retain_value(object.handle().hash);
-        }
-        LocalHost(self.node).store_object(object)
+        let hash = *self.last_stored.insert(object.handle().hash);
+        self.continuation.holds.push((hash, self.node.store.insert_pinned(object).into()));
+        Ok(())
     }
 
     fn await_thunks(

@@ -1,8 +1,10 @@
 //! Records every finished execution (I6), and reports it once the record is acknowledged.
 
 use super::costs::{StepCosts, create_caller_cost};
+use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
-use super::{State, Task, WorkerRun};
+use super::holds::Hold;
+use super::{Arrival, State, Task, WorkerRun};
 use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::{FutureExt, OptionFuture, join_all};
@@ -11,7 +13,8 @@ use hashfold_model::{
     StepRecord, TenantId, rules,
 };
 use hashfold_scheduler::{
-    Charge, ExecutionMode, FinishedStep, Report, RunId, StepReport, StepResult, Ticket,
+    Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
+    StepResult, Ticket,
 };
 use hashfold_transport::run_with_deferral;
 use smallvec::smallvec;
@@ -19,10 +22,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SMALL_OUTPUT_BYTES: u64 = 16 << 10;
+/// The readers of a value count as its holders, so that it outlives its producer, if they are few.
+const MAX_LISTED_READER_COUNT: usize = 2;
 const REPORT_ATTEMPT_COUNT: usize = 3;
 
 pub(super) struct CompletedStep {
     pub ticket: Ticket,
+    binding: Binding,
+    /// The time in a slot of the last attempt, or 0 after a memo hit.
+    duration_us: u64,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
     mode: ExecutionMode,
@@ -60,8 +68,7 @@ impl CompletedStep {
         let mut completed = Self::new((task, source.0), continuation, outcome, source, Some(cost));
         completed.finished.was_executed = true;
         completed.finished.witness = Some(witness);
-        completed.finished.diagnostic = diagnostic;
-        completed.finished.duration_us = duration_us;
+        (completed.finished.diagnostic, completed.duration_us) = (diagnostic, duration_us);
         completed
     }
 
@@ -86,6 +93,8 @@ impl CompletedStep {
         let key_prefix = continuation.get_first_key().get_prefix();
         Self {
             ticket: task.ticket,
+            binding: task.binding,
+            duration_us: 0,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
@@ -108,7 +117,7 @@ impl CompletedStep {
                     context.create_witness(Evidence { outcome, node: local_node }, false, None)
                 }),
                 is_durable: false,
-                duration_us: 0,
+                is_transient: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },
@@ -125,7 +134,7 @@ impl CompletedStep {
         let Some(call) = self.tail_calls.get(position) else {
             return self.costs.last.clone().or_else(|| self.hit_cost.clone());
         };
-        let duration_us = self.finished.duration_us;
+        let duration_us = self.duration_us;
         Some(Cost { duration_us, ..create_caller_cost(&call.key, self.limits) })
     }
 
@@ -187,10 +196,34 @@ impl CompletedStep {
 
 impl State {
     /// Releases the step's consumers at once. Its record and report follow in a batch.
-    pub(super) fn complete_step(&mut self, completed: CompletedStep, is_local: bool) {
-        let FinishedStep { key_prefix, outcome, ref holders, .. } = completed.finished;
-        let value = outcome.get_value().map(|handle| Location { handle, holders: holders.clone() });
-        self.queue.finish_step(completed.ticket, key_prefix, value.map(|value| (value, is_local)));
+    /// `duration` is `None` after a memo hit.
+    pub(super) fn complete_step(
+        &mut self,
+        mut completed: CompletedStep,
+        (is_local, hold): (bool, Option<Hold>),
+        duration: Option<Duration>,
+    ) {
+        let (ticket, finished) = (completed.ticket, &mut completed.finished);
+        let handle = finished.outcome.get_value();
+        let value = handle.map(|handle| ProducedValue {
+            location: Location { handle, holders: finished.holders.clone() },
+            arrival: Arrival { is_local, hold: hold.clone() },
+            duration,
+        });
+        let completion = self.queue.finish_step(ticket, finished.key_prefix, value);
+        if let Some(hold) = hold.filter(|hold| completion.is_transient && hold.is_pin()) {
+            hold.allow_discarding();
+            finished.is_transient = true;
+        }
+        let readers = completion.readers;
+        if is_local
+            && readers.len() <= MAX_LISTED_READER_COUNT
+            && handle.is_some_and(|handle| is_pushed(&handle, readers.len()))
+        {
+            finished.holders.extend(readers);
+        }
+        self.is_batch_awaited |= self.queue.estimate_remaining_time(ticket.run).is_none();
+        self.wakes_recorder |= self.is_batch_awaited || self.completed.is_empty();
         self.completed.push(completed);
     }
 }
@@ -235,11 +268,11 @@ impl Node {
             if let (Some(tenant), Outcome::Value(handle)) = (step.recipient, step.finished.outcome)
                 && handle.kind == Kind::Blob
                 && handle.size <= SMALL_OUTPUT_BYTES
-                && step.finished.holders[..] == [self.index]
+                && step.finished.holders.first() == Some(&self.index)
             {
                 let (indexes, locations) = batches.entry(tenant).or_default();
                 indexes.push(index);
-                locations.push(Location { handle, holders: step.finished.holders.clone() });
+                locations.push(Location { handle, holders: [self.index][..].into() });
             }
         }
         let confirmation = &confirmation;
@@ -313,14 +346,14 @@ impl Node {
         }
 
         let create_report = |(step, has_conflict): (CompletedStep, bool)| {
-            let ticket = step.ticket;
+            let CompletedStep { ticket, binding, .. } = step;
             // The coordinator compares a check's outcome itself, and may need it to find a suspect.
             let result = if has_conflict && !matches!(step.mode, ExecutionMode::Check { .. }) {
                 StepResult::Faulted
             } else {
                 StepResult::Finished(step.into_finished_step())
             };
-            (ticket.run, StepReport { step: ticket.step, result })
+            (ticket.run, StepReport { step: ticket.step, binding, result })
         };
         steps.into_iter().zip(conflicts).map(create_report).collect()
     }

@@ -5,6 +5,7 @@ use super::{State, Task};
 use crate::Node;
 use parking_lot::MutexGuard;
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// Virtual time that one unit of fuel takes in the simulation.
 const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
@@ -43,34 +44,37 @@ impl Node {
         Ok(())
     }
 
-    fn take_slot(&self, state: &mut State) -> Option<Task> {
-        let is_free = state.busy_slot_count < self.options.slot_count && state.resuming_count == 0;
-        let task = is_free.then(|| state.queue.start_step()).flatten();
-        state.busy_slot_count += u32::from(task.is_some());
-        self.wake_consumers(state);
-        task
+    /// Returns the next step with its cancellation group.
+    fn take_slot(&self, state: &mut State) -> Option<(Task, u64)> {
+        let is_free = state.count_free_slots() > 0 && state.resuming_count == 0;
+        let task = is_free.then(|| state.queue.start_step()).flatten()?;
+        state.busy_slot_count += 1;
+        let group = state.executions.insert(&task, self.compute_timeout(&task));
+        Some((task, group))
     }
 
-    fn release_slot(&self, state: &mut State, task: Task, attempt: Attempt) {
+    fn release_slot(&self, state: &mut State, (task, group): (Task, u64), attempt: Attempt) {
         self.advance_clock(state);
         state.busy_slot_count -= 1;
-        self.conclude_attempt(state, task, attempt);
+        let interruption = state.executions.remove(group);
+        self.conclude_attempt(state, task, attempt, interruption);
     }
 
+    /// The thread that finishes a step sends its value and starts the next one, so that an edge of
+    /// the graph wakes no other thread of this node.
     fn run_execution_thread(self) {
         let mut state = self.worker.state.lock();
         while !state.is_closed {
-            if let Some(mut task) = self.take_slot(&mut state) {
-                let group = state.executions.insert(&task, self.compute_timeout(&task));
-                let mut attempt =
-                    MutexGuard::unlocked(&mut state, || self.execute_task(&mut task, group));
-                // An execution that finished before it noticed its cancellation is valid.
-                if state.executions.remove(group)
-                    && matches!(attempt.ending, Ending::Stopped(Stop::Unable))
-                {
-                    attempt.ending = Ending::Stopped(Stop::TimedOut);
-                }
-                self.release_slot(&mut state, task, attempt);
+            let next = self.take_slot(&mut state);
+            let effects = self.poll_worker(&mut state);
+            if let Some((mut task, group)) = next {
+                let attempt = MutexGuard::unlocked(&mut state, || {
+                    self.perform_effects(effects);
+                    self.execute_task(&mut task, group)
+                });
+                self.release_slot(&mut state, (task, group), attempt);
+            } else if !effects.is_empty() {
+                MutexGuard::unlocked(&mut state, || self.perform_effects(effects));
             } else {
                 self.worker.step_available.wait(&mut state);
                 self.advance_clock(&mut state);
@@ -79,23 +83,34 @@ impl Node {
     }
 
     async fn run_simulated_slot(self) {
+        let mut next = None;
         loop {
-            let task = self.take_slot(&mut self.worker.state.lock());
-            let Some(mut task) = task else {
+            let Some((mut task, group)) =
+                next.or_else(|| self.update_worker(|s| self.take_slot(s)))
+            else {
                 self.worker.simulated_step_available.notified().await;
+                next = None;
                 continue;
             };
-            let timeout = self.compute_timeout(&task);
-            let group = self.worker.state.lock().executions.insert(&task, timeout);
+            let (start_time, timeout) = (Instant::now(), self.compute_timeout(&task));
             let mut attempt = self.execute_task(&mut task, group);
-            self.worker.state.lock().executions.remove(group);
             let fuel = attempt.continuation.usage.fuel;
-            attempt.executing = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
-            if attempt.executing > timeout {
-                (attempt.executing, attempt.ending) = (timeout, Ending::Stopped(Stop::TimedOut));
+            let duration = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
+            let wait_for_interruption = async {
+                while !self.worker.state.lock().executions.is_interrupted(group) {
+                    self.worker.simulated_interruption.notified().await;
+                }
+            };
+            if tokio::time::timeout(duration.min(timeout), wait_for_interruption).await.is_ok() {
+                attempt.ending = Ending::Stopped(Stop::Unable);
+            } else if duration > timeout {
+                attempt.ending = Ending::Stopped(Stop::TimedOut);
             }
-            tokio::time::sleep(attempt.executing).await;
-            self.release_slot(&mut self.worker.state.lock(), task, attempt);
+            attempt.executing = duration.min(start_time.elapsed());
+            next = self.update_worker(|state| {
+                self.release_slot(state, (task, group), attempt);
+                self.take_slot(state)
+            });
         }
     }
 
@@ -132,7 +147,7 @@ impl Node {
             state.resuming_count -= 1;
             state.blocked_count -= 1;
             state.busy_slot_count += 1;
-            self.wake_consumers(&state);
+            self.wake_slot(&state);
         }
         result
     }

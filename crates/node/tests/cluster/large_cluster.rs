@@ -68,7 +68,8 @@ async fn records_are_written_although_most_neighbors_are_paused() {
     assert_recorded(coordinator, &graph.compute_hashes()).await;
 }
 
-/// Chains of `length` steps whose long names make the description large.
+/// Chains of `length` steps whose long names make the description large. Each value is passed twice,
+/// so that it stays cached.
 fn create_chains(length: usize) -> Vec<Value> {
     let get_name = |chain, index| format!("{chain:064}-{index:064}");
     let create_chain = |chain: usize| {
@@ -79,7 +80,7 @@ fn create_chains(length: usize) -> Vec<Value> {
                 &get_name(chain, index),
                 "toolbox",
                 &command,
-                &[&get_name(chain, index - 1)],
+                &[get_name(chain, index - 1).as_str(); 2],
             )
         };
         [first].into_iter().chain((1..length).map(create_next))

@@ -1,7 +1,7 @@
 //! Finds objects by their records.
 
 use super::{Grant, GrantState, ObjectRecord};
-use crate::placement::Router;
+use crate::placement::{Router, SegmentCache};
 use crate::{LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Kind, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
@@ -25,8 +25,19 @@ impl State {
     ) -> Vec<Result<Location, LocateError>> {
         let records = self.find_object_records(tenant, hashes, GrantState::HeldForRoot).await;
         let router = self.create_router();
-        let locations = hashes.iter().zip(records);
-        locations.map(|(hash, record)| Ok(create_location(&router, *hash, &record?))).collect()
+        let view = router.view();
+        let mut usual_holders = SegmentCache::new(view, |position| view.select_holders(position));
+        let locate_object = |(hash, record): (&Hash, Result<ObjectRecord, LocateError>)| {
+            let record = record?;
+            let mut location = create_location(&router, *hash, &record);
+            // Uploads balance the first holders, and the planner prefers them.
+            let first = usual_holders.get(record.placement.position).first();
+            if let Some(index) = location.holders.iter().position(|node| Some(node) == first) {
+                location.holders[..=index].rotate_right(1);
+            }
+            Ok(location)
+        };
+        hashes.iter().zip(records).map(locate_object).collect()
     }
 
     pub async fn find_stored_objects(

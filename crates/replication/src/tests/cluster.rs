@@ -202,6 +202,13 @@ impl TestCluster {
         holders
     }
 
+    /// As `locate_objects` lists them: the first of the ring, then the others.
+    pub fn list_located_holders(&self, position: u64) -> NodeList {
+        let mut holders = self.get_view().select_holders(position);
+        holders[1..].sort_unstable();
+        holders
+    }
+
     pub fn is_record_placed(&self, table: TableId, key: &Hash) -> bool {
         self.list_record_holders(table, key) == self.list_expected_holders(key.get_prefix())
     }

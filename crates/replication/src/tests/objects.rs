@@ -30,7 +30,7 @@ async fn an_upload_is_durable_and_visible_only_to_its_tenant() {
         {
             assert_eq!(
                 location,
-                Ok(create_location(object, &cluster.list_expected_holders(*position)))
+                Ok(create_location(object, &cluster.list_located_holders(*position)))
             );
         }
     }

@@ -36,7 +36,7 @@ impl TestData {
             .locate_objects(Some(TENANT), &list_hashes(&self.objects))
             .await;
         for (location, (_, position)) in locations.into_iter().zip(&self.objects) {
-            assert_eq!(location.unwrap().holders, cluster.list_expected_holders(*position));
+            assert_eq!(location.unwrap().holders, cluster.list_located_holders(*position));
         }
     }
 }

@@ -29,7 +29,7 @@ impl Default for SearchQueue {
 
 impl State {
     /// Returns the nodes that have each object.
-    pub(super) async fn search_every_node(self: &Arc<Self>, hashes: &[Hash]) -> Vec<NodeList> {
+    pub async fn search_every_node(self: &Arc<Self>, hashes: &[Hash]) -> Vec<NodeList> {
         let (sender, receiver) = oneshot::channel();
         self.transfers.search_queue.searches.lock().push((hashes.to_vec(), sender));
         // A task, since other searches depend on it if this caller is cancelled.

@@ -43,14 +43,13 @@ impl Progress {
         }
         // A check never uses shared code, so the compiler is avoided only if other nodes remain.
         let compiler = (state.witness.and_then(|witness| witness.find_remote_compiler()))
-            .filter(|_| self.capacities.len() > excluded.len() + 2);
+            .filter(|_| self.dispatcher.worker_count() > excluded.len() + 2);
         let nodes = excluded.iter().copied().chain(state.executor).chain(compiler);
         self.exclusions.insert(step, nodes.collect());
         if state.check.replace(purpose).is_none() {
             self.pending_check_count += 1;
         }
-        state.move_count = 0;
-        self.unassign_step(step, None);
+        self.dispatcher.unassign_step(step, None);
         self.needs_replanning = true;
         true
     }

@@ -15,7 +15,7 @@ impl Progress {
 
     pub(super) fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
         self.steps[step as usize].cause = Some(cause);
-        self.unassign_step(step, None);
+        self.dispatcher.unassign_step(step, None);
         self.end_check(step);
     }
 
@@ -28,7 +28,9 @@ impl Progress {
             let state = &self.steps[step as usize];
             let is_unaffected = match state.cause {
                 Some(known) => !is_fault || self.errors[&known] == StepError::DeterminismFault,
-                None => !is_fault && state.is_settled && state.worker.is_none(),
+                None => {
+                    !is_fault && state.is_settled && self.dispatcher.find_worker(step).is_none()
+                }
             };
             if !is_unaffected {
                 self.block_step(step, cause);

@@ -27,7 +27,8 @@ impl Progress {
         step: StepIndex,
         missing: MissingInput,
     ) {
-        self.unassign_step(step, Some(node));
+        self.dispatcher.unassign_step(step, Some(node));
+        self.preferred_workers.insert(step, node);
         self.needs_replanning = true;
         self.count_miss(step, missing.object);
         let mut is_intermediate = false;
@@ -55,8 +56,9 @@ impl Progress {
                             self.graph.get_operation(input).get_selector(),
                             Some(Selector::Path(_))
                         );
-                    // Different holders mean that the value was recomputed in the meantime.
-                    if value.is_some_and(|value| value.holders == tried_holders) {
+                    // Another first holder means that the value was recomputed in the meantime.
+                    let was_tried = |holder: &NodeIndex| tried_holders.contains(holder);
+                    if value.is_some_and(|value| value.holders.first().is_none_or(was_tried)) {
                         self.mark_value_lost(input, is_recomputation);
                     }
                 }
@@ -70,7 +72,7 @@ impl Progress {
         // The node itself may be unable to keep objects, if its disk is full.
         if state.miss_count > MAX_EXPLAINED_MISS_COUNT && state.check.is_none() {
             let exclusions = self.exclusions.entry(step).or_default();
-            if exclusions.len() > self.capacities.len() / 2 {
+            if exclusions.len() > self.dispatcher.worker_count() / 2 {
                 exclusions.clear();
             }
             exclusions.push(node);
@@ -80,13 +82,13 @@ impl Progress {
         }
     }
 
-    /// Only misses of the same object count: a wide step may find its lost inputs one at a time.
+    /// Only misses of the same object count: a step may find the lost entries of a tree one at a time.
     fn count_miss(&mut self, step: StepIndex, object: Hash) {
         let count = self.misses.counts.entry((step, object)).or_default();
         *count = count.saturating_add(1);
         if let Some(exponent) = count.checked_sub(MAX_EXPLAINED_MISS_COUNT + 1) {
             let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(exponent.into()));
-            self.misses.retry_times.insert(step, self.now + delay.min(MAX_RETRY_DELAY));
+            self.misses.retry_times.insert(step, self.dispatcher.now + delay.min(MAX_RETRY_DELAY));
         }
         let is_lazy = |edge: &Edge| ValueId::from_edge(*edge).is_none();
         let is_lazy_input = || {
@@ -144,8 +146,13 @@ impl Progress {
 
     /// Lets the next plan assign the steps whose retry delay has passed. Call it periodically.
     pub fn release_delayed_steps(&mut self) {
-        let released = self.misses.retry_times.extract_if(.., |_, time| *time <= self.now);
+        let released =
+            self.misses.retry_times.extract_if(.., |_, time| *time <= self.dispatcher.now);
         self.needs_replanning |= released.count() > 0;
+    }
+
+    fn find_first_holder(&self, step: StepIndex) -> Option<NodeIndex> {
+        self.find_value(step)?.holders.first().copied()
     }
 
     /// A value may consist of objects that its step received by reference, so those count as lost
@@ -153,7 +160,7 @@ impl Progress {
     /// missing one by one would take a round trip for each level.
     pub(super) fn mark_value_lost(&mut self, first: StepIndex, includes_ancestors: bool) {
         self.needs_replanning = true;
-        let holders = self.find_value(first).map(|value| value.holders.clone());
+        let holder = self.find_first_holder(first);
         let mut stack = vec![first];
         while let Some(step) = stack.pop() {
             let state = &mut self.steps[step as usize];
@@ -165,8 +172,7 @@ impl Progress {
             let is_repeated = state.loss_count > 1;
             for edge in self.graph.get_edges(step) {
                 let Some(input) = edge.get_demand() else { continue };
-                let input_holders = self.find_value(input).map(|value| &value.holders);
-                let has_same_holders = input_holders == holders.as_ref();
+                let has_same_holders = self.find_first_holder(input) == holder;
                 if !edge.is_readable() && (is_repeated || has_same_holders)
                     || includes_ancestors && has_same_holders
                 {

@@ -5,11 +5,8 @@
 //! computation hash was in the memo table. Only settled outcomes are recorded under computation
 //! hashes (I7) or published (I4).
 
-mod backlog;
-mod balancing;
 mod charges;
 mod checks;
-mod costs;
 mod errors;
 mod hits;
 mod limits;
@@ -22,13 +19,13 @@ mod reports;
 mod restoration;
 mod sampling;
 mod shipping;
-mod stealing;
 #[cfg(test)]
 mod tests;
 
 use crate::WorkerStatus;
+use crate::dispatch::Dispatcher;
 use crate::planner::PlanningState;
-use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId, WorkerCapacity};
+use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId};
 use bytes::Bytes;
 pub use checks::CheckPurpose;
 use hashfold_model::{
@@ -36,7 +33,7 @@ use hashfold_model::{
     Witness,
 };
 pub use records::ComputationRecord;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 /// Why a step has no value that may be returned.
@@ -67,28 +64,20 @@ struct StepState {
     key_prefix: u64,
     executor: Option<NodeIndex>,
     witness: Option<Witness>,
-    worker: Option<NodeIndex>,
-    anchor: Option<ValueId>,
-    /// The planner's estimate, which exists before the inputs do. Constant while `worker` is set.
-    planned_cost_kib: u32,
-    /// Steps of one procedure share a class. Constant while `worker` is set.
-    cost_class: u8,
-
+    /// From the first plan that had the step.
+    rank: u32,
     /// The step whose entry in `Progress::errors` prevents this one from having an outcome.
     cause: Option<StepIndex>,
-    /// Demands without an available value. Valid while `worker` is set.
-    unknown_input_count: u32,
     unsettled_input_count: u32,
     /// How often the step's value, or a value that it awaited, was found missing.
     loss_count: u8,
     /// How often an attempt at the step missed any object.
     miss_count: u8,
-    move_count: u8,
     timeout_count: u8,
-    is_large: bool,
-    starts_early: bool,
-    /// The step was given to a second worker after it had started.
-    is_copied: bool,
+    /// It reads more on its first worker than its arguments show.
+    is_immovable: bool,
+    /// The bytes of `value` are freed once its consumer has finished.
+    is_transient: bool,
     is_output: bool,
     is_settled: bool,
     is_published: bool,
@@ -99,9 +88,6 @@ struct StepState {
     was_executed: bool,
     /// The tenant has paid for it, or for a step that demands it.
     is_paid: bool,
-    is_shipped: bool,
-    /// The step's producers may not know its worker, so the coordinator forwards their values.
-    needs_forwarding: bool,
     has_origin: bool,
     /// It, or a step that demands it, had an outcome in an earlier run.
     has_lifted_limits: bool,
@@ -123,29 +109,6 @@ impl StepState {
     }
 }
 
-#[derive(Default)]
-struct WorkerState {
-    /// Steps that were assigned here, in rank order within each plan. Some have left since.
-    steps: Vec<StepIndex>,
-    assigned_count: u32,
-    /// The sum of `planned_cost_kib` over the assigned steps of each class.
-    class_costs: costs::ClassCosts,
-    /// Assigned steps whose demands are all available.
-    ready_count: u32,
-    unshipped: VecDeque<StepIndex>,
-    /// The most steps that the last assignment could have.
-    assignment_limit: usize,
-    forwarded: Vec<StepIndex>,
-    revoked: Vec<StepIndex>,
-    is_call_in_flight: bool,
-    status: Option<WorkerStatus>,
-    /// The totals of sessions that ended.
-    earlier_totals: WorkerStatus,
-    last_contact: Duration,
-    /// When a step last finished here, or the worker last went from idle to having work.
-    last_progress: Duration,
-}
-
 pub struct Progress {
     graph: Arc<Graph>,
     hashes: Arc<Vec<Hash>>,
@@ -154,7 +117,7 @@ pub struct Progress {
     local_node: NodeIndex,
     policy: PlacementPolicy,
     seed: u64,
-    now: Duration,
+    sampling_threshold: u64,
 
     steps: Vec<StepState>,
     outputs: Vec<StepIndex>,
@@ -168,24 +131,13 @@ pub struct Progress {
     exclusions: Map<StepIndex, NodeList>,
     /// The nodes that could not compile a module of the step.
     compiler_failures: Map<StepIndex, BTreeSet<NodeIndex>>,
-    /// A step, and the node for its first assignment.
-    preferred_worker: Option<(StepIndex, NodeIndex)>,
+    /// The node for a step's next assignment, where it has its inputs.
+    preferred_workers: Map<StepIndex, NodeIndex>,
     check_outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
 
-    capacities: Vec<WorkerCapacity>,
-    assigned_count: u32,
-    workers: BTreeMap<NodeIndex, WorkerState>,
-    /// Workers that failed, with the time from which they may be used again.
-    quarantine: BTreeMap<NodeIndex, Duration>,
-    /// Workers that only receive the inputs of one wide step, while it is assigned to them.
-    reservations: BTreeMap<NodeIndex, StepIndex>,
-    workers_to_contact: BTreeSet<NodeIndex>,
+    dispatcher: Dispatcher,
     needs_replanning: bool,
     plan_count: u32,
-    /// The number of ranks by which a step with `starts_early` precedes its turn.
-    rank_lead: u32,
-    costs: costs::CostModel,
-    next_rebalancing: Duration,
 
     /// Outputs before this position in `outputs` are complete.
     output_cursor: usize,
@@ -225,6 +177,7 @@ impl Progress {
         Self {
             objects: vec![None; graph.objects().len()],
             operations: vec![None; graph.operations().len()],
+            dispatcher: Dispatcher::new(graph.step_count(), context.depth > 0),
             spending: Spending::default(),
             ledger: Ledger::default(),
             paid_step_count: 0,
@@ -235,7 +188,7 @@ impl Progress {
             local_node,
             policy,
             seed,
-            now: Duration::ZERO,
+            sampling_threshold: 0,
             steps,
             outputs,
             literals: Map::default(),
@@ -243,19 +196,10 @@ impl Progress {
             diagnostics: Map::default(),
             exclusions: Map::default(),
             compiler_failures: Map::default(),
-            preferred_worker: None,
+            preferred_workers: Map::default(),
             check_outcomes: BTreeMap::new(),
-            capacities: Vec::new(),
-            assigned_count: 0,
-            workers: BTreeMap::new(),
-            quarantine: BTreeMap::new(),
-            reservations: BTreeMap::new(),
-            workers_to_contact: BTreeSet::new(),
             needs_replanning: true,
             plan_count: 0,
-            rank_lead: 0,
-            costs: costs::CostModel::default(),
-            next_rebalancing: Duration::ZERO,
             output_cursor: 0,
             pending_check_count: 0,
             settled_count: 0,
@@ -292,7 +236,7 @@ impl Progress {
 
     /// `now` is the time since the run began, and never decreases.
     pub fn set_time(&mut self, now: Duration) {
-        self.now = now;
+        self.dispatcher.now = now;
     }
 
     pub fn set_object(&mut self, index: u32, location: Location) {
@@ -376,44 +320,53 @@ impl Progress {
 
     /// Each worker's totals over all its sessions.
     pub fn iterate_worker_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
-        self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+        self.dispatcher.iterate_totals()
     }
 
     /// The states of up to `limit` steps that keep the run from finishing, for a debug log.
     pub fn describe_open_steps(&self, limit: usize) -> Vec<String> {
         let is_open = |step: &&StepIndex| {
             let state = &self.steps[**step as usize];
-            state.worker.is_some()
+            self.dispatcher.find_worker(**step).is_some()
                 || state.is_lost
                 || !state.is_settled && state.get_outcome().is_some()
                 || state.is_output && !self.is_output_complete(**step)
         };
         let describe = |step: &StepIndex| {
             let (operation, edges) = (self.graph.get_operation(*step), self.graph.get_edges(*step));
-            format!("{step}: {operation:?} {edges:?} {:?}", self.steps[*step as usize])
+            let (state, placement) =
+                (&self.steps[*step as usize], self.dispatcher.get_placement(*step));
+            format!("{step}: {operation:?} {edges:?} {state:?} {placement:?}")
         };
         self.topology.order().iter().filter(is_open).take(limit).map(describe).collect()
     }
 
+    /// Takes time linear in the graph.
+    ///
+    /// # Panics
+    /// If a count that is kept incrementally is wrong.
+    pub fn check_invariants(&self) {
+        self.dispatcher.check_invariants();
+        let check_count = self.steps.iter().filter(|state| state.check.is_some()).count();
+        assert_eq!(self.pending_check_count, check_count);
+        for step in self.topology.order() {
+            let is_unsettled = |input: &StepIndex| {
+                let state = &self.steps[*input as usize];
+                !state.is_settled || state.failure.is_some()
+            };
+            let expected_count = self.graph.iterate_demands(*step).filter(is_unsettled).count();
+            let state = &self.steps[*step as usize];
+            assert_eq!(state.unsettled_input_count as usize, expected_count, "step {step}");
+            assert!(!state.is_settled || state.get_outcome().is_some(), "step {step}");
+        }
+    }
+
     pub fn count_assigned_steps(&self) -> usize {
-        self.assigned_count as usize
+        self.dispatcher.assigned_count()
     }
 
     pub fn has_workers(&self) -> bool {
-        !self.capacities.is_empty()
-    }
-}
-
-impl WorkerState {
-    fn get_totals(&self) -> WorkerStatus {
-        let (current, earlier) = (self.status.unwrap_or_default(), self.earlier_totals);
-        WorkerStatus {
-            execution_count: current.execution_count + earlier.execution_count,
-            executing_us: current.executing_us + earlier.executing_us,
-            waiting_us: current.waiting_us + earlier.waiting_us,
-            transferred_bytes: current.transferred_bytes + earlier.transferred_bytes,
-            ..current
-        }
+        self.dispatcher.worker_count() > 0
     }
 }
 
@@ -427,11 +380,11 @@ impl PlanningState for Progress {
     }
 
     fn find_producer(&self, step: StepIndex) -> Option<NodeIndex> {
-        self.steps[step as usize].worker
+        self.dispatcher.find_worker(step)
     }
 
-    fn is_excluded(&self, step: StepIndex, node: NodeIndex) -> bool {
-        !self.exclusions.is_empty()
-            && self.exclusions.get(&step).is_some_and(|nodes| nodes.contains(&node))
+    #[inline]
+    fn list_excluded_nodes(&self, step: StepIndex) -> &[NodeIndex] {
+        self.exclusions.get(&step).map_or(&[], |nodes| nodes)
     }
 }

@@ -1,17 +1,9 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
 use super::Progress;
-use super::stealing::MAX_MOVE_COUNT;
-use crate::planner::{Choice, Planner};
+use crate::planner::{Plan, Planner, PlanningState};
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, StepIndex};
-use std::{collections::BTreeMap, time::Duration};
-
-/// How long a worker that failed a call receives no steps, if there are others.
-const QUARANTINE: Duration = Duration::from_secs(2);
-/// Bounds the intermediates that exist earlier than depth-first order needs them.
-const RANK_LEAD_PER_SLOT: u32 = 32;
-const WORKERS_PER_RESERVATION: usize = 128;
+use hashfold_model::{NodeIndex, Set, StepIndex};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Demand {
@@ -23,23 +15,9 @@ enum Demand {
 impl Progress {
     /// `capacities` lists the nodes that can execute, sorted by node. Returns whether it changed.
     pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
-        if capacities == self.capacities {
-            return false;
-        }
-        self.capacities = capacities;
-        self.needs_replanning = true;
-        let nodes: Vec<NodeIndex> = self.workers.keys().copied().collect();
-        for node in nodes {
-            if self.find_capacity(node).is_none() {
-                self.reset_worker(node);
-            }
-        }
-        true
-    }
-
-    pub(super) fn find_capacity(&self, node: NodeIndex) -> Option<WorkerCapacity> {
-        let position = self.capacities.binary_search_by_key(&node, |worker| worker.node).ok()?;
-        Some(self.capacities[position])
+        let is_changed = self.dispatcher.set_workers(capacities);
+        self.needs_replanning |= is_changed;
+        is_changed
     }
 
     /// Recomputes the intermediates that only unreachable nodes hold, without first waiting for
@@ -58,115 +36,82 @@ impl Progress {
         }
     }
 
-    pub(super) fn quarantine_worker(&mut self, node: NodeIndex) {
-        self.quarantine.insert(node, self.now + QUARANTINE);
-        self.reset_worker(node);
-    }
-
-    pub(super) fn list_usable_workers(&self) -> Vec<WorkerCapacity> {
-        let is_usable = |worker: &&WorkerCapacity| {
-            let is_elsewhere = |step: &u32| self.steps[*step as usize].worker != Some(worker.node);
-            self.quarantine.get(&worker.node).is_none_or(|end| *end <= self.now)
-                && self.reservations.get(&worker.node).is_none_or(is_elsewhere)
-        };
-        self.capacities.iter().filter(is_usable).copied().collect()
-    }
-
-    /// Takes back every step of a worker that has forgotten them or cannot be reached.
-    pub(super) fn reset_worker(&mut self, node: NodeIndex) {
-        let Some(worker) = self.workers.get_mut(&node) else { return };
-        worker.unshipped.clear();
-        worker.forwarded.clear();
-        for step in std::mem::take(&mut worker.steps) {
-            if self.steps[step as usize].worker == Some(node) {
-                self.unassign_step(step, Some(node));
-                self.needs_replanning = true;
-            }
-        }
-    }
-
     /// Starts `step` on `node` if that is usable, because it reads more there than its arguments
-    /// show. It is not stolen, and is planned like any other step after a failure.
+    /// show. It is not handed over, and is planned like any other step after a failure.
     pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
-        self.preferred_worker = Some((step, node));
-        self.steps[step as usize].move_count = MAX_MOVE_COUNT;
+        self.preferred_workers.insert(step, node);
+        self.steps[step as usize].is_immovable = true;
     }
 
     pub fn needs_replanning(&self) -> bool {
-        self.needs_replanning
+        self.needs_replanning || self.dispatcher.has_returned_steps
     }
 
     /// Assigns every step that must run and has no worker. It takes time linear in the graph.
     pub fn update_plan(&mut self) {
-        let mut workers = self.list_usable_workers();
-        let unassigned = self.find_unassigned_steps();
-        self.count_ready_steps();
-        self.needs_replanning = workers.is_empty() && !unassigned.is_empty();
-        if self.update_restoration() || workers.is_empty() || unassigned.is_empty() {
+        let workers = self.dispatcher.list_usable_workers();
+        let steps = self.find_unassigned_steps();
+        self.dispatcher.has_returned_steps = false;
+        self.needs_replanning = workers.is_empty() && !steps.is_empty();
+        if self.update_restoration() || workers.is_empty() || steps.is_empty() {
             return;
         }
-        if self.plan_count == 0 {
-            let slot_count: u32 = workers.iter().map(|worker| worker.slot_count).sum();
-            self.rank_lead = slot_count.saturating_mul(RANK_LEAD_PER_SLOT);
-        }
-        let reserved_nodes = self.reserve_workers(&unassigned, &mut workers);
         let planner = Planner {
             graph: &self.graph,
             topology: &self.topology,
             state: &*self,
             workers: &workers,
-            local_node: self.local_node,
+            first_node: self.local_node,
             policy: self.policy,
-            seed: self.seed.wrapping_add(u64::from(self.plan_count)),
         };
-        let choices = planner.place_steps(&unassigned);
-        for (step, choice) in unassigned.into_iter().zip(choices) {
-            self.apply_choice(step, &choice);
-            let preferred = self.preferred_worker.take_if(|(preferred, _)| *preferred == step);
-            let node = (preferred.map(|(_, node)| node))
-                .filter(|node| workers.iter().any(|worker| worker.node == *node))
-                .or_else(|| reserved_nodes.get(&step).copied());
-            self.assign_step(step, node.unwrap_or(choice.node), self.plan_count > 0);
-        }
+        let Plan { nodes, ranks } = planner.plan_steps(&steps);
+        let is_replanned = self.plan_count > 0;
         self.plan_count += 1;
+        if is_replanned {
+            self.reroute_producers(&steps);
+        }
+        let mut choices: Vec<(u32, StepIndex, NodeIndex)> = Vec::with_capacity(steps.len());
+        for ((step, node), rank) in steps.into_iter().zip(nodes).zip(ranks) {
+            // A later plan ranks only its own steps. One that had no rank is needed now, and has 0.
+            if !is_replanned {
+                self.steps[step as usize].rank = rank;
+            }
+            let node = self.take_preferred_worker(step, &workers).unwrap_or(node);
+            choices.push((self.steps[step as usize].rank, step, node));
+        }
+        choices.sort_by_key(|(rank, ..)| *rank);
+        for (_, step, node) in choices {
+            self.dispatcher.assign_step(step, node, is_replanned);
+        }
     }
 
-    /// Takes a worker out of `workers` for each step that gathers from more steps than there are
-    /// workers, if such steps are few. Receiving those values outweighs a worker's whole share.
-    fn reserve_workers(
+    fn take_preferred_worker(
         &mut self,
-        steps: &[StepIndex],
-        workers: &mut Vec<WorkerCapacity>,
-    ) -> BTreeMap<StepIndex, NodeIndex> {
-        let is_gathering = |step: &&StepIndex| {
-            self.is_wide(**step) && self.count_unknown_inputs(**step) as usize >= workers.len()
-        };
-        let gathering: Vec<StepIndex> = steps.iter().filter(is_gathering).copied().collect();
-        if self.plan_count > 0 || gathering.len() > workers.len() / WORKERS_PER_RESERVATION {
-            return BTreeMap::new();
+        step: StepIndex,
+        workers: &[WorkerCapacity],
+    ) -> Option<NodeIndex> {
+        if self.preferred_workers.is_empty() {
+            return None;
         }
-        let reserve_worker = |step: StepIndex| {
-            let node = workers.remove((self.seed % workers.len() as u64) as usize).node;
-            self.reservations.insert(node, step);
-            (step, node)
-        };
-        gathering.into_iter().map(reserve_worker).collect()
+        let node = self.preferred_workers.remove(&step)?;
+        let is_usable = workers.iter().any(|worker| worker.node == node);
+        if is_usable && self.list_excluded_nodes(step).contains(&node) {
+            self.dispatcher.open_outbox(node).revoked.push(step);
+            return None;
+        }
+        is_usable.then_some(node)
     }
 
-    /// A step inherits the priority of its anchor. Its input is smaller, but it may take longer.
-    fn apply_choice(&mut self, step: StepIndex, choice: &Choice) {
-        let (mut is_large, mut starts_early) = (choice.is_large, choice.starts_early);
-        if let Some(ValueId::Step(anchor)) = choice.anchor {
-            let anchor = &self.steps[anchor as usize];
-            is_large |= anchor.is_large;
-            starts_early |= anchor.starts_early && self.topology.leads_to_shared_value(step);
+    /// Tells the workers that will produce the inputs of `steps` where those are going.
+    fn reroute_producers(&mut self, steps: &[StepIndex]) {
+        let mut rerouted = Set::default();
+        for input in steps.iter().flat_map(|step| self.graph.iterate_demands(*step)) {
+            if let Some(node) = self.dispatcher.find_worker(input)
+                && rerouted.insert(input)
+            {
+                self.dispatcher.open_outbox(node).rerouted.push(input);
+            }
         }
-        let cost_class = self.costs.classify_procedure(self.identify_procedure(step));
-        let state = &mut self.steps[step as usize];
-        state.cost_class = cost_class;
-        state.planned_cost_kib = (choice.cost >> 10).try_into().unwrap_or(u32::MAX);
-        (state.anchor, state.is_large, state.starts_early) =
-            (choice.anchor, is_large, starts_early);
     }
 
     /// Walks from the outputs to the steps whose outcomes or bytes they still need.
@@ -190,7 +135,9 @@ impl Progress {
             let must_run = state.check.is_some()
                 || state.get_outcome().is_none()
                 || state.is_lost && demand == Demand::Bytes;
-            let (is_settled, is_assigned) = (state.is_settled, state.worker.is_some());
+            let (is_settled, is_assigned) =
+                (state.is_settled, self.dispatcher.find_worker(step).is_some());
+            let is_repeated = must_run && !is_assigned && state.get_outcome().is_some();
             if state.is_unconfirmed {
                 self.queue_computation_record(step);
             }
@@ -203,7 +150,10 @@ impl Progress {
                 match ValueId::from_edge(*edge) {
                     Some(ValueId::Step(input)) => {
                         demands[input as usize] = demands[input as usize].max(input_demand);
-                        let input_state = &self.steps[input as usize];
+                        let input_state = &mut self.steps[input as usize];
+                        // The first execution was the value's last reader.
+                        input_state.is_lost |=
+                            is_repeated && std::mem::take(&mut input_state.is_transient);
                         let has_failed = input_state.is_settled && input_state.failure.is_some();
                         if let Some(cause) = input_state.cause.or(has_failed.then_some(input)) {
                             impossible.push((step, cause));
@@ -230,19 +180,5 @@ impl Progress {
         unassigned.retain(|step| self.steps[*step as usize].cause.is_none());
         unassigned.reverse();
         unassigned
-    }
-
-    /// Recounts after values were lost, which the incremental counts do not follow.
-    fn count_ready_steps(&mut self) {
-        self.workers.values_mut().for_each(|worker| worker.ready_count = 0);
-        if self.workers.is_empty() {
-            return;
-        }
-        for step in 0..self.steps.len() as StepIndex {
-            let Some(node) = self.steps[step as usize].worker else { continue };
-            let count = self.count_unknown_inputs(step);
-            self.steps[step as usize].unknown_input_count = count;
-            self.get_worker(node).ready_count += u32::from(count == 0);
-        }
     }
 }

@@ -9,11 +9,17 @@ const MAX_COMPILER_FAILURE_COUNT: usize = 3;
 
 impl Progress {
     pub(super) fn handle_step_report(&mut self, node: NodeIndex, report: StepReport) {
-        let StepReport { step, result } = report;
-        let Some(state) = self.steps.get(step as usize) else { return };
-        let is_assignee = state.worker == Some(node);
+        let StepReport { step, binding, result } = report;
+        if step as usize >= self.steps.len() {
+            return;
+        }
+        // A receiver's report may arrive before that of the handover.
+        let holder = if let StepResult::HandedOver(receiver) = result { receiver } else { node };
+        self.dispatcher.follow_step(step, holder, binding);
+        let is_assignee = self.dispatcher.find_worker(step) == Some(node);
         match result {
             StepResult::Finished(finished) => self.handle_finished_step(node, step, finished),
+            StepResult::HandedOver(_) => {}
             StepResult::Disagreement { key_prefix, location } => {
                 self.record_disagreement(step, key_prefix, &location);
             }
@@ -30,7 +36,7 @@ impl Progress {
                 if state.check.is_none() {
                     self.exclusions.entry(step).or_default().push(node);
                 }
-                self.unassign_step(step, Some(node));
+                self.dispatcher.unassign_step(step, Some(node));
                 self.needs_replanning = true;
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
@@ -38,7 +44,7 @@ impl Progress {
             StepResult::CompilerFailure(message) => {
                 let nodes = self.compiler_failures.entry(step).or_default();
                 nodes.insert(node);
-                if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.capacities.len()) {
+                if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count()) {
                     self.fail_step(step, StepError::Aborted(message));
                 } else {
                     self.retry_on_other_node(step, node);
@@ -52,7 +58,7 @@ impl Progress {
         if !exclusions.contains(&failed_node) {
             exclusions.push(failed_node);
         }
-        self.unassign_step(step, Some(failed_node));
+        self.dispatcher.unassign_step(step, Some(failed_node));
         self.needs_replanning = true;
     }
 
@@ -63,16 +69,13 @@ impl Progress {
         finished: FinishedStep,
     ) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
-        if finished.duration_us > 0 {
-            self.record_duration(step, node, finished.duration_us);
-        }
         let state = &mut self.steps[step as usize];
         if !state.is_paid {
             self.spending.charges.extend(finished.charges);
         }
-        let is_assignee = state.worker == Some(node);
+        let is_assignee = self.dispatcher.find_worker(step) == Some(node);
         if state.check.is_some() && is_assignee {
-            self.unassign_step(step, Some(node));
+            self.dispatcher.unassign_step(step, Some(node));
             let expected_prefix = self.compute_resolved_key(step).map(|key| key.get_prefix());
             if finished.was_executed && expected_prefix == Some(key_prefix) {
                 self.check_outcomes.insert(step, (finished.witness, outcome));
@@ -90,15 +93,15 @@ impl Progress {
                 if self.compute_resolved_key(step).map(|key| key.get_prefix()) == Some(key_prefix) {
                     self.record_disagreement_of_outcome(step, Evidence { outcome, node: executor });
                 }
-                if self.steps[step as usize].worker == Some(node) {
-                    self.unassign_step(step, Some(node));
+                if self.dispatcher.find_worker(step) == Some(node) {
+                    self.dispatcher.unassign_step(step, Some(node));
                     self.needs_replanning = true;
                 }
                 return;
             }
             Some(_) if !state.is_lost => {
                 if is_assignee {
-                    self.unassign_step(step, Some(node));
+                    self.dispatcher.unassign_step(step, Some(node));
                 }
                 return;
             }
@@ -117,9 +120,10 @@ impl Progress {
             }
         }
         if self.steps[step as usize].check.is_none() {
-            self.unassign_step(step, Some(node));
+            self.dispatcher.unassign_step(step, Some(node));
         }
         self.set_outcome(step, outcome, holders);
+        self.steps[step as usize].is_transient = finished.is_transient;
         if matches!(outcome, Outcome::Value(_)) {
             self.announce_value(step, is_assignee.then_some(node));
         }

@@ -5,12 +5,22 @@ use crate::RunContext;
 use hashfold_model::{NodeIndex, Operation, StepIndex};
 
 impl Progress {
-    /// The settled applications that the job executed, each chosen with probability `rate`.
-    pub fn sample_executed_steps(&self, rate: f64) -> Vec<StepIndex> {
-        let threshold = (rate * u64::MAX as f64) as u64;
+    /// Each application is sampled with probability `rate`. Call it before the first plan, so that the
+    /// inputs of those are kept.
+    pub fn set_check_rate(&mut self, rate: f64) {
+        self.sampling_threshold = (rate * u64::MAX as f64) as u64;
+    }
+
+    pub(super) fn is_sampled(&self, step: StepIndex) -> bool {
+        let draw = self.hashes[step as usize].get_prefix() ^ self.seed;
+        draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.sampling_threshold
+    }
+
+    /// The sampled applications that the job executed, and that have settled.
+    pub fn sample_executed_steps(&self) -> Vec<StepIndex> {
         let is_chosen = |step: &StepIndex| {
-            let (state, hash) = (&self.steps[*step as usize], &self.hashes[*step as usize]);
-            (hash.get_prefix() ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) < threshold
+            let state = &self.steps[*step as usize];
+            self.is_sampled(*step)
                 && state.is_sampling_candidate
                 && state.is_settled
                 && state.cause.is_none()
@@ -53,6 +63,7 @@ impl Progress {
             if source.is_settled && source.cause.is_none() {
                 (state.value, state.failure) = (source.value.clone(), source.failure);
                 (state.executor, state.witness) = (source.executor, source.witness);
+                state.is_transient = source.is_transient;
                 fork.lift_limits(step);
                 fork.settle_step(step, false);
             }

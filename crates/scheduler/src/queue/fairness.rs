@@ -1,16 +1,10 @@
 //! Orders runnable steps: tenants share slot time equally, and so do the jobs of a tenant.
 
-use super::Ticket;
+use super::{Ticket, Turn};
+use crate::{ExecutionMode, RunContext};
 use hashfold_model::{JobId, TenantId};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-
-/// Deeper awaits come first, so that recursion proceeds depth first; then lower ranks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Priority {
-    pub depth: u32,
-    pub rank: Reverse<u32>,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Account {
@@ -19,12 +13,18 @@ pub(super) struct Account {
     pub is_background: bool,
 }
 
+impl Account {
+    pub fn new(context: &RunContext, mode: ExecutionMode) -> Self {
+        Self { tenant: context.tenant, job: context.job, is_background: mode.is_background() }
+    }
+}
+
 struct Share {
     account: Account,
     job_us: u64,
     /// Equal in all shares of a tenant.
     tenant_us: u64,
-    tickets: BinaryHeap<(Priority, Ticket)>,
+    tickets: BinaryHeap<Reverse<Turn>>,
 }
 
 /// Shares with more than this many others are removed when they are empty.
@@ -42,13 +42,17 @@ impl FairQueue {
         self.ticket_count
     }
 
-    pub fn push(&mut self, account: Account, priority: Priority, ticket: Ticket) {
-        let position = self.shares.iter().position(|share| share.account == account);
-        let position = position.unwrap_or_else(|| self.add_share(account));
-        if self.shares[position].tickets.is_empty() {
-            self.discard_idle_credit(position);
+    pub fn has_foreground_step(&self) -> bool {
+        self.shares.iter().any(|share| !share.tickets.is_empty() && !share.account.is_background)
+    }
+
+    pub fn push(&mut self, account: Account, turn: Turn) {
+        let index = self.shares.iter().position(|share| share.account == account);
+        let index = index.unwrap_or_else(|| self.add_share(account));
+        if self.shares[index].tickets.is_empty() {
+            self.discard_idle_credit(index);
         }
-        self.shares[position].tickets.push((priority, ticket));
+        self.shares[index].tickets.push(Reverse(turn));
         self.ticket_count += 1;
     }
 
@@ -63,14 +67,14 @@ impl FairQueue {
     }
 
     /// Time spent without work earns no credit, or a newcomer would starve everyone else.
-    fn discard_idle_credit(&mut self, position: usize) {
-        let tenant = self.shares[position].account.tenant;
+    fn discard_idle_credit(&mut self, index: usize) {
+        let tenant = self.shares[index].account.tenant;
         let waiting =
             self.shares.iter().filter(|s| !s.tickets.is_empty() && !s.account.is_background);
         let siblings = waiting.clone().filter(|share| share.account.tenant == tenant);
         let job_floor_us = siblings.map(|share| share.job_us).min().unwrap_or(0);
         let tenant_floor_us = waiting.map(|share| share.tenant_us).min().unwrap_or(0);
-        self.shares[position].job_us = self.shares[position].job_us.max(job_floor_us);
+        self.shares[index].job_us = self.shares[index].job_us.max(job_floor_us);
         for share in self.shares.iter_mut().filter(|share| share.account.tenant == tenant) {
             share.tenant_us = share.tenant_us.max(tenant_floor_us);
         }
@@ -80,7 +84,7 @@ impl FairQueue {
         let waiting = self.shares.iter_mut().filter(|share| !share.tickets.is_empty());
         let share = waiting.min_by_key(|s| (s.account.is_background, s.tenant_us, s.job_us))?;
         self.ticket_count -= 1;
-        share.tickets.pop().map(|(_, ticket)| ticket)
+        share.tickets.pop().map(|Reverse(turn)| turn.ticket)
     }
 
     pub fn add_usage(&mut self, account: Account, duration_us: u64) {

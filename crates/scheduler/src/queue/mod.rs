@@ -1,34 +1,54 @@
-//! A worker's steps, from assignment to completion.
+//! A worker's steps and values, from assignment to completion.
 //!
-//! A step waits for its arguments, may look up its resolved key, fetches its inputs under a byte
-//! budget, and only then competes for a slot. `R` is the driver's data for a run, and `C` is its
-//! data for a suspended step.
+//! A step waits for its arguments, fetches its inputs under a byte budget, and only then competes
+//! for a slot. Until it starts, it may be handed to a worker that is idle. A value is *live* while a
+//! step here or on another node may still read it, and the queue keeps its *hold* for that long.
 
+mod balancing;
 mod fairness;
-mod speculation;
-mod stages;
-mod transfers;
+mod fetching;
+mod handover;
+mod invariants;
+mod lookups;
+mod steps;
+#[cfg(test)]
+mod tests;
+mod values;
 
 use crate::{
-    AssignedStep, Assignment, ExecutionMode, KnownValue, RunContext, RunId, StepReport, ValueId,
+    Assignment, Binding, ExecutionMode, KnownValue, RunContext, RunId, StepReport, StepRequest,
     WorkerStatus,
 };
-use fairness::{Account, FairQueue, Priority};
-use hashfold_model::{
-    Edge, Hash, Limits, Location, Map, NodeIndex, NodeList, Operation, Set, StepIndex, Value,
-};
+use balancing::Balancer;
+use fairness::{Account, FairQueue};
+pub use fetching::Fetch;
+use fetching::Fetcher;
+pub use handover::Departure;
+use hashfold_model::{Hash, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, Value};
+use lookups::LookupPolicy;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-pub use speculation::Speculation;
-use speculation::{LookupHistory, SpeculationPolicy};
-pub(crate) use stages::identify_procedure;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
+pub use steps::{Completion, ProducedValue};
+use steps::{QueuedStep, Stage};
+pub use values::Arrival;
+use values::ValueTable;
+
+/// The data that a driver keeps in its queue.
+pub trait QueueData {
+    /// What the steps of one run share.
+    type Run: Clone;
+    /// The state of a suspended step.
+    type Continuation;
+    /// Keeps the bytes of a value from being evicted, here or elsewhere, while a clone exists.
+    type Hold: Clone;
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct QueueOptions {
     pub local_node: NodeIndex,
-
+    pub slot_count: u32,
     /// Bounds the bytes fetched for steps that have not started. A step whose unshared inputs
     /// exceed it streams them. At 0 every input is read on demand, which gains nothing and exists
     /// to measure prefetching (journal/scheduling.md).
@@ -43,10 +63,20 @@ pub struct Ticket {
     pub step: StepIndex,
 }
 
-/// A step with its resolved arguments, to look up or to execute.
-pub struct Task<R, C> {
+/// Sorts steps in the order in which they should start. Deeper awaits come first, so that
+/// recursion proceeds depth first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    depth: Reverse<u32>,
+    rank: u32,
+    ticket: Ticket,
+}
+
+/// A step with its resolved arguments.
+pub struct Task<D: QueueData> {
     pub ticket: Ticket,
-    pub run: R,
+    pub binding: Binding,
+    pub run: D::Run,
     pub operation: Arc<Operation>,
     pub values: SmallVec<[Value; 5]>,
     /// The holders of each value.
@@ -56,275 +86,276 @@ pub struct Task<R, C> {
     pub mode: ExecutionMode,
     pub is_returned: bool,
     pub timeout_count: u8,
-    /// The resolved key was not looked up, so the execution should stop early if it is long.
-    pub speculation: Option<Speculation>,
-    pub continuation: Option<Box<C>>,
+    pub continuation: Option<Box<D::Continuation>>,
 }
 
-pub struct Fetch<R> {
+/// A value for the consumers on other nodes.
+pub struct Delivery<D: QueueData> {
     pub run: RunId,
-    pub attachment: R,
-    pub value: ValueId,
-    pub location: Location,
-    /// The value is a procedure, and should be compiled too.
-    pub is_module: bool,
-}
-
-pub struct Delivery {
-    pub run: RunId,
-    pub consumers: NodeList,
+    pub attachment: D::Run,
+    pub destinations: NodeList,
     pub value: KnownValue,
     pub pushes_bytes: bool,
-}
-
-/// The steps of one run that are still on a worker.
-#[derive(Clone, Copy, Default)]
-pub struct RemainingWork {
-    pub step_count: u32,
-    /// Those with known arguments that have not started.
-    pub queued_count: u32,
-    /// In one slot, at the mean time of the run's executions here.
-    pub duration: Duration,
+    pub hold: Option<D::Hold>,
 }
 
 /// Work for the driver.
-pub struct Effects<R, C> {
-    /// Answer each with `finish_step` or `handle_lookup_miss`.
-    pub lookups: Vec<Task<R, C>>,
+pub struct Effects<D: QueueData> {
+    pub deliveries: Vec<Delivery<D>>,
     /// Answer each with `handle_fetch`.
-    pub fetches: Vec<Fetch<R>>,
-    pub deliveries: Vec<Delivery>,
+    pub fetches: Vec<Fetch<D>>,
+    /// Answer each with `handle_lookup`.
+    pub lookups: Vec<Task<D>>,
+    /// Steps that miss an object. Answer each with `report_missing_objects`.
+    pub losses: Vec<(Task<D>, Hash)>,
     /// Send each to its coordinator, then call `acknowledge_reports`.
     pub reports: Vec<(RunId, StepReport)>,
+    /// The workers to tell that steps wait here, and for how long.
+    pub advertisement: Option<(Vec<NodeIndex>, Duration)>,
+    /// Answer it with `handle_request_reply`.
+    pub step_request: Option<(NodeIndex, StepRequest)>,
+    /// The holds of dead values. Dropping them may be slow, so it is left to the driver.
+    pub released_holds: Vec<D::Hold>,
 }
 
-impl<R, C> Default for Effects<R, C> {
+impl<D: QueueData> Default for Effects<D> {
     fn default() -> Self {
-        Self { lookups: vec![], fetches: vec![], deliveries: vec![], reports: vec![] }
+        Self {
+            deliveries: Vec::new(),
+            fetches: Vec::new(),
+            lookups: Vec::new(),
+            losses: Vec::new(),
+            reports: Vec::new(),
+            advertisement: None,
+            step_request: None,
+            released_holds: Vec::new(),
+        }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    AwaitingArguments,
-    LookingUp,
-    AwaitingBudget,
-    Fetching,
-    Runnable,
-    Executing,
-    Suspended,
+impl<D: QueueData> Effects<D> {
+    pub fn is_empty(&self) -> bool {
+        self.deliveries.is_empty()
+            && self.fetches.is_empty()
+            && self.lookups.is_empty()
+            && self.losses.is_empty()
+            && self.reports.is_empty()
+            && self.advertisement.is_none()
+            && self.step_request.is_none()
+            && self.released_holds.is_empty()
+    }
 }
 
-struct QueuedStep<C> {
-    operation: Arc<Operation>,
-    edges: SmallVec<[Edge; 5]>,
-    limits: Limits,
-    computation: Option<Hash>,
-    consumers: NodeList,
-    pushes_bytes: bool,
-    is_returned: bool,
-    timeout_count: u8,
-    mode: ExecutionMode,
-    rank: u32,
-    stage: Stage,
-    /// Edges before this one satisfy the current stage.
-    next_edge: u32,
-    needs_lookup: bool,
-    /// Applies while `needs_lookup` is set.
-    speculation: Speculation,
-    continuation: Option<Box<C>>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Locality {
-    #[default]
-    Remote,
-    Fetching,
-    /// Believed to be in the local store. An execution that finds otherwise reads it remotely.
-    Local,
-}
-
-#[derive(Default)]
-struct ValueSlot {
-    location: Option<Location>,
-    key_prefix: Option<u64>,
-    locality: Locality,
-    is_shared: bool,
-    is_module: bool,
-    /// The edges that read the bytes, of the assigned steps that were not revoked.
-    reader_count: u32,
-    /// Bytes charged to the budget until a consumer starts.
-    reserved_bytes: u64,
-    /// The reservation was made before any consumer had all its arguments.
-    is_early: bool,
-    /// Steps that may be waiting for the location or the bytes.
-    waiters: SmallVec<[StepIndex; 2]>,
-}
-
-struct Run<R, C> {
+struct Run<D: QueueData> {
     /// `None` while only deliveries have arrived.
-    header: Option<(RunContext, R)>,
-    steps: Map<StepIndex, QueuedStep<C>>,
-    values: Map<ValueId, ValueSlot>,
+    header: Option<(RunContext, D::Run)>,
+    steps: Map<StepIndex, Box<QueuedStep<D>>>,
+    values: ValueTable<D>,
     lazy_thunks: Map<StepIndex, Hash>,
+    /// Further steps are on their way, so a value without a consumer here is still live.
+    has_more_steps: bool,
+    /// The job has started, so its steps may leave this node.
+    is_confirmed: bool,
     status: WorkerStatus,
     fetching_count: u32,
-    lookups: LookupHistory,
+    /// The recent mean of a step's time in a slot.
+    step_time: Duration,
+    lookups: LookupPolicy,
     last_contact: Duration,
 }
 
 /// The parts of a queue that all runs share.
-struct Shared<R, C> {
+struct Shared<D: QueueData> {
     options: QueueOptions,
+    now: Duration,
     runnable: FairQueue,
-    awaiting_budget: BinaryHeap<(bool, Priority, Ticket)>,
-    reserved_bytes: u64,
-    early_bytes: u64,
-    prepared_modules: Set<Hash>,
-    speculation: SpeculationPolicy,
-    effects: Effects<R, C>,
+    /// The steps that have their arguments, have not started, and may be handed over.
+    movable: BTreeSet<Turn>,
+    /// The steps that have their arguments and have not started, other than sampled checks.
+    ready_count: u32,
+    /// When a step last started, or `ready_count` last became positive.
+    last_start: Duration,
+    /// The running steps that were not looked up, with their start times.
+    unchecked: Vec<(Ticket, Duration)>,
+    fetcher: Fetcher,
+    effects: Effects<D>,
 }
 
-pub struct Queue<R, C> {
-    runs: BTreeMap<RunId, Run<R, C>>,
-    shared: Shared<R, C>,
+/// One run together with the state that runs share.
+struct RunEditor<'a, D: QueueData> {
+    id: RunId,
+    run: &'a mut Run<D>,
+    shared: &'a mut Shared<D>,
+}
+
+pub struct Queue<D: QueueData> {
+    runs: BTreeMap<RunId, Run<D>>,
+    shared: Shared<D>,
+    balancer: Balancer,
     /// Runs with a step that waits for data.
     fetching_runs: Vec<RunId>,
     next_session: u64,
-    now: Duration,
 }
 
-impl<R: Clone, C> Queue<R, C> {
+impl<D: QueueData> Queue<D> {
     /// `seed` must differ between the processes of one node.
     pub fn new(options: QueueOptions, seed: u64) -> Self {
         let shared = Shared {
             options,
+            now: Duration::ZERO,
             runnable: FairQueue::default(),
-            awaiting_budget: BinaryHeap::new(),
-            reserved_bytes: 0,
-            early_bytes: 0,
-            prepared_modules: Set::default(),
-            speculation: SpeculationPolicy::default(),
+            movable: BTreeSet::new(),
+            ready_count: 0,
+            last_start: Duration::ZERO,
+            unchecked: Vec::new(),
+            fetcher: Fetcher::default(),
             effects: Effects::default(),
         };
         let (runs, fetching_runs) = (BTreeMap::new(), Vec::new());
-        Self { runs, shared, fetching_runs, next_session: seed, now: Duration::ZERO }
+        Self { runs, shared, balancer: Balancer::default(), fetching_runs, next_session: seed }
     }
 
-    pub fn allow_extended_speculation(&mut self, is_allowed: bool) {
-        self.shared.speculation.allows_extension = is_allowed;
-    }
-
-    /// Advances the clock. `idle_slot_count` slots were unused since the previous call.
-    pub fn set_time(&mut self, now: Duration, idle_slot_count: u32) {
-        let elapsed_us = now.saturating_sub(self.now).as_micros() as u64;
-        self.now = self.now.max(now);
-        let mut remaining_count = idle_slot_count;
+    /// Advances the clock. `free_slot_count` slots were unused since the previous call.
+    pub fn set_time(&mut self, now: Duration, free_slot_count: u32) {
+        let elapsed = now.saturating_sub(self.shared.now);
+        self.shared.now += elapsed;
+        self.shared.fetcher.advance_clock(elapsed);
+        let mut remaining_count = free_slot_count;
         self.fetching_runs.retain(|id| {
             let Some(run) = self.runs.get_mut(id) else { return false };
             let waiting_count = run.fetching_count.min(remaining_count);
-            run.status.waiting_us += elapsed_us * u64::from(waiting_count);
+            run.status.waiting_us += elapsed.as_micros() as u64 * u64::from(waiting_count);
             remaining_count -= waiting_count;
             run.fetching_count > 0
         });
     }
 
-    fn open_run(&mut self, id: RunId) -> &mut Run<R, C> {
+    /// Call it after each change, and after each `get_poll_interval`.
+    pub fn poll_effects(&mut self, free_slot_count: u32) -> Effects<D> {
+        self.start_fetches();
+        self.look_up_long_steps();
+        self.balance_load(free_slot_count);
+        std::mem::take(&mut self.shared.effects)
+    }
+
+    /// `None` while the passing of time alone causes no effect.
+    pub fn get_poll_interval(&self) -> Option<Duration> {
+        const BOUNDS: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
+        let shared = &self.shared;
+        let is_timed = !shared.movable.is_empty()
+            || !shared.unchecked.is_empty()
+            || self.balancer.has_advertisements();
+        let interval = ((shared.now - shared.last_start) / 2).max(2 * self.balancer.round_trip());
+        is_timed.then(|| interval.clamp(BOUNDS.0, BOUNDS.1))
+    }
+
+    fn open_run(&mut self, id: RunId) -> &mut Run<D> {
+        let now = self.shared.now;
         let run = self.runs.entry(id).or_insert_with(|| {
             self.next_session = self.next_session.wrapping_add(1);
             Run {
                 header: None,
                 steps: Map::default(),
-                values: Map::default(),
+                values: ValueTable::default(),
                 lazy_thunks: Map::default(),
+                has_more_steps: true,
+                is_confirmed: false,
                 status: WorkerStatus { session: self.next_session, ..WorkerStatus::default() },
                 fetching_count: 0,
-                lookups: LookupHistory::default(),
-                last_contact: self.now,
+                step_time: Duration::ZERO,
+                lookups: LookupPolicy::default(),
+                last_contact: now,
             }
         });
-        run.last_contact = self.now;
+        run.last_contact = now;
         run
     }
 
-    /// Applies `action` to the run if it exists, then admits steps under the byte budget.
-    fn update_run<T>(
-        &mut self,
-        id: RunId,
-        action: impl FnOnce(&mut stages::RunEditor<'_, R, C>) -> T,
-    ) -> Option<T> {
-        let result = self.edit_run(id, action);
-        self.admit_steps();
-        result
-    }
-
+    /// Applies `action` to the run if it exists.
     fn edit_run<T>(
         &mut self,
         id: RunId,
-        action: impl FnOnce(&mut stages::RunEditor<'_, R, C>) -> T,
+        action: impl FnOnce(&mut RunEditor<'_, D>) -> T,
     ) -> Option<T> {
         let run = self.runs.get_mut(&id)?;
         let was_fetching = run.fetching_count > 0;
-        let result = action(&mut stages::RunEditor { id, run, shared: &mut self.shared });
+        let result = action(&mut RunEditor { id, run, shared: &mut self.shared });
         if !was_fetching && run.fetching_count > 0 && !self.fetching_runs.contains(&id) {
             self.fetching_runs.push(id);
         }
         Some(result)
     }
 
-    /// The bytes of values in `assignment` must already be in the local store.
+    /// Takes steps from their coordinator or from another worker. `arrivals` has an entry for each
+    /// of the assignment's values.
     pub fn handle_assignment(
         &mut self,
-        id: RunId,
-        context: &RunContext,
+        (id, context): (RunId, &RunContext),
         assignment: Assignment,
-        create_attachment: impl FnOnce() -> R,
+        arrivals: Vec<Arrival<D>>,
+        create_attachment: impl FnOnce() -> D::Run,
     ) {
+        let Assignment { revoked, operations, limits, values, lazy_thunks, steps, .. } = assignment;
         let run = self.open_run(id);
         run.header.get_or_insert_with(|| (context.clone(), create_attachment()));
-        let Assignment { revoked, operations, limits, values, lazy_thunks, steps } = assignment;
+        run.is_confirmed |= !assignment.is_provisional;
         run.lazy_thunks.extend(lazy_thunks);
         run.steps.reserve(steps.len());
         run.values.reserve(steps.len() + values.len());
-        self.update_run(id, |editor| {
+        self.edit_run(id, |editor| {
             revoked.into_iter().for_each(|step| editor.revoke_step(step));
-            values.into_iter().for_each(|value| editor.set_value(value));
-            for assigned in steps {
-                let operation = operations.get(assigned.operation as usize);
-                if let Some((operation, limits)) =
-                    operation.zip(limits.get(assigned.limits as usize))
-                {
-                    editor.add_step(assigned.step, QueuedStep::new(assigned, operation, *limits));
-                }
+            // The steps take their references first, or the values would be dead on arrival.
+            let added_steps: Vec<StepIndex> = (steps.into_iter())
+                .filter_map(|assigned| {
+                    let operation = operations.get(assigned.operation as usize)?;
+                    let limits = *limits.get(assigned.limits as usize)?;
+                    editor.add_step(assigned, operation, limits)
+                })
+                .collect();
+            if assignment.has_more_steps == Some(true) {
+                editor.run.has_more_steps = true;
+            }
+            values.into_iter().zip(arrivals).for_each(|(v, arrival)| editor.set_value(v, arrival));
+            added_steps.into_iter().for_each(|step| editor.admit_step(step));
+            assignment.routes.into_iter().for_each(|route| editor.add_route(route));
+            if assignment.has_more_steps == Some(false) {
+                editor.close_assignments();
             }
         });
     }
 
-    /// Takes values that their producers sent. Their bytes must already be in the local store.
-    pub fn handle_deliveries(&mut self, id: RunId, values: Vec<KnownValue>) {
-        let byte_count: usize = values.iter().flat_map(|v| &v.bytes).map(|b| b.len()).sum();
-        self.open_run(id).status.transferred_bytes += byte_count as u64;
-        self.update_run(id, |editor| values.into_iter().for_each(|value| editor.set_value(value)));
+    /// Takes values that their producers sent.
+    pub fn handle_deliveries(
+        &mut self,
+        id: RunId,
+        values: impl Iterator<Item = (KnownValue, Arrival<D>)>,
+    ) {
+        self.open_run(id);
+        self.edit_run(id, |editor| values.for_each(|(v, arrival)| editor.set_value(v, arrival)));
     }
 
     /// Removes the run, and returns its attachment so that the driver can cancel its work.
-    pub fn remove_run(&mut self, id: RunId) -> Option<R> {
-        let mut run = self.runs.remove(&id)?;
-        run.values.values_mut().for_each(|slot| self.shared.release_reservation(slot));
-        self.admit_steps();
-        run.header.map(|(_, attachment)| attachment)
+    pub fn remove_run(&mut self, id: RunId) -> Option<D::Run> {
+        self.edit_run(id, |editor| editor.clear());
+        self.runs.remove(&id)?.header.map(|(_, attachment)| attachment)
     }
 
-    pub fn list_abandoned_runs(&self, timeout: Duration) -> Vec<RunId> {
-        let runs = self.runs.iter().filter(|(_, run)| run.last_contact + timeout <= self.now);
-        runs.map(|(id, _)| *id).collect()
+    /// The runs whose coordinator has not been heard for `timeout`. Each starts a new timeout.
+    pub fn take_silent_runs(&mut self, timeout: Duration) -> Vec<RunId> {
+        let now = self.shared.now;
+        let silent = self.runs.iter_mut().filter(|(_, run)| run.last_contact + timeout <= now);
+        let restart_timeout = |(id, run): (&RunId, &mut Run<D>)| {
+            run.last_contact = now;
+            *id
+        };
+        silent.map(restart_timeout).collect()
     }
 
     pub fn list_runs(&self) -> impl Iterator<Item = RunId> + '_ {
         self.runs.keys().copied()
     }
 
-    pub fn get_status(&mut self, id: RunId) -> Option<(WorkerStatus, &R)> {
+    pub fn get_status(&mut self, id: RunId) -> Option<(WorkerStatus, &D::Run)> {
         let run = self.runs.get_mut(&id)?;
         run.status.sequence += 1;
         Some((run.status, &run.header.as_ref()?.1))
@@ -334,7 +365,7 @@ impl<R: Clone, C> Queue<R, C> {
     pub fn acknowledge_reports(&mut self, id: RunId, count: u32) {
         if let Some(run) = self.runs.get_mut(&id) {
             run.status.active_count = run.status.active_count.saturating_sub(count);
-            run.last_contact = self.now;
+            run.last_contact = self.shared.now;
         }
     }
 
@@ -343,92 +374,65 @@ impl<R: Clone, C> Queue<R, C> {
         self.shared.runnable.len()
     }
 
-    /// `None` unless `id` is a job's own run.
-    pub fn estimate_remaining_work(&self, id: RunId) -> Option<RemainingWork> {
-        let run = self.runs.get(&id)?;
-        let (context, _) = run.header.as_ref()?;
-        let WorkerStatus { queued_count, executing_us, execution_count, .. } = run.status;
-        let step_count = run.steps.len() as u32;
-        let duration = Duration::from_micros(executing_us / execution_count.max(1)) * step_count;
-        (context.depth == 0).then_some(RemainingWork { step_count, queued_count, duration })
+    /// Whether a step other than a sampled check waits for a slot.
+    pub fn has_foreground_step(&self) -> bool {
+        self.shared.runnable.has_foreground_step()
     }
 
-    pub fn has_effects(&self) -> bool {
-        let Effects { lookups, fetches, deliveries, reports } = &self.shared.effects;
-        !(lookups.is_empty() && fetches.is_empty() && deliveries.is_empty() && reports.is_empty())
+    /// How long the run's ready steps here will take. `None` if it has no step here that can run
+    /// without its coordinator, so that the run may be waiting for this worker's reports.
+    pub fn estimate_remaining_time(&self, id: RunId) -> Option<Duration> {
+        let run = self.runs.get(&id).filter(|run| run.status.pending_count > 0)?;
+        Some(run.step_time * run.status.queued_count / self.shared.options.slot_count.max(1))
     }
 
-    pub fn take_effects(&mut self) -> Effects<R, C> {
-        std::mem::take(&mut self.shared.effects)
+    /// Counts bytes that arrived inside a message.
+    pub fn add_transferred_bytes(&mut self, id: RunId, byte_count: u64) {
+        self.runs.entry(id).and_modify(|run| run.status.transferred_bytes += byte_count);
     }
 
-    /// The next step to execute. End it with `finish_step`, `fail_step`, `report_missing_object`,
-    /// `request_lookup` or `suspend_step`.
-    pub fn start_step(&mut self) -> Option<Task<R, C>> {
+    /// The next step to execute. End it with `finish_step`, `fail_step`, `block_step`,
+    /// `requeue_step` or `suspend_step`.
+    pub fn start_step(&mut self) -> Option<Task<D>> {
         loop {
-            let ticket = self.shared.runnable.pop()?;
-            if let Some(task) = self.update_run(ticket.run, |e| e.start_step(ticket.step)).flatten()
-            {
+            let Ticket { run, step } = self.shared.runnable.pop()?;
+            if let Some(task) = self.edit_run(run, |editor| editor.start_step(step)).flatten() {
                 return Some(task);
             }
         }
     }
 
     /// Accounts for an execution that held a slot for `executing` and streamed for `waiting`.
-    pub fn add_execution_time(
-        &mut self,
-        task: &Task<R, C>,
-        executing: Duration,
-        waiting: Duration,
-    ) {
+    pub fn add_execution_time(&mut self, task: &Task<D>, executing: Duration, waiting: Duration) {
+        const RECENT_STEP_COUNT: u64 = 16;
         let Some(run) = self.runs.get_mut(&task.ticket.run) else { return };
         let executing_us = executing.as_micros() as u64;
         run.status.execution_count += 1;
         run.status.executing_us += executing_us;
         run.status.waiting_us += waiting.as_micros() as u64;
+        let sample_count = run.status.execution_count.min(RECENT_STEP_COUNT) as u32;
+        run.step_time = (run.step_time * (sample_count - 1) + executing) / sample_count;
         if let Some((context, _)) = &run.header {
             self.shared.runnable.add_usage(Account::new(context, task.mode), executing_us);
         }
     }
 }
 
-impl Account {
-    fn new(context: &RunContext, mode: ExecutionMode) -> Self {
-        Self { tenant: context.tenant, job: context.job, is_background: mode.is_background() }
+impl<D: QueueData> RunEditor<'_, D> {
+    fn get_turn(&self, step: StepIndex, rank: u32) -> Turn {
+        let depth = self.run.header.as_ref().map_or(0, |(context, _)| context.depth);
+        Turn { depth: Reverse(depth), rank, ticket: Ticket { run: self.id, step } }
     }
-}
 
-impl<C> QueuedStep<C> {
-    fn new(assigned: AssignedStep, operation: &Arc<Operation>, limits: Limits) -> Self {
-        let AssignedStep { edges, computation, consumers, pushes_bytes, mode, rank, .. } = assigned;
-        // The coordinator has looked up the one key of a step without demands.
-        let needs_lookup = mode == ExecutionMode::First
-            && computation.is_some()
-            && matches!(**operation, Operation::Apply(_));
-        Self {
-            operation: operation.clone(),
-            edges,
-            limits,
-            computation,
-            consumers,
-            pushes_bytes,
-            is_returned: assigned.is_returned,
-            timeout_count: assigned.timeout_count,
-            mode,
-            rank,
-            stage: Stage::AwaitingArguments,
-            next_edge: 0,
-            needs_lookup,
-            speculation: Speculation::Short,
-            continuation: None,
+    /// Takes the run out of the shared state.
+    fn clear(&mut self) {
+        let steps = self.run.steps.iter().filter(|(_, queued)| queued.stage != Stage::Waiting);
+        for step in steps.map(|(step, _)| *step).collect::<Vec<_>>() {
+            self.set_stage(step, Stage::Waiting);
         }
-    }
-
-    fn get_priority(&self, context: &RunContext) -> Priority {
-        Priority { depth: context.depth, rank: Reverse(self.rank) }
-    }
-
-    fn iterate_readable_inputs(&self) -> impl Iterator<Item = ValueId> + '_ {
-        self.edges.iter().filter(|e| e.is_readable()).filter_map(|e| ValueId::from_edge(*e))
+        for slot in self.run.values.iter_mut() {
+            self.shared.fetcher.release_reservation(&mut slot.reservation);
+            self.shared.effects.released_holds.extend(slot.hold.take());
+        }
     }
 }

@@ -1,17 +1,14 @@
 //! Drives a [`Progress`] with scripted reports and a virtual clock.
 
-mod balancing;
-mod large_cluster;
+mod dispatch;
 mod misses;
-mod planning;
-mod stealing;
 
 use super::Progress;
+use crate::{Binding, WorkerCapacity, WorkerStatus};
 use crate::{FinishedStep, PlacementPolicy, Report, RunContext, StepReport, StepResult};
-use crate::{WorkerCapacity, WorkerStatus};
 use hashfold_model::{
-    Application, Edge, GraphBuilder, Handle, JobId, Kind, Limits, Location, NodeIndex, NodeList,
-    Operation, Outcome, StepIndex, TenantId,
+    Application, Edge, GraphBuilder, Handle, JobId, Kind, Limits, Location, NodeIndex, Operation,
+    Outcome, StepIndex, TenantId,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +16,10 @@ const MEGABYTE: u64 = 1_000_000;
 
 fn create_handle(name: &str, size: u64) -> Handle {
     Handle { kind: Kind::Blob, size, hash: Kind::Blob.hash_bytes(name.as_bytes()) }
+}
+
+fn create_workers(count: u32) -> Vec<WorkerCapacity> {
+    (0..count).map(|node| WorkerCapacity { node, slot_count: 1 }).collect()
 }
 
 /// A graph whose steps are all outputs, with the locations of its inputs.
@@ -65,54 +66,40 @@ impl Scenario {
         let mut progress =
             Progress::new(Arc::new(graph), Arc::new(hashes), self.steps, context, options);
         self.locations.into_iter().for_each(|(index, at)| progress.set_object(index, at));
-        let create_worker = |node| WorkerCapacity { node, slot_count: 1 };
-        progress.set_workers((0..worker_count).map(create_worker).collect());
+        progress.set_workers(create_workers(worker_count));
         progress.update_plan();
         progress
     }
 }
 
 impl Progress {
-    fn list_assigned_steps(&self, node: NodeIndex) -> Vec<StepIndex> {
-        let is_assigned = |step: &StepIndex| self.steps[*step as usize].worker == Some(node);
-        self.topology.order().iter().copied().filter(is_assigned).collect()
-    }
-
     fn get_assignee(&self, step: StepIndex) -> NodeIndex {
-        self.steps[step as usize].worker.expect("the step is assigned")
+        self.dispatcher.find_worker(step).expect("the step is assigned")
     }
 
-    /// Overrides the plan.
-    fn reassign_step(&mut self, step: StepIndex, node: NodeIndex) {
-        self.unassign_step(step, None);
-        self.assign_step(step, node, true);
+    fn report_step(
+        &mut self,
+        node: NodeIndex,
+        (step, binding): (StepIndex, Binding),
+        result: StepResult,
+    ) {
+        let steps = vec![StepReport { step, binding, result }];
+        self.handle_report(node, Report { steps, status: WorkerStatus::default() });
     }
 
-    /// Reports that the step's worker executed it in `duration_ms`. The clock does not advance.
-    fn report_execution(&mut self, step: StepIndex, duration_ms: u64) {
-        let node = self.get_assignee(step);
+    fn report_execution(&mut self, node: NodeIndex, step: StepIndex) {
         let finished = FinishedStep {
             key_prefix: self.compute_resolved_key(step).unwrap().get_prefix(),
             outcome: Outcome::Value(create_handle(&format!("result {step}"), 8)),
             holders: [node][..].into(),
+            is_transient: false,
             executor: node,
             was_executed: true,
             witness: None,
-            duration_us: 1000 * duration_ms,
             is_durable: false,
             charges: Default::default(),
             diagnostic: String::new(),
         };
-        let steps = vec![StepReport { step, result: StepResult::Finished(finished) }];
-        let status = WorkerStatus { execution_count: 1, ..WorkerStatus::default() };
-        self.handle_report(node, Report { steps, status });
-    }
-
-    fn rebalance_after(&mut self, delay_ms: u64) {
-        self.set_time(self.now + Duration::from_millis(delay_ms));
-        self.rebalance();
-        if self.needs_replanning() {
-            self.update_plan();
-        }
+        self.report_step(node, (step, Binding::default()), StepResult::Finished(finished));
     }
 }

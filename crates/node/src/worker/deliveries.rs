@@ -1,0 +1,160 @@
+//! Sends values straight from their producers to their consumers' nodes.
+//!
+//! A small value travels with its bytes while the receiver has credit. Any other is lent, and the
+//! receiver fetches it. Nothing waits for a timer: the transport batches while a socket is busy.
+
+use super::holds::{Hold, Release};
+use super::{Arrival, Delivery, WorkerRun};
+use crate::Node;
+use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk};
+use bytes::Bytes;
+use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
+use hashfold_scheduler::{KnownValue, RunId, ValueId};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+/// A value is pushed if all its copies together fit in this many bytes. A larger broadcast is
+/// fetched down a tree.
+const MAX_PUSHED_BYTES: u64 = CHUNK_BYTES;
+/// A value of up to this size always is: asking for it would cost as much.
+const TINY_VALUE_BYTES: u64 = 2 << 10;
+/// Bounds the bytes that are on their way to one node.
+const CREDIT_BYTES: u64 = 8 << 20;
+/// A message that completes this many bytes is acknowledged, which returns their credit.
+const ACKNOWLEDGED_BYTES: u64 = 256 << 10;
+
+#[derive(Default)]
+struct Credit {
+    used_bytes: u64,
+    /// The part of `used_bytes` that no call in flight will return.
+    unrequested_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Credits(Mutex<Map<NodeIndex, Credit>>);
+
+pub(super) fn is_pushed(handle: &Handle, reader_count: usize) -> bool {
+    handle.kind == Kind::Blob
+        && (handle.size <= TINY_VALUE_BYTES
+            || handle.size.saturating_mul(reader_count as u64) <= MAX_PUSHED_BYTES)
+}
+
+fn count_bytes(values: &[KnownValue]) -> u64 {
+    values.iter().flat_map(|value| &value.bytes).map(|bytes| bytes.len() as u64).sum()
+}
+
+impl Node {
+    pub(super) fn send_deliveries(&self, deliveries: Vec<Delivery>) {
+        let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
+        for Delivery { run, attachment, destinations, value, pushes_bytes, hold } in deliveries {
+            let handle = value.location.handle;
+            let bytes = (pushes_bytes && is_pushed(&handle, destinations.len()))
+                .then(|| self.read_small_blob(&handle))
+                .flatten();
+            for node in destinations {
+                let mut value = value.clone();
+                value.bytes = bytes.clone().filter(|_| self.take_credit(node, handle.size));
+                self.lend_unless_pushed((run, &attachment), &mut value, hold.as_ref());
+                messages.entry((node, run)).or_default().push(value);
+            }
+        }
+        for ((node, run), values) in messages {
+            self.send_delivery(node, Deliver { run, values });
+        }
+    }
+
+    pub(super) fn read_small_blob(&self, handle: &Handle) -> Option<Bytes> {
+        Some(self.store.read_object(&handle.hash).ok()??.bytes().clone())
+    }
+
+    pub(super) fn lend_unless_pushed(
+        &self,
+        (id, run): (RunId, &WorkerRun),
+        value: &mut KnownValue,
+        hold: Option<&Hold>,
+    ) {
+        if let (None, Some(hold)) = (&value.bytes, hold) {
+            let loan = self.worker.loans.lend_value(self.index, id, hold.clone());
+            value.loan = Some(loan);
+            // The run may have ended its loans just before this one.
+            if run.cancellation.is_cancelled() {
+                self.worker.loans.end_loans(&[(id, loan.id)]);
+            }
+        }
+    }
+
+    fn take_credit(&self, node: NodeIndex, size_bytes: u64) -> bool {
+        let mut credits = self.worker.credits.0.lock();
+        let credit = credits.entry(node).or_default();
+        let is_granted = credit.used_bytes < CREDIT_BYTES || size_bytes <= TINY_VALUE_BYTES;
+        if is_granted {
+            credit.used_bytes += size_bytes;
+            credit.unrequested_bytes += size_bytes;
+        }
+        is_granted
+    }
+
+    fn send_delivery(&self, to: NodeIndex, message: Deliver) {
+        let mut credits = self.worker.credits.0.lock();
+        let credit = credits.get_mut(&to).filter(|c| c.unrequested_bytes >= ACKNOWLEDGED_BYTES);
+        let returned_bytes = credit.map(|credit| std::mem::take(&mut credit.unrequested_bytes));
+        drop(credits);
+        let Some(returned_bytes) = returned_bytes else { return self.transport.send(to, message) };
+        let node = self.clone();
+        self.tasks.spawn(async move {
+            let result = match count_bytes(&message.values) >= ACKNOWLEDGED_BYTES {
+                true => node.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
+                false => node.transport.call(to, message, CALL_TIMEOUT).await,
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, "a delivery may be lost; its coordinator will repeat it");
+            }
+            node.worker.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
+        });
+    }
+
+    pub(super) fn handle_delivery(&self, Deliver { run, mut values }: Deliver) {
+        let (arrivals, byte_count) = self.accept_values(run, &mut values);
+        self.update_worker(|state| {
+            state.queue.handle_deliveries(run, values.into_iter().zip(arrivals));
+            state.queue.add_transferred_bytes(run, byte_count);
+        });
+    }
+
+    /// Takes the bytes and loans out of `values`. Also returns the number of those bytes.
+    pub(super) fn accept_values(
+        &self,
+        run: RunId,
+        values: &mut [KnownValue],
+    ) -> (Vec<Arrival>, u64) {
+        let byte_count = count_bytes(values);
+        (values.iter_mut().map(|value| self.accept_value(run, value)).collect(), byte_count)
+    }
+
+    fn accept_value(&self, run: RunId, value: &mut KnownValue) -> Arrival {
+        let (handle, is_stored) = (value.location.handle, matches!(value.id, ValueId::Object(_)));
+        let loan = value.loan.take();
+        let loan = loan.map(|loan| self.worker.loans.create_hold(Release::Loan(run, loan)));
+        // Bytes that do not match are discarded (I9).
+        if let Some(object) = value.bytes.take().map(Object::from_blob)
+            && object.handle() == handle
+        {
+            let pin = self.store.insert_pinned(object);
+            // The sender keeps what is worth caching.
+            if !is_stored {
+                pin.allow_discarding();
+            }
+            return Arrival { is_local: true, hold: Some(pin.into()) };
+        }
+        // A holder of a tree may lack what the tree reaches.
+        if handle.kind != Kind::Blob || !value.location.holders.contains(&self.index) {
+            return Arrival { is_local: false, hold: loan };
+        }
+        if is_stored {
+            return Arrival { is_local: true, hold: loan };
+        }
+        let pin = self.store.pin(handle.hash);
+        let is_local = self.store.find_handle(&handle.hash).is_some();
+        Arrival { is_local, hold: if is_local { Some(pin.into()) } else { loan } }
+    }
+}

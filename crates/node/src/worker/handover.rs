@@ -1,0 +1,103 @@
+//! Carries the messages with which idle workers take steps from busy ones.
+
+use super::deliveries::is_pushed;
+use super::{Departure, State};
+use crate::Node;
+use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
+use hashfold_model::{ClusterView, NodeIndex};
+use hashfold_scheduler::StepRequest;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A worker offers its steps to this many of the next workers, and to a few at growing distances.
+/// Steps reach any other worker through those.
+const NEAR_PEER_COUNT: usize = 24;
+/// The inputs that travel with a handover. The receiver fetches the others.
+const MAX_INLINE_BYTES: u64 = 256 << 10;
+
+fn select_peers(view: &ClusterView, local_node: NodeIndex) -> Vec<NodeIndex> {
+    let members = view.members().iter().filter(|member| member.can_execute() && member.is_up);
+    let mut nodes: Vec<NodeIndex> = members.map(|member| member.index).collect();
+    let start = nodes.partition_point(|node| *node < local_node);
+    nodes.rotate_left(start);
+    nodes.retain(|node| *node != local_node);
+    let is_peer = |offset: usize| offset < NEAR_PEER_COUNT || offset.is_power_of_two();
+    nodes.into_iter().enumerate().filter(|(offset, _)| is_peer(*offset)).map(|(_, n)| n).collect()
+}
+
+impl State {
+    pub(super) fn update_peers(&mut self, view: &ClusterView, local_node: NodeIndex) {
+        self.queue.set_peers(select_peers(view, local_node));
+    }
+}
+
+impl Node {
+    pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Duration)) {
+        self.transport.multicast(&nodes, Advertise { wait });
+    }
+
+    /// A suspect node, or one with a full disk, gets no steps from coordinators either.
+    pub(super) fn can_take_steps(&self) -> bool {
+        let view = self.view.borrow();
+        view.find_member(self.index).is_some_and(|member| member.can_execute())
+            && !self.store.is_cache_failing()
+    }
+
+    pub(super) async fn request_steps(self, (from, request): (NodeIndex, StepRequest)) {
+        let start_time = Instant::now();
+        let reply = match self.can_take_steps() {
+            true => self.transport.call(from, RequestSteps(request), CALL_TIMEOUT).await.ok(),
+            false => None,
+        };
+        // If a reply with steps is lost, their coordinator finds this node idle and sends them.
+        let Some(StepReply { handover, wait }) = reply else {
+            return self.update_worker(|state| state.queue.handle_request_reply(from, false, None));
+        };
+        let (round_trip, has_steps) = (start_time.elapsed(), handover.is_some());
+        if let Some(Assign { run, context, assignment }) = handover {
+            self.take_assignment(run, &context, assignment);
+        }
+        self.update_worker(|state| {
+            state.queue.record_round_trip(round_trip);
+            state.queue.handle_request_reply(from, has_steps, wait);
+        });
+    }
+
+    pub(super) fn hand_over_steps(&self, to: NodeIndex, request: &StepRequest) -> StepReply {
+        let is_usable = self.view.borrow().find_member(to).is_some_and(|m| m.can_execute());
+        let (departure, wait) = self.update_worker(|state| match is_usable {
+            true => state.queue.handle_step_request(to, request, state.count_free_slots()),
+            false => (None, None),
+        });
+        StepReply { handover: departure.map(|departure| self.pack_departure(departure)), wait }
+    }
+
+    fn pack_departure(&self, departure: Departure) -> Assign {
+        let Departure { run, context, attachment, mut assignment, holds } = departure;
+        let mut remaining_bytes = MAX_INLINE_BYTES;
+        for (value, hold) in assignment.values.iter_mut().zip(holds) {
+            let Some((hold, is_read)) = hold else { continue };
+            let handle = value.location.handle;
+            if is_read && is_pushed(&handle, 1) && handle.size <= remaining_bytes {
+                remaining_bytes -= handle.size;
+                value.bytes = self.read_small_blob(&handle);
+            }
+            self.lend_unless_pushed((run, &attachment), value, Some(&hold));
+        }
+        Assign { run, context, assignment }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hashfold_model::Member;
+
+    #[test]
+    fn peers_are_all_other_workers_of_a_small_cluster_and_few_of_a_large_one() {
+        let create_member = |index| Member { slot_count: 1, ..Member::new_voter(index) };
+        let create_view = |count| ClusterView::new(1, (0..count).map(create_member).collect());
+        assert_eq!(select_peers(&create_view(5), 3), [4, 0, 1, 2]);
+        assert_eq!(select_peers(&create_view(3000), 2999).len(), NEAR_PEER_COUNT + 7);
+    }
+}

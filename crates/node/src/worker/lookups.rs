@@ -1,0 +1,107 @@
+//! Performs the queue's lookups of resolved keys.
+
+use super::execution::{Continuation, Stop};
+use super::holds::Hold;
+use super::recording::CompletedStep;
+use super::running::Interruption;
+use super::{State, Task};
+use crate::Node;
+use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord};
+use hashfold_replication::Effort;
+use hashfold_scheduler::ExecutionMode;
+
+pub(super) struct Hit {
+    pub evidence: Evidence,
+    pub cost: Option<Cost>,
+    /// Set if the bytes were fetched to prove that they exist.
+    pub hold: Option<Hold>,
+}
+
+impl State {
+    pub(super) fn complete_hit(
+        &mut self,
+        origin: (&Task, NodeIndex),
+        mut continuation: Continuation,
+        hit: Hit,
+    ) {
+        continuation.hit_cost = hit.cost;
+        let Evidence { outcome, node } = hit.evidence;
+        let source = (node, [node][..].into());
+        let completed = CompletedStep::from_known_outcome(origin, continuation, outcome, source);
+        self.complete_step(completed, (false, hit.hold), None);
+    }
+}
+
+impl Node {
+    /// The recorded outcome, unless its bytes are probably lost and must be computed anyway.
+    pub(super) async fn find_usable_hit(
+        &self,
+        task: &Task,
+        record: Option<StepRecord>,
+    ) -> Option<Hit> {
+        let context = &task.run.context;
+        let is_usable = |record: &StepRecord| {
+            context.is_check || self.is_usable_hit(context.tenant, record, task.limits)
+        };
+        let record = record.filter(is_usable)?;
+        let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);
+        let Outcome::Value(handle) = evidence.outcome else {
+            return Some(Hit { evidence, cost, hold: None });
+        };
+        self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
+        let mut hold = None;
+        if task.run.context.distrusts_records {
+            let location = Location { handle, holders: [evidence.node][..].into() };
+            hold = Some(self.fetch_and_hold(vec![location], &task.run.meter).await.pop()?.ok()?);
+        }
+        Some(Hit { evidence, cost, hold })
+    }
+
+    /// A step that reached a limit or its job's budget is looked up first, so that whether it has
+    /// an answer never depends on the lookups that were skipped.
+    pub(super) fn stop_step(
+        &self,
+        state: &mut State,
+        task: Task,
+        continuation: Continuation,
+        stop: Stop,
+    ) {
+        let may_hit = task.mode == ExecutionMode::First && task.computation.is_some();
+        if !(may_hit && matches!(stop, Stop::Aborted(_))) {
+            return state.stop_step(&task, continuation, stop);
+        }
+        state.queue.suspend_step(task.ticket);
+        let node = self.clone();
+        self.tasks.spawn(async move {
+            let key = continuation.get_first_key();
+            let record = node.replication.read_step_records(&[key], Effort::Fast).await.pop();
+            let hit = node.find_usable_hit(&task, record.flatten()).await;
+            node.update_worker(|state| match hit {
+                Some(hit) => state.complete_hit((&task, node.index), Continuation::new(&task), hit),
+                None => state.stop_step(&task, continuation, stop),
+            });
+        });
+    }
+
+    pub(super) async fn look_up_steps(self, tasks: Vec<Task>) {
+        let continuations: Vec<Continuation> = tasks.iter().map(Continuation::new).collect();
+        let keys: Vec<Hash> = continuations.iter().map(|continuation| continuation.key).collect();
+        let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+        let mut hits = Vec::with_capacity(tasks.len());
+        for (task, record) in tasks.iter().zip(records) {
+            hits.push(self.find_usable_hit(task, record).await);
+        }
+        self.update_worker(|state| {
+            for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {
+                let is_waiting = state.queue.handle_lookup(task.ticket, hit.is_some());
+                match hit {
+                    Some(hit) if is_waiting => {
+                        state.complete_hit((task, self.index), continuation, hit)
+                    }
+                    Some(hit) => state.executions.interrupt_step(task, Interruption::Hit(hit)),
+                    None => {}
+                }
+            }
+        });
+    }
+}

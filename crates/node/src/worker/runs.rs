@@ -1,0 +1,161 @@
+//! The runs in which this node takes part, from their first assignment to their end.
+
+use super::State;
+use crate::Node;
+use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
+use hashfold_model::{DiskId, Hash, Map, NodeIndex, Outcome};
+use hashfold_replication::TransferMeter;
+use hashfold_scheduler::{Assignment, RunContext, RunId, WorkerStatus};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+/// A run's values are live until it ends, so a coordinator that is silent for this long is asked.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What the steps of one run share on this node.
+pub(crate) struct WorkerRun {
+    pub(super) context: RunContext,
+    /// Differs from that of an earlier session of the same run.
+    pub(super) serial: u64,
+    pub(super) cancellation: CancellationToken,
+    /// Set by the first assignment that is not provisional.
+    pub(super) confirmation: SetOnce<()>,
+    pub(super) meter: TransferMeter,
+    /// Bytes that other nodes received for thunks that this run's steps awaited.
+    pub(super) nested_bytes: AtomicU64,
+    pub(super) job: Arc<WorkerJob>,
+    _packing_pause: hashfold_archive::PauseGuard,
+}
+
+/// What the runs of one job share on this node.
+#[derive(Default)]
+pub(crate) struct WorkerJob {
+    /// The thunks that this node has evaluated at run time.
+    pub(super) thunk_count: AtomicU64,
+    /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
+    /// awaits that leads to it would take exponential time.
+    pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
+}
+
+impl WorkerRun {
+    /// Returns false if the run ends unconfirmed, and its job may never have started.
+    pub(super) async fn wait_for_confirmation(&self) -> bool {
+        tokio::select! {
+            biased;
+            _ = self.confirmation.wait() => true,
+            () = self.cancellation.cancelled() => false,
+        }
+    }
+}
+
+impl State {
+    pub(super) fn get_status(&mut self, id: RunId) -> Option<WorkerStatus> {
+        let (mut status, run) = self.queue.get_status(id)?;
+        status.transferred_bytes +=
+            run.meter.get_byte_count() + run.nested_bytes.load(Ordering::Relaxed);
+        Some(status)
+    }
+}
+
+impl Node {
+    pub(super) fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
+        // A node with a full disk would lose its thunks and results again and again.
+        if self.options.slot_count == 0 || self.store.is_cache_failing() {
+            return None;
+        }
+        // The coordinator of a nested run may not have applied the suspicion yet.
+        let is_local = |(node, incarnation): &DiskId| {
+            *node == self.index && *incarnation == self.control.get_status().incarnation
+        };
+        if request.context.suspects.iter().any(is_local) {
+            return None;
+        }
+        self.take_assignment(request.run, &request.context, request.assignment)
+    }
+
+    pub(super) fn take_assignment(
+        &self,
+        id: RunId,
+        context: &RunContext,
+        mut assignment: Assignment,
+    ) -> Option<WorkerStatus> {
+        let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
+        let (is_provisional, is_handover) =
+            (assignment.is_provisional, assignment.has_more_steps.is_none());
+        self.update_worker(|state| {
+            let State { queue, jobs, .. } = state;
+            queue.handle_assignment((id, context), assignment, arrivals, || {
+                let weak_job = jobs.entry((context.job, context.is_check)).or_default();
+                let job = weak_job.upgrade().unwrap_or_default();
+                *weak_job = Arc::downgrade(&job);
+                Arc::new(WorkerRun {
+                    context: context.clone(),
+                    serial: self.runs.create_serial(),
+                    cancellation: CancellationToken::new(),
+                    confirmation: SetOnce::new(),
+                    meter: TransferMeter::default(),
+                    nested_bytes: AtomicU64::new(0),
+                    job,
+                    _packing_pause: self.archive.pause_background_packing(),
+                })
+            });
+            if is_handover {
+                queue.add_transferred_bytes(id, byte_count);
+            }
+            if !is_provisional {
+                queue.get_status(id)?.1.confirmation.set(()).ok();
+            }
+            state.get_status(id)
+        })
+    }
+
+    pub(super) fn end_run(&self, id: RunId) {
+        self.update_worker(|state| {
+            if let Some(run) = state.queue.remove_run(id) {
+                run.cancellation.cancel();
+                state.executions.interrupt_due_executions();
+            }
+        });
+        self.worker.loans.end_run(id);
+    }
+
+    /// Follows the view, and drops the runs whose end this node was not told.
+    pub(super) async fn remove_abandoned_runs(self) {
+        let mut views = self.view.clone();
+        loop {
+            let view = self.get_view();
+            let (orphaned, silent) = self.update_worker(|state| {
+                state.update_peers(&view, self.index);
+                state.jobs.retain(|_, job| job.strong_count() > 0);
+                if cfg!(debug_assertions) {
+                    state.queue.check_invariants();
+                }
+                tracing::trace!("steps:\n{}", state.queue.describe_steps(20).join("\n"));
+                let orphaned = state.queue.list_runs().filter(|run| !view.is_up(run.coordinator));
+                (orphaned.collect::<Vec<_>>(), state.queue.take_silent_runs(SILENCE_TIMEOUT))
+            });
+            orphaned.into_iter().for_each(|run| self.end_run(run));
+            let mut queries: BTreeMap<NodeIndex, Vec<RunId>> = BTreeMap::new();
+            silent
+                .into_iter()
+                .for_each(|run| queries.entry(run.coordinator).or_default().push(run));
+            for (coordinator, runs) in queries {
+                self.tasks.spawn(self.clone().remove_ended_runs(coordinator, runs));
+            }
+            tokio::time::timeout(SILENCE_CHECK_INTERVAL, views.changed()).await.ok();
+        }
+    }
+
+    /// A coordinator that cannot be reached takes its steps back too.
+    async fn remove_ended_runs(self, coordinator: NodeIndex, runs: Vec<RunId>) {
+        let reply =
+            self.transport.call(coordinator, FindEndedRuns(runs.clone()), CALL_TIMEOUT).await;
+        reply.unwrap_or(runs).into_iter().for_each(|run| self.end_run(run));
+    }
+}

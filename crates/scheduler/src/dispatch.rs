@@ -1,0 +1,341 @@
+//! Tracks which worker has which step, and what each worker has yet to be told. It knows nothing of
+//! the graph.
+
+use crate::{Binding, WorkerCapacity, WorkerStatus};
+use hashfold_model::{NodeIndex, StepIndex};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// The first assignments are small, so that every worker starts before the rest is built. Together
+/// they have about this many steps, and each further round has twice as many.
+const FIRST_ROUND_STEP_COUNT: usize = 8192;
+const FIRST_ASSIGNMENT_BOUNDS: (usize, usize) = (32, 512);
+const MAX_ASSIGNMENT_STEP_COUNT: usize = 8192;
+/// How long a worker that failed a call receives no steps, if there are others.
+const QUARANTINE: Duration = Duration::from_secs(2);
+/// A worker with assigned steps that is silent for this long is asked for its status.
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// Bounds the rate of the probes of workers that are busy.
+const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(2);
+/// A job may have thousands of nested runs.
+const NESTED_PROBE_FACTOR: u32 = 7;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Placement {
+    pub worker: Option<NodeIndex>,
+    pub binding: Binding,
+    /// The step's producers may not know its worker, so the coordinator forwards their values.
+    pub is_replanned: bool,
+}
+
+/// The contents of one message to a worker.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// In rank order within each plan. Some have left the worker since.
+    pub steps: VecDeque<StepIndex>,
+    /// Steps whose values the worker needs.
+    pub forwarded: Vec<StepIndex>,
+    /// The worker's steps whose consumers have moved.
+    pub rerouted: Vec<StepIndex>,
+    pub revoked: Vec<StepIndex>,
+}
+
+impl Outbox {
+    fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+            && self.forwarded.is_empty()
+            && self.rerouted.is_empty()
+            && self.revoked.is_empty()
+    }
+}
+
+#[derive(Default)]
+struct WorkerState {
+    /// The steps that were assigned here. Some have left since.
+    steps: Vec<StepIndex>,
+    assigned_count: u32,
+    outbox: Outbox,
+    /// The most steps that the last assignment could have, or 0 before the first.
+    assignment_limit: usize,
+    is_call_in_flight: bool,
+    status: Option<WorkerStatus>,
+    /// The totals of sessions that ended.
+    earlier_totals: WorkerStatus,
+    last_contact: Duration,
+    last_check: Duration,
+    /// When the worker last reported a step or was given one.
+    last_progress: Duration,
+}
+
+impl WorkerState {
+    fn get_totals(&self) -> WorkerStatus {
+        let (current, earlier) = (self.status.unwrap_or_default(), self.earlier_totals);
+        WorkerStatus {
+            execution_count: current.execution_count + earlier.execution_count,
+            executing_us: current.executing_us + earlier.executing_us,
+            waiting_us: current.waiting_us + earlier.waiting_us,
+            transferred_bytes: current.transferred_bytes + earlier.transferred_bytes,
+            ..current
+        }
+    }
+}
+
+pub(crate) struct Dispatcher {
+    placements: Vec<Placement>,
+    assigned_count: u32,
+    /// The nodes that can execute, sorted by node.
+    capacities: Vec<WorkerCapacity>,
+    workers: BTreeMap<NodeIndex, WorkerState>,
+    /// Workers that failed, with the time from which they may be used again.
+    quarantine: BTreeMap<NodeIndex, Duration>,
+    workers_to_contact: BTreeSet<NodeIndex>,
+    probe_interval: Duration,
+    /// Steps were taken back from a worker, and must be planned again.
+    pub has_returned_steps: bool,
+    pub now: Duration,
+}
+
+impl Dispatcher {
+    pub fn new(step_count: usize, is_nested: bool) -> Self {
+        Self {
+            placements: vec![Placement::default(); step_count],
+            assigned_count: 0,
+            capacities: Vec::new(),
+            workers: BTreeMap::new(),
+            quarantine: BTreeMap::new(),
+            workers_to_contact: BTreeSet::new(),
+            probe_interval: PROBE_INTERVAL * if is_nested { NESTED_PROBE_FACTOR } else { 1 },
+            has_returned_steps: false,
+            now: Duration::ZERO,
+        }
+    }
+
+    #[inline]
+    pub fn get_placement(&self, step: StepIndex) -> Placement {
+        self.placements[step as usize]
+    }
+
+    #[inline]
+    pub fn find_worker(&self, step: StepIndex) -> Option<NodeIndex> {
+        self.placements[step as usize].worker
+    }
+
+    pub fn assigned_count(&self) -> usize {
+        self.assigned_count as usize
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.capacities.len()
+    }
+
+    /// Each worker's totals over all its sessions.
+    pub fn iterate_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
+        self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+    }
+
+    /// Returns whether `capacities` changed.
+    pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
+        if capacities == self.capacities {
+            return false;
+        }
+        self.capacities = capacities;
+        let gone = self.workers.keys().filter(|node| !self.can_execute(**node));
+        gone.copied().collect::<Vec<_>>().into_iter().for_each(|node| self.reset_worker(node));
+        true
+    }
+
+    fn can_execute(&self, node: NodeIndex) -> bool {
+        self.capacities.binary_search_by_key(&node, |worker| worker.node).is_ok()
+    }
+
+    pub fn list_usable_workers(&self) -> Vec<WorkerCapacity> {
+        let is_usable = |worker: &&WorkerCapacity| {
+            self.quarantine.get(&worker.node).is_none_or(|end| *end <= self.now)
+        };
+        self.capacities.iter().filter(is_usable).copied().collect()
+    }
+
+    /// Takes back every step of a worker that has forgotten them or cannot be reached.
+    fn reset_worker(&mut self, node: NodeIndex) {
+        let Some(worker) = self.workers.get_mut(&node) else { return };
+        worker.outbox = Outbox::default();
+        for step in std::mem::take(&mut worker.steps) {
+            if self.find_worker(step) == Some(node) {
+                self.unassign_step(step, Some(node));
+                self.has_returned_steps = true;
+            }
+        }
+    }
+
+    /// The worker will be contacted.
+    pub fn open_outbox(&mut self, node: NodeIndex) -> &mut Outbox {
+        self.workers_to_contact.insert(node);
+        &mut self.workers.entry(node).or_default().outbox
+    }
+
+    fn place_step(&mut self, step: StepIndex, node: NodeIndex) -> &mut WorkerState {
+        self.placements[step as usize].worker = Some(node);
+        self.assigned_count += 1;
+        let worker = self.workers.entry(node).or_default();
+        worker.steps.push(step);
+        worker.assigned_count += 1;
+        worker.last_progress = self.now;
+        worker
+    }
+
+    /// The step has no worker.
+    pub fn assign_step(&mut self, step: StepIndex, node: NodeIndex, is_replanned: bool) {
+        let placement = &mut self.placements[step as usize];
+        debug_assert_eq!(placement.worker, None);
+        placement.binding = placement.binding.advance_by_assignment();
+        placement.is_replanned = is_replanned;
+        let outbox = &mut self.place_step(step, node).outbox;
+        outbox.steps.push_back(step);
+        if outbox.steps.len() == 1 {
+            self.workers_to_contact.insert(node);
+        }
+    }
+
+    /// Revokes the step from its worker, unless that is `informed_node`.
+    pub fn unassign_step(&mut self, step: StepIndex, informed_node: Option<NodeIndex>) {
+        let Some(node) = self.placements[step as usize].worker.take() else { return };
+        self.workers.entry(node).or_default().assigned_count -= 1;
+        self.assigned_count -= 1;
+        if informed_node != Some(node) {
+            self.open_outbox(node).revoked.push(step);
+        }
+    }
+
+    /// Notes that the step reached `node` under `binding`, unless something later is known.
+    pub fn follow_step(&mut self, step: StepIndex, node: NodeIndex, binding: Binding) {
+        let placement = self.get_placement(step);
+        if placement.worker.is_none() || !binding.is_handover_of(placement.binding) {
+            return;
+        }
+        self.unassign_step(step, placement.worker);
+        self.placements[step as usize].binding = binding;
+        if !self.can_execute(node) {
+            self.has_returned_steps = true;
+        } else if self.place_step(step, node).assignment_limit == 0 {
+            // It keeps every value until it hears that no assignment will come.
+            self.workers_to_contact.insert(node);
+        }
+    }
+
+    pub fn handle_report(&mut self, node: NodeIndex, status: WorkerStatus) {
+        let worker = self.workers.entry(node).or_default();
+        worker.last_progress = self.now;
+        // Reports may arrive out of order, so only a reply to a call can show a new session.
+        if worker.status.is_none_or(|known| known.session == status.session) {
+            self.update_status(node, status);
+        }
+    }
+
+    /// `status` is `None` if the call that carried an assignment failed.
+    pub fn handle_reply(&mut self, node: NodeIndex, status: Option<WorkerStatus>) {
+        let worker = self.workers.entry(node).or_default();
+        worker.is_call_in_flight = false;
+        let Some(status) = status else {
+            self.quarantine.insert(node, self.now + QUARANTINE);
+            return self.reset_worker(node);
+        };
+        if worker.status.is_some_and(|known| known.session != status.session) {
+            worker.earlier_totals = worker.get_totals();
+            worker.status = None;
+            self.reset_worker(node);
+        }
+        self.update_status(node, status);
+        if !self.workers[&node].outbox.is_empty() {
+            self.workers_to_contact.insert(node);
+        }
+    }
+
+    fn update_status(&mut self, node: NodeIndex, status: WorkerStatus) {
+        let worker = self.workers.entry(node).or_default();
+        worker.last_contact = self.now;
+        if worker.status.is_none_or(|known| known.sequence <= status.sequence) {
+            worker.status = Some(status);
+        }
+    }
+
+    /// Asks silent workers for their status. A worker that stays idle although one of its steps
+    /// `is_ready` has missed a message, so it is sent its steps again, with their values.
+    pub fn probe_workers(&mut self, is_ready: impl Fn(StepIndex) -> bool) {
+        let busy_interval =
+            self.probe_interval + PROBE_INTERVAL_PER_WORKER * self.workers.len() as u32;
+        for (node, worker) in &mut self.workers {
+            if worker.assigned_count == 0
+                || worker.is_call_in_flight
+                || self.now < worker.last_contact.max(worker.last_check) + self.probe_interval
+            {
+                continue;
+            }
+            worker.last_check = self.now;
+            let status = worker.status.unwrap_or_default();
+            let is_idle = status.queued_count + status.suspended_count + status.active_count == 0;
+            let is_assigned =
+                |step: &StepIndex| self.placements[*step as usize].worker == Some(*node);
+            let is_starved = is_idle && {
+                worker.steps.retain(is_assigned);
+                worker.steps.iter().any(|step| is_ready(*step))
+            };
+            if is_starved || self.now >= worker.last_contact + busy_interval {
+                self.workers_to_contact.insert(*node);
+            }
+            if is_starved && self.now >= worker.last_progress + self.probe_interval {
+                worker.steps.sort_unstable();
+                worker.steps.dedup();
+                // Without a lost handover, the worker lacks only values.
+                let lacks_steps = status.pending_count < worker.assigned_count;
+                let steps = worker.steps.iter().copied();
+                worker.outbox.steps = steps.filter(|step| lacks_steps || is_ready(*step)).collect();
+            }
+        }
+    }
+
+    /// The next worker to contact, its message, and whether more steps will follow. Pass the
+    /// call's result to `handle_reply`.
+    pub fn poll_outbox(&mut self) -> Option<(NodeIndex, Outbox, bool)> {
+        let (min_count, max_count) = FIRST_ASSIGNMENT_BOUNDS;
+        let first_limit =
+            (FIRST_ROUND_STEP_COUNT / self.workers.len().max(1)).clamp(min_count, max_count);
+        loop {
+            let node = self.workers_to_contact.pop_first()?;
+            let worker = self.workers.entry(node).or_default();
+            if std::mem::replace(&mut worker.is_call_in_flight, true) {
+                continue;
+            }
+            let limit = (2 * worker.assignment_limit).clamp(first_limit, MAX_ASSIGNMENT_STEP_COUNT);
+            worker.assignment_limit = limit;
+            let pending = &mut worker.outbox;
+            let is_assigned =
+                |step: &StepIndex| self.placements[*step as usize].worker == Some(node);
+            let steps = pending.steps.drain(..limit.min(pending.steps.len()));
+            let mut outbox = Outbox {
+                steps: steps.filter(is_assigned).collect(),
+                forwarded: std::mem::take(&mut pending.forwarded),
+                rerouted: std::mem::take(&mut pending.rerouted),
+                revoked: std::mem::take(&mut pending.revoked),
+            };
+            outbox.revoked.retain(|step| !is_assigned(step));
+            return Some((node, outbox, !pending.steps.is_empty()));
+        }
+    }
+
+    /// # Panics
+    /// If a count differs from the placements.
+    pub fn check_invariants(&self) {
+        let mut counts = BTreeMap::new();
+        for node in self.placements.iter().filter_map(|placement| placement.worker) {
+            *counts.entry(node).or_insert(0) += 1;
+        }
+        assert_eq!(self.assigned_count, counts.values().sum::<u32>());
+        for (node, worker) in &self.workers {
+            assert_eq!(
+                worker.assigned_count,
+                counts.get(node).copied().unwrap_or(0),
+                "node {node}"
+            );
+        }
+    }
+}

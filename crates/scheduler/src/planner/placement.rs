@@ -1,0 +1,252 @@
+//! Chooses a node for each step, one level of the graph at a time.
+//!
+//! The steps of a level can run together, so each worker gets a quota of every level. First the steps
+//! that fit go to the worker where they move the fewest bytes. Each remaining step then goes where it
+//! finishes earliest, or fills the quotas in turn, which keeps neighbours in serial order together.
+
+use super::estimates::{Estimates, iterate_data_inputs};
+use super::{PlacementPolicy, Planner, PlanningState};
+use crate::ValueId;
+use hashfold_model::{Map, NodeIndex, StepIndex};
+
+const TRANSFER_NS_PER_BYTE: u64 = 8;
+/// What a remote intermediate costs besides its bytes. A stored input is fetched ahead of time.
+const LATENCY_NS: u64 = 100_000;
+const REQUEST_NS: u64 = 10_000;
+/// Uploads balance the first holders, so another holder counts for this fraction less.
+const LATER_HOLDER_DIVISOR: u64 = 16;
+/// A value with this many consumers for each worker reaches every worker, so it attracts no step.
+const BROADCAST_CONSUMERS_PER_WORKER: usize = 2;
+const UNPLACED: u32 = u32::MAX;
+
+/// Numbers for a few of the workers, cleared in time proportional to those.
+struct SparseTotals {
+    totals: Vec<u64>,
+    workers: Vec<usize>,
+}
+
+impl SparseTotals {
+    fn new(worker_count: usize) -> Self {
+        Self { totals: vec![0; worker_count], workers: Vec::new() }
+    }
+
+    /// `amount` is positive.
+    fn add(&mut self, worker: usize, amount: u64) {
+        if self.totals[worker] == 0 {
+            self.workers.push(worker);
+        }
+        self.totals[worker] += amount;
+    }
+
+    fn clear(&mut self) {
+        self.workers.drain(..).for_each(|worker| self.totals[worker] = 0);
+    }
+}
+
+/// A *worker* here is an index into `Planner::workers`.
+struct Placement<'a, S> {
+    planner: &'a Planner<'a, S>,
+    estimates: &'a Estimates,
+    slot_count: u64,
+    /// The worker of each step.
+    step_workers: Vec<u32>,
+    /// The worker that last received each value that has several consumers.
+    receivers: Map<ValueId, usize>,
+    /// The cost of the current level's steps on each worker.
+    loads: SparseTotals,
+    quota_per_slot: u64,
+    /// The transfer time that each worker would save the current step.
+    savings: SparseTotals,
+    /// The worker that receives the steps that nothing attracts.
+    cursor: usize,
+}
+
+pub(super) fn place_steps<S: PlanningState>(
+    planner: &Planner<'_, S>,
+    estimates: &Estimates,
+    steps: &[StepIndex],
+) -> Vec<NodeIndex> {
+    let workers = planner.workers;
+    let mut placement = Placement {
+        planner,
+        estimates,
+        slot_count: workers.iter().map(|worker| u64::from(worker.slot_count)).sum::<u64>().max(1),
+        step_workers: vec![UNPLACED; planner.graph.step_count()],
+        receivers: Map::default(),
+        loads: SparseTotals::new(workers.len()),
+        quota_per_slot: 0,
+        savings: SparseTotals::new(workers.len()),
+        cursor: workers.partition_point(|worker| worker.node < planner.first_node) % workers.len(),
+    };
+    let (selections, mut others): (Vec<StepIndex>, Vec<StepIndex>) =
+        steps.iter().partition(|step| estimates.get(**step).source.is_some());
+    others.sort_by_key(|step| estimates.get(*step).level);
+    for level in others.chunk_by(|a, b| estimates.get(*a).level == estimates.get(*b).level) {
+        placement.place_level(level);
+    }
+    selections.iter().rev().for_each(|step| placement.place_selection(*step));
+    steps.iter().map(|step| workers[placement.step_workers[*step as usize] as usize].node).collect()
+}
+
+impl<S: PlanningState> Placement<'_, S> {
+    fn find_worker(&self, node: NodeIndex) -> Option<usize> {
+        let workers = self.planner.workers;
+        match workers.get(node as usize) {
+            Some(worker) if worker.node == node => Some(node as usize),
+            _ => workers.binary_search_by_key(&node, |worker| worker.node).ok(),
+        }
+    }
+
+    fn is_allowed(&self, step: StepIndex, worker: usize) -> bool {
+        let node = self.planner.workers[worker].node;
+        !self.planner.state.list_excluded_nodes(step).contains(&node)
+    }
+
+    fn get_slot_count(&self, worker: usize) -> u64 {
+        self.planner.workers[worker].slot_count.max(1).into()
+    }
+
+    /// The workers that hold `source` or will produce it.
+    fn iterate_holders(&self, source: ValueId) -> impl Iterator<Item = usize> + Clone {
+        let state = self.planner.state;
+        let (holders, producer) = match (state.find_location(source), source) {
+            (Some(location), _) => (&location.holders[..], None),
+            (None, ValueId::Step(step)) => match self.step_workers[step as usize] {
+                UNPLACED => (&[][..], state.find_producer(step).and_then(|n| self.find_worker(n))),
+                worker => (&[][..], Some(worker as usize)),
+            },
+            (None, ValueId::Object(_)) => (&[][..], None),
+        };
+        holders.iter().filter_map(|node| self.find_worker(*node)).chain(producer)
+    }
+
+    fn place_level(&mut self, steps: &[StepIndex]) {
+        let total_ns: u64 = steps.iter().map(|step| self.estimates.get(*step).cost_ns).sum();
+        self.quota_per_slot = total_ns / self.slot_count;
+        self.loads.clear();
+        let mut remaining = Vec::new();
+        for step in steps.iter().copied() {
+            if self.planner.policy == PlacementPolicy::Random {
+                let draw = u64::from(step).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33;
+                self.cursor = draw as usize % self.planner.workers.len();
+                self.assign_step(step, self.find_allowed_worker(step, self.cursor));
+                continue;
+            }
+            self.compute_savings(step);
+            let best_saving = self.savings.workers.iter().map(|w| self.savings.totals[*w]).max();
+            let is_best = |worker: &usize| Some(self.savings.totals[*worker]) == best_saving;
+            let best = self.savings.workers.iter().copied().filter(is_best);
+            let fitting = best.filter(|worker| self.predict_wait_ns(step, *worker) == 0);
+            match fitting.min_by_key(|worker| self.loads.totals[*worker]) {
+                Some(worker) => self.assign_step(step, worker),
+                None => remaining.push(step),
+            }
+        }
+        for step in remaining {
+            self.compute_savings(step);
+            let next_worker = self.advance_cursor(step);
+            let compute_delay = |worker: &usize| {
+                let wait_ns = self.predict_wait_ns(step, *worker) as i64;
+                (wait_ns - self.savings.totals[*worker] as i64, self.loads.totals[*worker])
+            };
+            let candidates = self.savings.workers.iter().copied().chain([next_worker]);
+            self.assign_step(step, candidates.min_by_key(compute_delay).unwrap_or(next_worker));
+        }
+    }
+
+    fn compute_savings(&mut self, step: StepIndex) {
+        let Planner { graph, topology, state, workers, .. } = *self.planner;
+        let mut savings = std::mem::replace(&mut self.savings, SparseTotals::new(0));
+        savings.clear();
+        for (edge, value) in iterate_data_inputs(graph, step) {
+            let consumer_count = topology.count_consumers(value).max(1);
+            if consumer_count as usize >= BROADCAST_CONSUMERS_PER_WORKER * workers.len() {
+                continue;
+            }
+            let source = self.estimates.find_source(value);
+            let size = self.estimates.estimate_size(state, value) * u64::from(edge.is_readable());
+            let fixed_ns =
+                if state.find_location(source).is_some() { REQUEST_NS } else { LATENCY_NS };
+            // A value moves to a node once, whatever number of its consumers are there.
+            let saving_ns = fixed_ns + size * TRANSFER_NS_PER_BYTE / u64::from(consumer_count);
+            let holders = self.iterate_holders(source);
+            let receiver = (consumer_count > 1).then(|| self.receivers.get(&value)).flatten();
+            let receiver = receiver.filter(|worker| !holders.clone().any(|h| h == **worker));
+            let mut weight_ns = saving_ns;
+            for worker in holders.chain(receiver.copied()) {
+                if self.is_allowed(step, worker) {
+                    savings.add(worker, weight_ns);
+                }
+                weight_ns = saving_ns - saving_ns / LATER_HOLDER_DIVISOR;
+            }
+        }
+        self.savings = savings;
+    }
+
+    /// How much later than the rest of its level `step` would finish on `worker`.
+    fn predict_wait_ns(&self, step: StepIndex, worker: usize) -> u64 {
+        let (cost_ns, slot_count) = (self.estimates.get(step).cost_ns, self.get_slot_count(worker));
+        let quota_ns = self.quota_per_slot.max(cost_ns) * slot_count;
+        match (self.loads.totals[worker] + cost_ns / 2).checked_sub(quota_ns) {
+            Some(excess_ns @ 1..) => cost_ns / 2 + excess_ns / slot_count,
+            _ => 0,
+        }
+    }
+
+    /// Moves the cursor to the next worker with room for `step`, raising the quotas if none has.
+    fn advance_cursor(&mut self, step: StepIndex) -> usize {
+        let (cost_ns, worker_count) =
+            (self.estimates.get(step).cost_ns, self.planner.workers.len());
+        loop {
+            let has_room = |worker: &usize| {
+                let load_ns = self.loads.totals[*worker];
+                load_ns == 0
+                    || load_ns + cost_ns / 2 <= self.quota_per_slot * self.get_slot_count(*worker)
+            };
+            let mut rotation =
+                (0..worker_count).map(|offset| (self.cursor + offset) % worker_count);
+            if let Some(worker) = rotation.find(has_room) {
+                self.cursor = worker;
+                return self.find_allowed_worker(step, worker);
+            }
+            self.quota_per_slot += (cost_ns / self.get_slot_count(self.cursor) / 2).max(1);
+        }
+    }
+
+    /// If every worker is excluded, any worker is better than none.
+    fn find_allowed_worker(&self, step: StepIndex, first: usize) -> usize {
+        let worker_count = self.planner.workers.len();
+        let mut rotation = (0..worker_count).map(|offset| (first + offset) % worker_count);
+        rotation.find(|worker| self.is_allowed(step, *worker)).unwrap_or(first)
+    }
+
+    fn assign_step(&mut self, step: StepIndex, worker: usize) {
+        let Planner { graph, topology, workers, .. } = *self.planner;
+        self.step_workers[step as usize] = worker as u32;
+        self.loads.add(worker, self.estimates.get(step).cost_ns);
+        let attracting_counts = 2..(BROADCAST_CONSUMERS_PER_WORKER * workers.len()) as u32;
+        for (_, value) in iterate_data_inputs(graph, step) {
+            if attracting_counts.contains(&topology.count_consumers(value))
+                && !self.iterate_holders(self.estimates.find_source(value)).any(|h| h == worker)
+            {
+                self.receivers.insert(value, worker);
+            }
+        }
+    }
+
+    /// A selection runs on a holder of its source, so that only the selected bytes move. Its
+    /// consumers are placed already.
+    fn place_selection(&mut self, step: StepIndex) {
+        let source = self.estimates.find_source(ValueId::Step(step));
+        let consumers = self.planner.topology.get_consumers(step).iter();
+        let consumer = (consumers.map(|consumer| self.step_workers[*consumer as usize]))
+            .find(|worker| *worker != UNPLACED)
+            .map(|worker| worker as usize);
+        let holders = self.iterate_holders(source).filter(|worker| self.is_allowed(step, *worker));
+        let worker = (holders.clone().find(|holder| Some(*holder) == consumer))
+            .or_else(|| holders.clone().nth(step as usize % holders.clone().count().max(1)))
+            .unwrap_or_else(|| self.find_allowed_worker(step, consumer.unwrap_or(self.cursor)));
+        drop(holders);
+        self.step_workers[step as usize] = worker as u32;
+    }
+}

@@ -1,0 +1,187 @@
+use super::*;
+use hashfold_model::{Application, Edge, GraphBuilder, Handle, Kind, Limits, Map, Operation};
+
+const MEGABYTE: u64 = 1 << 20;
+
+#[derive(Default)]
+struct Scenario {
+    builder: GraphBuilder,
+    locations: Map<u32, Location>,
+    steps: Vec<StepIndex>,
+}
+
+impl PlanningState for Map<u32, Location> {
+    fn find_location(&self, value: ValueId) -> Option<&Location> {
+        if let ValueId::Object(index) = value { self.get(&index) } else { None }
+    }
+}
+
+/// The node and the rank of each step.
+struct Choices(Vec<(NodeIndex, u32)>);
+
+impl Choices {
+    fn get_node(&self, step: StepIndex) -> NodeIndex {
+        self.0[step as usize].0
+    }
+
+    fn get_rank(&self, step: StepIndex) -> u32 {
+        self.0[step as usize].1
+    }
+
+    fn count_by_node(&self, steps: &[StepIndex], node_count: usize) -> Vec<usize> {
+        let mut counts = vec![0; node_count];
+        steps.iter().for_each(|step| counts[self.get_node(*step) as usize] += 1);
+        counts
+    }
+}
+
+impl Scenario {
+    fn add_object(&mut self, name: &str, size: u64, holders: &[NodeIndex]) -> u32 {
+        let handle =
+            Handle { kind: Kind::Blob, size, hash: Kind::Blob.hash_bytes(name.as_bytes()) };
+        let index = self.builder.add_object(handle.hash);
+        self.locations.insert(index, Location { handle, holders: holders.into() });
+        index
+    }
+
+    fn add_input(&mut self, size: u64, holders: &[NodeIndex]) -> Edge {
+        Edge::Object(self.add_object(&self.locations.len().to_string(), size, holders))
+    }
+
+    fn add_operation(&mut self, operation: &Operation, edges: &[Edge]) -> StepIndex {
+        self.steps.push(self.builder.add_step(operation, edges, Limits::default()).unwrap());
+        self.steps[self.steps.len() - 1]
+    }
+
+    fn add_step(&mut self, inputs: &[Edge]) -> StepIndex {
+        let edges = [&[Edge::Object(self.add_object("module", MEGABYTE, &[0, 1, 2]))], inputs];
+        let application = Application {
+            args: vec![self.steps.len().to_string()],
+            paths: (0..inputs.len()).map(|index| format!("/in/{index:04}")).collect(),
+            ..Application::default()
+        };
+        self.add_operation(&Operation::Apply(application), &edges.concat())
+    }
+
+    fn add_consumer(&mut self, inputs: &[StepIndex]) -> StepIndex {
+        self.add_step(&inputs.iter().copied().map(Edge::Strict).collect::<Vec<_>>())
+    }
+
+    fn plan(self, node_count: u32, slot_count: u32) -> Choices {
+        let (graph, _) = self.builder.finish();
+        let is_consumed =
+            |step: &u32| self.steps.iter().any(|s| graph.iterate_demands(*s).any(|d| d == *step));
+        let outputs: Vec<StepIndex> =
+            self.steps.iter().copied().filter(|s| !is_consumed(s)).collect();
+        let topology = Topology::new(&graph, &outputs);
+        let workers: Vec<_> =
+            (0..node_count).map(|node| WorkerCapacity { node, slot_count }).collect();
+        let (graph, topology, state, workers) = (&graph, &topology, &self.locations, &workers[..]);
+        let planner =
+            Planner { graph, topology, state, workers, first_node: 0, policy: Default::default() };
+        let Plan { nodes, ranks } = planner.plan_steps(topology.order());
+        let mut choices = vec![(0, 0); graph.step_count()];
+        for (step, choice) in topology.order().iter().zip(nodes.into_iter().zip(ranks)) {
+            choices[*step as usize] = choice;
+        }
+        Choices(choices)
+    }
+}
+
+#[test]
+fn as_many_steps_as_slots_get_one_each_wherever_their_module_is() {
+    for (node_count, slot_count) in [(5, 1), (12, 2), (3, 8)] {
+        let mut scenario = Scenario::default();
+        let steps: Vec<_> = (0..node_count * slot_count).map(|_| scenario.add_step(&[])).collect();
+        let counts =
+            scenario.plan(node_count, slot_count).count_by_node(&steps, node_count as usize);
+        assert_eq!(counts, vec![slot_count as usize; node_count as usize]);
+    }
+}
+
+#[test]
+fn every_level_of_a_deep_stencil_is_balanced_and_contiguous() {
+    let mut scenario = Scenario::default();
+    let mut levels = vec![(0..24).map(|_| scenario.add_step(&[])).collect::<Vec<_>>()];
+    for level in 0..60 {
+        let list_inputs =
+            |column: usize| &levels[level][column.saturating_sub(1)..24.min(column + 2)];
+        levels.push((0..24).map(|column| scenario.add_consumer(list_inputs(column))).collect());
+    }
+    let choices = scenario.plan(6, 2);
+    for steps in &levels {
+        assert_eq!(choices.count_by_node(steps, 6), [4; 6]);
+        assert_eq!(steps.chunk_by(|a, b| choices.get_node(*a) == choices.get_node(*b)).count(), 6);
+    }
+}
+
+#[test]
+fn steps_run_on_a_holder_of_their_input_while_that_keeps_the_load_even() {
+    let mut scenario = Scenario::default();
+    let list_holders = |index: u32| [index % 3, 3, 4 + index % 2];
+    let add_step = |index: u32| {
+        let input = scenario.add_input(MEGABYTE, &list_holders(index));
+        scenario.add_step(&[input])
+    };
+    let steps: Vec<_> = (0..600).map(add_step).collect();
+    let choices = scenario.plan(6, 1);
+    assert!(steps.iter().all(|step| list_holders(*step).contains(&choices.get_node(*step))));
+    assert!(choices.count_by_node(&steps, 6).iter().all(|count| count.abs_diff(100) <= 8));
+}
+
+/// Four groups of maps. The first reducer of every group precedes the second ones in the graph.
+fn create_reductions() -> (Scenario, [Vec<StepIndex>; 2]) {
+    let mut scenario = Scenario::default();
+    let add_group = |_| {
+        let add_map = |node: u32| {
+            let input = scenario.add_input(MEGABYTE, &[node % 8]);
+            scenario.add_step(&[input])
+        };
+        (0..64).map(add_map).collect::<Vec<_>>()
+    };
+    let groups: Vec<_> = (0..4).map(add_group).collect();
+    let reducers =
+        [(); 2].map(|()| groups.iter().map(|maps| scenario.add_consumer(maps)).collect::<Vec<_>>());
+    (scenario, reducers)
+}
+
+#[test]
+fn reducers_of_the_same_values_share_a_node() {
+    let (scenario, [first, second]) = create_reductions();
+    let choices = scenario.plan(8, 2);
+    for index in 0..4 {
+        assert_eq!(choices.get_node(first[index]), choices.get_node(second[index]));
+    }
+}
+
+#[test]
+fn reducers_of_the_same_values_run_back_to_back() {
+    let (scenario, [first, second]) = create_reductions();
+    let choices = scenario.plan(1, 1);
+    assert!(choices.get_rank(second[0]) < choices.get_rank(first[1]));
+}
+
+#[test]
+fn a_long_path_and_a_large_step_start_before_their_turn() {
+    let mut scenario = Scenario::default();
+    let short_steps: Vec<_> = (0..100).map(|_| scenario.add_step(&[])).collect();
+    let input = scenario.add_input(100 * MEGABYTE, &[0]);
+    let (large_step, head) = (scenario.add_step(&[input]), scenario.add_step(&[]));
+    (0..50).fold(head, |previous, _| scenario.add_consumer(&[previous]));
+    let choices = scenario.plan(4, 1);
+    let first_rank = short_steps.iter().map(|step| choices.get_rank(*step)).min().unwrap();
+    assert!(choices.get_rank(large_step) < first_rank && choices.get_rank(head) < first_rank);
+}
+
+#[test]
+fn a_selection_runs_at_its_source_directly_after_it() {
+    let mut scenario = Scenario::default();
+    let inputs = [1, 2].map(|node| scenario.add_input(MEGABYTE, &[node]));
+    let source = scenario.add_step(&inputs[..1]);
+    let range = Operation::SelectRange { offset: 0, length: 100 };
+    let selection = scenario.add_operation(&range, &[Edge::Shallow(source)]);
+    let consumer = scenario.add_step(&[Edge::Strict(selection), inputs[1]]);
+    let choices = scenario.plan(4, 1);
+    assert_eq!([source, selection, consumer].map(|step| choices.get_node(step)), [1, 1, 2]);
+    assert_eq!(choices.get_rank(selection), choices.get_rank(source));
+}

@@ -1,0 +1,330 @@
+//! Fetches inputs ahead of execution, in the order in which they are needed.
+//!
+//! A budget bounds the bytes that wait for their readers. A much smaller window bounds the bytes in
+//! flight, so that an urgent input never waits behind many others.
+
+use super::handover::MIN_LISTED_SHARED_BYTES;
+use super::steps::Stage;
+use super::values::SlotIndex;
+use super::{Queue, QueueData, RunEditor, Turn};
+use crate::RunId;
+use hashfold_model::{Hash, Location, Set, StepIndex};
+use std::collections::{BinaryHeap, VecDeque};
+use std::{cmp::Reverse, time::Duration};
+
+const WINDOW_BYTES: u64 = 16 << 20;
+/// The bounds of one value's share of the window. Long transfers share the link anyway.
+const WEIGHT_BOUNDS_BYTES: (u64, u64) = (4 << 10, 2 << 20);
+const MAX_REMEMBERED_MODULE_COUNT: usize = 4096;
+const MAX_LISTED_SHARED_COUNT: usize = 64;
+const STREAMED_BUDGET_DIVISOR: u64 = 16;
+/// With fewer bytes in flight, a transfer's time is mostly latency.
+const MIN_MEASURED_BYTES: u64 = 256 << 10;
+/// The link counts as having moved these bytes in this time, until it is measured.
+const LINK_PRIOR: (u64, Duration) = (4 << 20, Duration::from_millis(10));
+const LINK_HISTORY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Locality {
+    Remote,
+    /// A step needs the bytes, and the fetch waits for the window.
+    Requested,
+    Fetching,
+    /// Believed to be in the local store. An execution that finds otherwise reads it remotely.
+    Local,
+    /// The last fetch did not find this object, which the value reaches.
+    Missing(Hash),
+}
+
+/// Bytes that count toward a budget until a reader starts.
+#[derive(Default)]
+pub(super) struct Reservation {
+    bytes: u64,
+    /// No reader had all its arguments.
+    is_early: bool,
+}
+
+pub struct Fetch<D: QueueData> {
+    pub run: RunId,
+    pub attachment: D::Run,
+    pub location: Location,
+    /// The value is a procedure, and should be compiled too.
+    pub is_module: bool,
+    /// Other steps than this run's readers are likely to need the bytes.
+    pub is_shared: bool,
+    slot: SlotIndex,
+}
+
+impl<D: QueueData> Fetch<D> {
+    /// A module takes no share of the window, since most of its time is compilation.
+    fn get_weight(&self) -> u64 {
+        let (min_bytes, max_bytes) = WEIGHT_BOUNDS_BYTES;
+        if self.is_module { 0 } else { self.location.handle.size.clamp(min_bytes, max_bytes) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// Steps with remote inputs. Sampled checks, which have `true`, come last.
+    awaiting_budget: BinaryHeap<Reverse<(bool, Turn)>>,
+    /// Values to fetch, each with its first reader's turn. Early ones, which have `true`, come last.
+    requests: BinaryHeap<Reverse<(bool, Turn, SlotIndex)>>,
+    reserved_bytes: u64,
+    early_bytes: u64,
+    window_bytes: u64,
+    measured_bytes: u64,
+    measured_time: Duration,
+    prepared_modules: Set<Hash>,
+    /// The hash prefixes of the large shared inputs that were fetched last.
+    shared_inputs: VecDeque<u64>,
+}
+
+impl Fetcher {
+    pub fn is_prepared(&self, module: &Hash) -> bool {
+        self.prepared_modules.contains(module)
+    }
+
+    pub fn release_reservation(&mut self, reservation: &mut Reservation) {
+        *self.get_total(reservation.is_early) -= std::mem::take(&mut reservation.bytes);
+    }
+
+    fn reserve_bytes(&mut self, reservation: &mut Reservation, bytes: u64, is_early: bool) {
+        self.release_reservation(reservation);
+        *reservation = Reservation { bytes, is_early };
+        *self.get_total(is_early) += bytes;
+    }
+
+    fn get_total(&mut self, is_early: bool) -> &mut u64 {
+        if is_early { &mut self.early_bytes } else { &mut self.reserved_bytes }
+    }
+
+    pub fn list_shared_inputs(&self) -> Vec<u64> {
+        self.shared_inputs.iter().copied().collect()
+    }
+
+    pub fn count_reserved_bytes(&self) -> u64 {
+        self.reserved_bytes + self.early_bytes
+    }
+
+    pub fn advance_clock(&mut self, elapsed: Duration) {
+        if self.window_bytes >= MIN_MEASURED_BYTES {
+            self.measured_time += elapsed;
+        }
+    }
+
+    fn record_arrival(&mut self, size_bytes: u64) {
+        if self.window_bytes >= MIN_MEASURED_BYTES {
+            self.measured_bytes += size_bytes;
+            if self.measured_time > LINK_HISTORY {
+                (self.measured_bytes, self.measured_time) =
+                    (self.measured_bytes / 2, self.measured_time / 2);
+            }
+        }
+    }
+
+    /// The rate at which this node has recently received inputs.
+    pub fn estimate_bytes_per_second(&self) -> u64 {
+        let seconds = (LINK_PRIOR.1 + self.measured_time.min(2 * LINK_HISTORY)).as_secs_f64();
+        ((LINK_PRIOR.0 + self.measured_bytes) as f64 / seconds) as u64
+    }
+}
+
+impl Reservation {
+    pub fn byte_count(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl<D: QueueData> Queue<D> {
+    /// `result` is the hold of the local copy, or the object that no node supplied.
+    pub fn handle_fetch(&mut self, fetch: &Fetch<D>, result: Result<D::Hold, Hash>) {
+        let (fetcher, handle) = (&mut self.shared.fetcher, fetch.location.handle);
+        if result.is_ok() && fetch.is_module {
+            if fetcher.prepared_modules.len() >= MAX_REMEMBERED_MODULE_COUNT {
+                fetcher.prepared_modules.clear();
+            }
+            fetcher.prepared_modules.insert(handle.hash);
+        } else if result.is_ok() {
+            fetcher.record_arrival(handle.size);
+            if fetch.is_shared && handle.size >= MIN_LISTED_SHARED_BYTES {
+                fetcher.shared_inputs.push_front(handle.hash.get_prefix());
+                fetcher.shared_inputs.truncate(MAX_LISTED_SHARED_COUNT);
+            }
+        }
+        fetcher.window_bytes -= fetch.get_weight();
+        self.edit_run(fetch.run, |editor| editor.handle_fetch(fetch, result));
+    }
+
+    pub(super) fn start_fetches(&mut self) {
+        let budget_bytes = self.shared.options.prefetch_budget_bytes;
+        // The budget may be exceeded by one step, so that no step is too large to start.
+        while self.shared.fetcher.reserved_bytes <= budget_bytes
+            && let Some(Reverse((_, turn))) = self.shared.fetcher.awaiting_budget.pop()
+        {
+            self.edit_run(turn.ticket.run, |editor| editor.request_inputs(turn.ticket.step));
+        }
+        // Waiting for half of the window keeps the batches large.
+        if self.shared.fetcher.window_bytes > WINDOW_BYTES / 2 {
+            return;
+        }
+        while let fetcher = &mut self.shared.fetcher
+            && fetcher.window_bytes < WINDOW_BYTES
+            && let Some(&Reverse((is_early, turn, slot))) = fetcher.requests.peek()
+            && (!is_early || fetcher.early_bytes < budget_bytes / 2)
+        {
+            fetcher.requests.pop();
+            self.edit_run(turn.ticket.run, |editor| editor.start_fetch(slot, is_early));
+        }
+    }
+}
+
+impl<D: QueueData> RunEditor<'_, D> {
+    /// Notes that a step of `rank` reads the value.
+    pub fn register_reader(&mut self, index: SlotIndex, rank: u32, is_module: bool) {
+        let slot = &mut self.run.values[index];
+        let is_new_module = is_module && !slot.is_module;
+        let is_first_reader = slot.reader_rank == u32::MAX;
+        slot.reader_rank = slot.reader_rank.min(rank).min(u32::MAX - 1);
+        slot.is_module |= is_module;
+        if is_new_module && let Some(location) = &slot.location {
+            let is_prepared = self.shared.fetcher.is_prepared(&location.handle.hash);
+            slot.locality = if is_prepared { Locality::Local } else { Locality::Remote };
+        }
+        if is_new_module || is_first_reader {
+            self.prefetch_value(index);
+        }
+    }
+
+    /// Fetches a value before its readers have all their arguments: at once if it is shared or a
+    /// module, and otherwise within half of the budget.
+    pub fn prefetch_value(&mut self, index: SlotIndex) {
+        let (slot, options) = (&self.run.values[index], &self.shared.options);
+        let is_needed = slot.locality == Locality::Remote && slot.reader_rank != u32::MAX;
+        let Some(location) = slot.location.as_ref().filter(|_| is_needed) else { return };
+        let size = location.handle.size;
+        if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
+            self.request_value(index);
+        } else if size < options.prefetch_budget_bytes / 2 {
+            let turn = self.get_turn(0, slot.reader_rank);
+            self.shared.fetcher.requests.push(Reverse((true, turn, index)));
+        }
+    }
+
+    fn request_value(&mut self, index: SlotIndex) {
+        let slot = &mut self.run.values[index];
+        slot.locality = Locality::Requested;
+        let rank = slot.reader_rank;
+        if slot.is_module {
+            self.start_fetch(index, false);
+        } else {
+            let turn = self.get_turn(0, rank);
+            self.shared.fetcher.requests.push(Reverse((false, turn, index)));
+        }
+    }
+
+    fn start_fetch(&mut self, index: SlotIndex, is_early: bool) {
+        // A run that ended and began again has other slots.
+        let Some(slot) = self.run.values.get_mut(index) else { return };
+        if slot.locality != if is_early { Locality::Remote } else { Locality::Requested } {
+            return;
+        }
+        let location = slot.location.clone().filter(|_| slot.reference_count > 0);
+        let (Some(location), Some((_, attachment))) = (location, &self.run.header) else {
+            slot.locality = Locality::Remote;
+            return self.wake_waiters(index);
+        };
+        slot.locality = Locality::Fetching;
+        if is_early {
+            self.shared.fetcher.reserve_bytes(&mut slot.reservation, location.handle.size, true);
+        }
+        let (attachment, is_module, is_shared) =
+            (attachment.clone(), slot.is_module, slot.is_shared);
+        let fetch = Fetch { run: self.id, attachment, location, is_module, is_shared, slot: index };
+        self.shared.fetcher.window_bytes += fetch.get_weight();
+        self.shared.effects.fetches.push(fetch);
+    }
+
+    pub fn await_budget(&mut self, step: StepIndex) {
+        let assigned = &self.run.steps[&step].assigned;
+        let entry = (assigned.mode.is_background(), self.get_turn(step, assigned.rank));
+        self.shared.fetcher.awaiting_budget.push(Reverse(entry));
+        self.set_stage(step, Stage::AwaitingBudget);
+    }
+
+    /// Requests the step's remote inputs that fit the budget. The execution streams the others.
+    fn request_inputs(&mut self, step: StepIndex) {
+        let queued = self.run.steps.get(&step);
+        let Some(queued) = queued.filter(|queued| queued.stage == Stage::AwaitingBudget) else {
+            return;
+        };
+        let options = self.shared.options;
+        let is_remote = |index: &SlotIndex, values: &super::ValueTable<D>| {
+            matches!(values[*index].locality, Locality::Remote | Locality::Missing(_))
+        };
+        let values = &self.run.values;
+        let inputs: Vec<SlotIndex> =
+            queued.iterate_readable_inputs().filter(|index| is_remote(index, values)).collect();
+        let unshared = inputs.iter().map(|index| &values[*index]).filter(|slot| !slot.is_shared);
+        let sizes = unshared.filter_map(|slot| Some(slot.location.as_ref()?.handle.size));
+        // A step that must stream most of its inputs would only start later with the others cached.
+        let is_streamed = sizes.fold(0, u64::saturating_add) / 2 > options.prefetch_budget_bytes;
+        let mut remaining_bytes =
+            options.prefetch_budget_bytes / if is_streamed { STREAMED_BUDGET_DIVISOR } else { 1 };
+        for index in inputs {
+            // The step may have the same input twice.
+            if !is_remote(&index, &self.run.values) {
+                continue;
+            }
+            let slot = &mut self.run.values[index];
+            let size = slot.location.as_ref().map_or(0, |location| location.handle.size);
+            if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
+                self.request_value(index);
+            } else if size <= remaining_bytes {
+                remaining_bytes -= size;
+                self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, false);
+                self.request_value(index);
+            }
+        }
+        self.set_stage(step, Stage::Fetching);
+        self.advance_step(step);
+    }
+
+    /// Continues a step none of whose inputs is on its way.
+    pub fn finish_fetching(&mut self, step: StepIndex) {
+        let find_missing = |index| match self.run.values[index].locality {
+            Locality::Missing(object) => Some(object),
+            _ => None,
+        };
+        let queued = &self.run.steps[&step];
+        let Some(object) = queued.iterate_readable_inputs().find_map(find_missing) else {
+            return self.make_runnable(step);
+        };
+        self.block_step(step, object);
+    }
+
+    fn handle_fetch(&mut self, fetch: &Fetch<D>, result: Result<D::Hold, Hash>) {
+        let slot = self.run.values.get_mut(fetch.slot);
+        let is_current = |slot: &&mut super::values::ValueSlot<D>| {
+            slot.locality == Locality::Fetching && slot.is_module == fetch.is_module
+        };
+        let Some(slot) = slot.filter(is_current) else {
+            return self.shared.effects.released_holds.extend(result.ok());
+        };
+        let is_same_object =
+            slot.location.as_ref().is_some_and(|known| known.handle == fetch.location.handle);
+        match result {
+            Ok(hold) if is_same_object => {
+                slot.locality = Locality::Local;
+                self.shared.effects.released_holds.extend(slot.hold.replace(hold));
+                self.release_if_dead(fetch.slot);
+            }
+            Err(object) if slot.location.as_ref() == Some(&fetch.location) => {
+                slot.locality = Locality::Missing(object);
+                self.shared.fetcher.release_reservation(&mut slot.reservation);
+            }
+            // The value has changed or moved during the fetch.
+            _ => self.request_value(fetch.slot),
+        }
+        self.wake_waiters(fetch.slot);
+    }
+}

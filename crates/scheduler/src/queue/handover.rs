@@ -1,0 +1,298 @@
+//! Chooses the steps to give to an idle worker.
+//!
+//! The busy worker decides, and removes the steps before it sends them, so none runs twice. They
+//! carry their arguments and the homes of their consumers, so the coordinator is only told.
+
+use super::fetching::Locality;
+use super::steps::{QueuedStep, Stage};
+use super::values::{SlotIndex, ValueSlot};
+use super::{Queue, QueueData, Run, RunEditor, Ticket};
+use crate::{Assignment, RunContext, RunId, StepRequest, StepResult};
+use hashfold_model::{CHUNK_BYTES, Edge, NodeIndex, Selector, Set, StepIndex};
+use std::collections::{BTreeSet, BinaryHeap};
+use std::{cmp::Reverse, time::Duration};
+
+/// Bounds the time for which a request holds the queue.
+const MAX_SCANNED_STEP_COUNT: usize = 4096;
+const MAX_MOVED_STEP_COUNT: usize = 8192;
+/// A shared input that is smaller reaches a worker about as soon as a step does.
+pub(super) const MIN_LISTED_SHARED_BYTES: u64 = 64 << 10;
+
+/// Steps that have left this worker.
+pub struct Departure<D: QueueData> {
+    pub run: RunId,
+    pub context: RunContext,
+    pub attachment: D::Run,
+    pub assignment: Assignment,
+    /// For each of the assignment's values that the receiver lacks, its hold and whether it is read.
+    pub holds: Vec<Option<(D::Hold, bool)>>,
+}
+
+struct Receiver<'a> {
+    node: NodeIndex,
+    request: &'a StepRequest,
+    /// The inputs of the steps that were chosen so far.
+    inputs: Set<SlotIndex>,
+}
+
+impl Receiver<'_> {
+    fn has_value<D: QueueData>(&self, slot: &ValueSlot<D>) -> bool {
+        let Some(location) = &slot.location else { return false };
+        let handle = location.handle;
+        location.holders.contains(&self.node)
+            || slot.is_shared
+                && (handle.size < MIN_LISTED_SHARED_BYTES
+                    || self.request.shared_inputs.contains(&handle.hash.get_prefix()))
+    }
+
+    /// The bytes of the step's known inputs that would have to move with it.
+    fn count_missing_bytes<D: QueueData>(&self, run: &Run<D>, queued: &QueuedStep<D>) -> u64 {
+        let selector = queued.operation.get_selector();
+        let count_bytes = |(edge, index): (Edge, SlotIndex)| {
+            let slot = &run.values[index];
+            let size = slot.location.as_ref().map_or(0, |location| location.handle.size);
+            match selector {
+                _ if slot.is_module || self.has_value(slot) => 0,
+                Some(Selector::Range { offset, length }) => {
+                    count_covering_bytes(offset, length, size)
+                }
+                // The selected entry stays where it is, so nothing is gained.
+                Some(Selector::Path(_)) => u64::MAX,
+                None if edge.is_readable() && !self.inputs.contains(&index) => size,
+                None => 0,
+            }
+        };
+        queued.iterate_inputs().map(count_bytes).fold(0, u64::saturating_add)
+    }
+
+    fn predict_transfer(&self, size_bytes: u64) -> Duration {
+        let seconds = size_bytes as f64 / self.request.bytes_per_second.max(1) as f64;
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    }
+}
+
+/// The bytes of the chunks that cover a range, since a holder sends only whole chunks.
+fn count_covering_bytes(offset: u64, length: u64, size: u64) -> u64 {
+    let end = offset.saturating_add(length).min(size);
+    if offset >= end {
+        return 0;
+    }
+    end.div_ceil(CHUNK_BYTES).saturating_mul(CHUNK_BYTES).min(size)
+        - offset / CHUNK_BYTES * CHUNK_BYTES
+}
+
+impl<D: QueueData> Queue<D> {
+    /// Returns the steps for `node`, and the wait that this worker advertises afterwards.
+    pub fn handle_step_request(
+        &mut self,
+        node: NodeIndex,
+        request: &StepRequest,
+        free_slot_count: u32,
+    ) -> (Option<Departure<D>>, Option<Duration>) {
+        let mut receiver = Receiver { node, request, inputs: Set::default() };
+        // Steps whose inputs the receiver holds come first.
+        let chosen = [false, true]
+            .into_iter()
+            .find_map(|moves_bytes| self.choose_steps(&mut receiver, free_slot_count, moves_bytes));
+        let departure = chosen.and_then(|(run, steps, moved_bytes)| {
+            self.edit_run(run, |editor| {
+                let steps = editor.add_successors(steps, &mut receiver, moved_bytes);
+                editor.remove_departing_steps(steps, &receiver)
+            })?
+        });
+        let wait = self.find_shareable_wait();
+        let advertised_wait = wait.filter(|_| departure.is_some());
+        let (now, has_advertisement) = (self.shared.now, advertised_wait.is_some());
+        self.balancer.record_request(node, now, wait.unwrap_or_default(), has_advertisement);
+        (departure, advertised_wait)
+    }
+
+    /// How long the movable step at `index`, which belongs to `run`, will wait for a slot. Steps that
+    /// have taken long are expected to take as long again, so their times need not be known.
+    pub(super) fn predict_wait(&self, run: RunId, index: usize) -> Duration {
+        let step_time = self.runs.get(&run).map_or(Duration::ZERO, |run| run.step_time);
+        let slot_count = self.shared.options.slot_count.max(1);
+        self.shared.now - self.shared.last_start
+            + step_time * (2 * index as u32 + 1) / (2 * slot_count)
+    }
+
+    /// The holders of the largest input of a step.
+    pub(super) fn find_main_holders(&self, ticket: Ticket) -> &[NodeIndex] {
+        let run = &self.runs[&ticket.run];
+        let slots = run.steps[&ticket.step].inputs.iter().map(|index| &run.values[*index]);
+        let locations = slots.filter(|slot| !slot.is_module).filter_map(|s| s.location.as_ref());
+        locations.max_by_key(|location| location.handle.size).map_or(&[], |found| &found.holders)
+    }
+
+    /// Steps of one run that would finish earlier on the receiver, and the bytes that they move.
+    fn choose_steps(
+        &self,
+        receiver: &mut Receiver,
+        free_slot_count: u32,
+        moves_bytes: bool,
+    ) -> Option<(RunId, Vec<StepIndex>, u64)> {
+        let (movable, request) = (&self.shared.movable, receiver.request);
+        let limit = (request.max_step_count as usize)
+            .min((movable.len() / 2).max(request.idle_slot_count as usize));
+        // Long steps start at once there, so the most urgent ones go. Short ones go from the end,
+        // which splits the serial order in one place.
+        let turns = movable.iter().enumerate();
+        let turns: &mut dyn Iterator<Item = _> =
+            match request.max_step_count <= request.idle_slot_count {
+                true => &mut turns.into_iter(),
+                false => &mut turns.rev(),
+            };
+        let (mut chosen_run, mut steps, mut moved_bytes) = (None, Vec::new(), 0u64);
+        for (index, turn) in turns.take(MAX_SCANNED_STEP_COUNT) {
+            let Ticket { run: id, step } = turn.ticket;
+            let run = &self.runs[&id];
+            if !run.is_confirmed || chosen_run.is_some_and(|chosen| chosen != id) {
+                continue;
+            }
+            let queued = &run.steps[&step];
+            let missing_bytes = receiver.count_missing_bytes(run, queued);
+            // A step that has a slot waits only for its inputs, which must not be far from the receiver too.
+            let has_slot = index < free_slot_count as usize;
+            let lacks_data = |index| {
+                let slot: &ValueSlot<D> = &run.values[index];
+                !slot.is_module && slot.locality != Locality::Local
+            };
+            if missing_bytes > 0 && (has_slot || !moves_bytes)
+                || has_slot && !queued.iterate_readable_inputs().any(lacks_data)
+            {
+                continue;
+            }
+            let total_bytes = moved_bytes.saturating_add(missing_bytes);
+            let delay = receiver
+                .predict_transfer(total_bytes)
+                .saturating_add(self.balancer.get_handover_time());
+            if delay < self.predict_wait(id, index) {
+                receiver.inputs.extend(queued.iterate_readable_inputs());
+                (chosen_run, moved_bytes) = (Some(id), total_bytes);
+                steps.push(step);
+                if steps.len() >= limit {
+                    break;
+                }
+            }
+        }
+        Some((chosen_run?, steps, moved_bytes))
+    }
+}
+
+impl<D: QueueData> RunEditor<'_, D> {
+    /// Adds the steps that wait only for `steps`, unless their other inputs outweigh the input that
+    /// would otherwise come back, whose size is guessed from its producer's.
+    fn add_successors(
+        &self,
+        steps: Vec<StepIndex>,
+        receiver: &mut Receiver,
+        moved_bytes: u64,
+    ) -> BTreeSet<StepIndex> {
+        let run = &*self.run;
+        let count_input_bytes = |step: &StepIndex| {
+            let slots = run.steps[step].iterate_readable_inputs().map(|index| &run.values[index]);
+            let unshared = slots.filter(|slot| !slot.is_shared && !slot.is_module);
+            let sizes = unshared.filter_map(|slot| Some(slot.location.as_ref()?.handle.size));
+            sizes.fold(0, u64::saturating_add)
+        };
+        let mut allowance_bytes = steps.iter().map(count_input_bytes).fold(0, u64::saturating_add);
+        allowance_bytes =
+            allowance_bytes.saturating_sub(moved_bytes / 2).max(MIN_LISTED_SHARED_BYTES);
+        let list_waiters = |step: &StepIndex| {
+            run.values[run.steps[step].output].waiters.iter().copied().map(Reverse)
+        };
+        // Indexes are in topological order, so a step is considered after all its moving inputs.
+        let mut candidates: BinaryHeap<_> = steps.iter().flat_map(list_waiters).collect();
+        let mut outputs: Set<SlotIndex> = steps.iter().map(|step| run.steps[step].output).collect();
+        let mut steps: BTreeSet<StepIndex> = steps.into_iter().collect();
+        while let Some(Reverse(step)) = candidates.pop()
+            && steps.len() < MAX_MOVED_STEP_COUNT
+        {
+            let is_available = |index: &SlotIndex| {
+                run.values[*index].location.is_some() || outputs.contains(index)
+            };
+            if let Some(queued) = run.steps.get(&step)
+                && queued.stage == Stage::Waiting
+                && queued.assigned.is_movable
+                && !steps.contains(&step)
+                && queued.inputs.iter().all(is_available)
+                && let Some(remaining_bytes) =
+                    allowance_bytes.checked_sub(receiver.count_missing_bytes(run, queued))
+            {
+                allowance_bytes = remaining_bytes;
+                receiver.inputs.extend(queued.iterate_readable_inputs());
+                outputs.insert(queued.output);
+                candidates.extend(list_waiters(&step));
+                steps.insert(step);
+            }
+        }
+        steps
+    }
+
+    fn remove_departing_steps(
+        &mut self,
+        steps: BTreeSet<StepIndex>,
+        receiver: &Receiver,
+    ) -> Option<Departure<D>> {
+        let (context, attachment) = self.run.header.clone()?;
+        let local_node = self.shared.options.local_node;
+        let (mut assignment, mut holds) = (Assignment::default(), Vec::new());
+        let inputs = steps.iter().flat_map(|step| &self.run.steps[step].inputs);
+        for index in inputs.copied().collect::<BTreeSet<_>>() {
+            let slot = &self.run.values[index];
+            let Some(mut value) = slot.describe() else { continue };
+            if slot.locality == Locality::Local && !value.location.holders.contains(&local_node) {
+                value.location.holders.push(local_node);
+            }
+            assignment.values.push(value);
+            let is_read = receiver.inputs.contains(&index) && !slot.is_module && !slot.is_shared;
+            holds.push(slot.hold.clone().map(|hold| (hold, is_read && !receiver.has_value(slot))));
+        }
+        // Consumers leave first, so that a producer's references are those that stay.
+        for step in steps.into_iter().rev() {
+            let QueuedStep { mut assigned, operation, limits, output, .. } =
+                *self.remove_step(step)?;
+            let slot = &mut self.run.values[output];
+            slot.ended_binding = assigned.binding;
+            if slot.reference_count == 0 && !self.run.has_more_steps {
+                assigned.destinations.retain(|node| *node != local_node);
+            } else if !assigned.destinations.contains(&local_node) {
+                assigned.destinations.push(local_node);
+                assigned.pushes_bytes |= slot.reader_rank != u32::MAX;
+            }
+            assigned.binding = assigned.binding.advance_by_handover();
+            assigned.is_movable = assigned.binding.allows_handover();
+            for edge in &assigned.edges {
+                if let Edge::Lazy(target) = edge {
+                    let hash = self.run.lazy_thunks.get(target);
+                    assignment.lazy_thunks.extend(hash.map(|hash| (*target, *hash)));
+                }
+            }
+            self.push_report(step, assigned.binding, StepResult::HandedOver(receiver.node));
+            assignment.add_step(assigned, &operation, limits);
+        }
+        assignment.steps.reverse();
+        Some(Departure { run: self.id, context, attachment, assignment, holds })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_moves_its_covering_chunks() {
+        let size = 3 * CHUNK_BYTES + 100;
+        for (offset, length, expected_bytes) in [
+            (10, 1, CHUNK_BYTES),
+            (CHUNK_BYTES, CHUNK_BYTES, CHUNK_BYTES),
+            (CHUNK_BYTES - 1, 2, 2 * CHUNK_BYTES),
+            (3 * CHUNK_BYTES + 1, u64::MAX, 100),
+            (10, 0, 0),
+            (u64::MAX, u64::MAX, 0),
+        ] {
+            assert_eq!(count_covering_bytes(offset, length, size), expected_bytes, "{offset}");
+        }
+        assert_eq!(count_covering_bytes(10, 1, 5000), 5000);
+    }
+}

@@ -1,0 +1,260 @@
+//! Drives queues by hand. A hold is a reference count, so a test can see whether a value is live.
+
+use super::*;
+use crate::{AssignedStep, StepResult, ValueId};
+use hashfold_model::{Edge, Handle, JobId, Kind, Location, TenantId};
+use std::rc::Rc;
+
+struct Data;
+
+impl QueueData for Data {
+    type Run = ();
+    type Continuation = ();
+    type Hold = Rc<()>;
+}
+
+const RUN: RunId = RunId { coordinator: 0, serial: 0 };
+const MODULE: Edge = Edge::Object(0);
+const MEGABYTE: u64 = 1 << 20;
+
+fn create_location(id: ValueId, size: u64, holders: &[NodeIndex]) -> Location {
+    let hash = Kind::Blob.hash_bytes(format!("{id:?}").as_bytes());
+    Location { handle: Handle { kind: Kind::Blob, size, hash }, holders: holders.into() }
+}
+
+fn create_value(id: ValueId, size: u64, holders: &[NodeIndex]) -> KnownValue {
+    let location = create_location(id, size, holders);
+    KnownValue { id, location, is_shared: false, key_prefix: None, bytes: None, loan: None }
+}
+
+/// The steps are numbered in order, and each reads the module before its `inputs`.
+fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignment {
+    let mut assignment = Assignment::default();
+    values.push(create_value(ValueId::Object(0), 100, &[0, 1]));
+    (assignment.values, assignment.has_more_steps) = (values, Some(false));
+    let operation = Arc::new(Operation::Apply(Default::default()));
+    for (step, inputs) in (0..).zip(inputs) {
+        let assigned = AssignedStep {
+            step,
+            binding: Binding::default().advance_by_assignment(),
+            rank: step,
+            operation: 0,
+            limits: 0,
+            edges: [&[MODULE], *inputs].concat().into(),
+            computation: None,
+            destinations: NodeList::new(),
+            pushes_bytes: true,
+            is_shared: false,
+            is_output: false,
+            is_returned: false,
+            is_transient: false,
+            is_movable: true,
+            timeout_count: 0,
+            mode: ExecutionMode::First,
+        };
+        assignment.add_step(assigned, &operation, Limits::default());
+    }
+    assignment
+}
+
+/// A worker with one slot, whose modules compile at once.
+struct Worker {
+    queue: Queue<Data>,
+    free_slot_count: u32,
+}
+
+impl Worker {
+    fn new(local_node: NodeIndex) -> Self {
+        let (prefetch_budget_bytes, shared_input_limit_bytes) = (64 * MEGABYTE, 64 * MEGABYTE);
+        let options = QueueOptions {
+            local_node,
+            slot_count: 1,
+            prefetch_budget_bytes,
+            shared_input_limit_bytes,
+        };
+        let mut queue = Queue::new(options, 0);
+        queue.set_peers(vec![1 - local_node]);
+        Self { queue, free_slot_count: 1 }
+    }
+
+    fn take_assignment(&mut self, assignment: Assignment) -> Effects<Data> {
+        let local_node = self.queue.shared.options.local_node;
+        let is_local = |value: &KnownValue| value.location.holders.contains(&local_node);
+        let arrivals =
+            assignment.values.iter().map(|v| Arrival { is_local: is_local(v), hold: None });
+        let (context, arrivals) =
+            (RunContext::new(JobId([0; 16]), TenantId(0), 0), arrivals.collect());
+        self.queue.handle_assignment((RUN, &context), assignment, arrivals, || ());
+        let mut effects = self.poll_effects();
+        for fetch in effects.fetches.extract_if(.., |fetch| fetch.is_module) {
+            self.queue.handle_fetch(&fetch, Ok(Rc::default()));
+        }
+        effects
+    }
+
+    fn poll_effects(&mut self) -> Effects<Data> {
+        let effects = self.queue.poll_effects(self.free_slot_count);
+        self.queue.check_invariants();
+        effects
+    }
+
+    fn poll_at(&mut self, time_ms: u64) -> Effects<Data> {
+        self.queue.set_time(Duration::from_millis(time_ms), self.free_slot_count);
+        self.poll_effects()
+    }
+
+    fn start_step(&mut self) -> Option<StepIndex> {
+        let task = self.queue.start_step()?;
+        self.free_slot_count = 0;
+        Some(task.ticket.step)
+    }
+
+    /// Returns the hold of the step's value.
+    fn finish_step(&mut self, step: StepIndex) -> Rc<()> {
+        let (hold, location) = (Rc::default(), create_location(ValueId::Step(step), 8, &[0]));
+        let arrival = Arrival { is_local: true, hold: Some(Rc::clone(&hold)) };
+        let value = ProducedValue { location, arrival, duration: Some(Duration::ZERO) };
+        self.queue.finish_step(Ticket { run: RUN, step }, 0, Some(value));
+        self.free_slot_count = 1;
+        hold
+    }
+
+    fn run_next_step(&mut self) -> Rc<()> {
+        let step = self.start_step().expect("a step is runnable");
+        let hold = self.finish_step(step);
+        self.poll_effects();
+        hold
+    }
+
+    /// Passes the messages of one handover from `self` to `receiver`. Returns the moved steps.
+    fn offer_steps(&mut self, receiver: &mut Self, time_ms: u64) -> Vec<StepIndex> {
+        let Some((_, wait)) = self.poll_at(time_ms).advertisement else { return Vec::new() };
+        receiver.queue.handle_advertisement(0, wait);
+        let (_, request) = receiver.poll_at(time_ms).step_request.expect("the receiver is idle");
+        let (departure, wait) = self.queue.handle_step_request(1, &request, self.free_slot_count);
+        receiver.queue.handle_request_reply(0, departure.is_some(), wait);
+        let Some(Departure { assignment, .. }) = departure else { return Vec::new() };
+        let steps = assignment.steps.iter().map(|assigned| assigned.step).collect();
+        receiver.take_assignment(assignment);
+        steps
+    }
+}
+
+fn is_live(hold: &Rc<()>) -> bool {
+    Rc::strong_count(hold) > 1
+}
+
+#[test]
+fn a_value_is_live_until_its_last_consumer_finishes() {
+    let mut worker = Worker::new(0);
+    worker
+        .take_assignment(create_assignment(&[&[], &[Edge::Strict(0)], &[Edge::Strict(0)]], vec![]));
+    let hold = worker.run_next_step();
+    worker.run_next_step();
+    assert!(is_live(&hold));
+    worker.run_next_step();
+    assert!(!is_live(&hold));
+}
+
+#[test]
+fn a_value_is_live_while_its_consumer_may_still_be_assigned() {
+    let (mut worker, mut assignment) = (Worker::new(0), create_assignment(&[&[]], vec![]));
+    assignment.has_more_steps = Some(true);
+    worker.take_assignment(assignment);
+    let hold = worker.run_next_step();
+    assert!(is_live(&hold));
+    worker.take_assignment(create_assignment(&[], vec![]));
+    assert!(!is_live(&hold));
+}
+
+#[test]
+fn a_repeated_assignment_executes_nothing_again() {
+    let mut worker = Worker::new(0);
+    worker.take_assignment(create_assignment(&[&[]], vec![]));
+    worker.run_next_step();
+    worker.take_assignment(create_assignment(&[&[]], vec![]));
+    assert_eq!(worker.start_step(), None);
+}
+
+#[test]
+fn a_step_reports_all_its_missing_inputs_and_keeps_the_others() {
+    let (mut worker, inputs) = (Worker::new(0), [7, 8, 9]);
+    let values = inputs.map(|step| create_value(ValueId::Step(step), 100, &[1]));
+    let assignment = create_assignment(&[&inputs.map(Edge::Strict)], values.to_vec());
+    let fetches = worker.take_assignment(assignment).fetches;
+    let (hold, [first, second, _]) =
+        (Rc::default(), values.map(|value| value.location.handle.hash));
+    for (fetch, result) in fetches.iter().zip([Err(first), Err(second), Ok(Rc::clone(&hold))]) {
+        worker.queue.handle_fetch(fetch, result);
+    }
+    let (task, object) = worker.poll_effects().losses.pop().unwrap();
+    worker.queue.report_missing_objects(task.ticket, object, [second].into_iter().collect());
+    let (_, report) = worker.poll_effects().reports.pop().unwrap();
+    assert!(matches!(report.result, StepResult::Missing(missing) if missing.inputs.len() == 2));
+    assert!(is_live(&hold));
+}
+
+#[test]
+fn a_step_that_waits_for_a_recomputation_holds_no_budget() {
+    let mut worker = Worker::new(0);
+    let [lost, large] =
+        [(7, 100), (8, 60 * MEGABYTE)].map(|(s, size)| create_value(ValueId::Step(s), size, &[1]));
+    let inputs: [&[Edge]; 2] = [&[Edge::Strict(7)], &[Edge::Strict(7), Edge::Strict(8)]];
+    let fetches = worker.take_assignment(create_assignment(&inputs, vec![lost, large])).fetches;
+    worker.queue.handle_fetch(&fetches[0], Err(fetches[0].location.handle.hash));
+    let (task, object) = worker.poll_effects().losses.pop().unwrap();
+    worker.queue.report_missing_objects(task.ticket, object, Default::default());
+    worker.queue.handle_fetch(&fetches[1], Ok(Rc::default()));
+    assert_eq!(worker.queue.shared.fetcher.count_reserved_bytes(), 0);
+}
+
+#[test]
+fn a_step_behind_one_of_unknown_length_moves_with_the_successors_that_need_nothing_else() {
+    let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+    let inputs: [&[Edge]; 4] = [&[], &[], &[Edge::Strict(1)], &[Edge::Strict(0), Edge::Strict(2)]];
+    busy.take_assignment(create_assignment(&inputs, vec![]));
+    busy.start_step();
+    assert_eq!(busy.offer_steps(&mut idle, 0), [] as [StepIndex; 0]);
+    assert_eq!(busy.offer_steps(&mut idle, 2), [1, 2]);
+    assert_eq!(busy.poll_effects().reports.len(), 2);
+    idle.run_next_step();
+    let step = idle.start_step().unwrap();
+    idle.finish_step(step);
+    assert_eq!(idle.poll_effects().deliveries[0].destinations[..], [0]);
+    busy.finish_step(0);
+    assert_eq!(busy.start_step(), None);
+}
+
+#[test]
+fn a_step_moves_only_once_it_has_waited_as_long_as_its_transfer_would_take() {
+    for (holders, expected_ms) in [(&[0][..], 90..200), (&[0, 1], 0..10)] {
+        let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+        let input = create_value(ValueId::Object(1), 40 * MEGABYTE, holders);
+        busy.take_assignment(create_assignment(&[&[], &[Edge::Object(1)]], vec![input]));
+        busy.start_step();
+        let moved_ms = (0..1000).find(|time_ms| !busy.offer_steps(&mut idle, *time_ms).is_empty());
+        assert!(expected_ms.contains(&moved_ms.unwrap()), "holders = {holders:?}: {moved_ms:?}");
+    }
+}
+
+#[test]
+fn lookups_become_rare_while_they_miss_and_precede_execution_after_a_hit() {
+    let (mut worker, mut assignment) =
+        (Worker::new(0), create_assignment(&[&[][..]; 1002], vec![]));
+    assignment.steps.iter_mut().for_each(|step| step.computation = Some(Hash::default()));
+    let last = assignment.steps.split_off(1001);
+    worker.take_assignment(assignment.clone());
+    let mut lookup_count = 0;
+    for time_ms in 0..1000 {
+        let step = worker.start_step().unwrap();
+        for task in worker.poll_at(time_ms).lookups {
+            assert!(!worker.queue.handle_lookup(task.ticket, false));
+            lookup_count += 1;
+        }
+        worker.finish_step(step);
+    }
+    assert!((5..15).contains(&lookup_count), "lookup_count = {lookup_count}");
+    worker.queue.handle_lookup(Ticket { run: RUN, step: 0 }, true);
+    assignment.steps = last;
+    assert_eq!(worker.take_assignment(assignment).lookups.len(), 1);
+}
