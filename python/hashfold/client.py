@@ -65,6 +65,7 @@ class JobStatus:
     memo_hit_count: int
     transferred_bytes: int
     price: int
+    label: str | None = None
 
     @classmethod
     def _from_record(cls, record: dict[str, Any]) -> Self:
@@ -156,7 +157,8 @@ class Client:
 
     Without `directory` or `endpoints`, and for `token` and `ca_certificate`, it reads the same
     environment variables as the `hashfold` command. Progress bars are shown by default in
-    terminals and notebooks.
+    terminals and notebooks. The attribute `default_label` labels the jobs that are given no
+    label, such as those of lazy arrays.
     """
 
     def __init__(
@@ -186,6 +188,7 @@ class Client:
                 "or set HASHFOLD_CLUSTER or HASHFOLD_ENDPOINT"
             )
         self.shows_progress = is_interactive() if shows_progress is None else shows_progress
+        self.default_label: str | None = None
         self.last_job: Job | None = None
         _open_clients.append(self)
 
@@ -234,8 +237,16 @@ class Client:
         return uploaded
 
     def _start_job(
-        self, graph: Graph, waits_for_end: bool, options: tuple[bool, int | None, timedelta | None]
+        self,
+        graph: Graph,
+        waits_for_end: bool,
+        execute_twice: bool,
+        budget: int | None,
+        expire_after: timedelta | None,
+        label: str | None,
     ) -> Job:
+        label = self.default_label if label is None else label
+        options = (execute_twice, budget, expire_after, label)
         uploaded = self._upload_graph(graph)
         with self._create_progress_bars() as bars:
             encoded_report = self._connection.submit_graph(uploaded, waits_for_end, options, bars)
@@ -250,12 +261,14 @@ class Client:
         execute_twice: bool = False,
         budget: int | None = None,
         expire_after: timedelta | None = None,
+        label: str | None = None,
     ) -> Job:
         """Uploads what the tenant lacks, and returns once the job is accepted.
 
-        The job is released `expire_after` it finishes, and by default never.
+        The job is released `expire_after` it finishes, and by default never. `hashfold jobs` and
+        the dashboard find it by `label`.
         """
-        return self._start_job(graph, False, (execute_twice, budget, expire_after))
+        return self._start_job(graph, False, execute_twice, budget, expire_after, label)
 
     def run_graph(
         self,
@@ -264,9 +277,10 @@ class Client:
         execute_twice: bool = False,
         budget: int | None = None,
         expire_after: timedelta | None = None,
+        label: str | None = None,
     ) -> Job:
         """Like `submit_graph`, but returns once the job has ended."""
-        return self._start_job(graph, True, (execute_twice, budget, expire_after))
+        return self._start_job(graph, True, execute_twice, budget, expire_after, label)
 
     def estimate_price(self, graph: Graph) -> int:
         """The price of the steps that would execute now. One of unknown cost counts as 1."""
@@ -293,7 +307,7 @@ class Client:
     def put_paths(self, paths: StrPath | Iterable[StrPath]) -> list[str]:
         """Stores files and directories durably, and returns their hashes."""
         paths = [paths] if isinstance(paths, str | os.PathLike) else paths
-        return self._connection.put_paths([os.fspath(path) for path in paths])
+        return self._connection.put_paths([os.fspath(path) for path in paths], confirms_copies=True)
 
     def delete_objects(self, hashes: Iterable[str], *, recursive: bool = False) -> dict[str, str]:
         """Deletes uploads, and returns "deleted", "kept" or "not_found" for each object."""

@@ -11,6 +11,7 @@ from unittest.mock import patch
 import hashfold
 import numpy as np
 import pytest
+import xarray as xr
 from hashfold.cluster import find_executable
 from support import REPOSITORY
 
@@ -202,3 +203,32 @@ def test_results_that_are_read_in_order_are_downloaded_in_batches(cluster: hashf
         assert len(read_blobs.call_args.args[0]) == 1
         assert all(int(item.read_bytes()) == int(name) // 2 for name, item in results.items())
         assert read_blobs.call_count < 15
+
+
+def test_job_has_its_label_or_the_default_label(cluster: hashfold.Client) -> None:
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["echo", "labelled"])
+    cluster.default_label = "default"
+    try:
+        jobs = [cluster.run_graph(graph, label="night 1 & 2"), cluster.submit_graph(graph)]
+    finally:
+        cluster.default_label = None
+    labels = [cluster.get_job(job.id).get_status().label for job in jobs]
+    assert labels == ["night 1 & 2", "default"]
+    with pytest.raises(hashfold.InvalidInputError, match="label"):
+        cluster.run_graph(graph, label="x" * 201)
+
+
+def test_auditor_repeats_only_a_memoized_array_computation(
+    cluster: hashfold.LocalCluster, tmp_path: Path
+) -> None:
+    path = tmp_path / "data.nc"
+    xr.Dataset({"t": ("x", np.arange(10.0) * 1.25)}).to_netcdf(path, engine="h5netcdf")
+    expected = float(hashfold.open_dataset(path)["t"].sum().compute())
+    command = [str(find_executable()), "token", "create", "--role", "auditor"]
+    output = subprocess.check_output([*command, "--cluster", str(cluster.directory)])
+    with hashfold.Client(cluster.directory, token=json.loads(output)["token"]):
+        variable = hashfold.open_dataset(path)["t"]
+        assert float(variable.sum().compute()) == expected
+        with pytest.raises(hashfold.HashfoldError, match="permission denied"):
+            variable.max().compute()

@@ -2,11 +2,11 @@
 
 use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
 use crate::api::{
-    Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobReport, JobState, JobStatus,
-    JobUsage, Milestone, Timeline,
+    Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobQuery, JobReport, JobState,
+    JobStatus, JobUsage, Milestone, Timeline, validate_label,
 };
 use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
-use crate::{Client, Progress, Result};
+use crate::{Client, ClientError, Progress, Result};
 use bytes::Bytes;
 use hashfold_model::{Graph, Hash, JobId, Kind};
 use hyper::Method;
@@ -65,7 +65,8 @@ impl Client {
         options: &JobOptions,
         milestone: Milestone,
     ) -> Result<JobReport> {
-        let JobOptions { execute_twice, budget, expire_after } = options;
+        let JobOptions { execute_twice, budget, expire_after, label } = options;
+        label.as_deref().map(validate_label).transpose().map_err(ClientError::InvalidInput)?;
         let (job, body) = (create_job_id(), Bytes::from(graph.encode()));
         // A large graph is awaited by a second request, which detects a silent node sooner and is
         // cheap to repeat.
@@ -76,8 +77,12 @@ impl Client {
         let expiry = expire_after.map_or_else(String::new, |duration| {
             format!("&expire_after_ms={}", u64::try_from(duration.as_millis()).unwrap_or(u64::MAX))
         });
-        let path =
-            format!("/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}{expiry}");
+        let label = label.as_ref().map_or_else(String::new, |label| {
+            format!("&{}", serde_urlencoded::to_string([("label", label)]).expect("it is a string"))
+        });
+        let path = format!(
+            "/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}{expiry}{label}"
+        );
         self.poll_job(Request::new_binary(Method::POST, path, body), milestone).await
     }
 
@@ -112,26 +117,24 @@ impl Client {
         self.call(&Request::new_json(Method::POST, format!("/v1/jobs/{job}/cancel"))).await
     }
 
-    /// The tenant's jobs, newest first.
-    pub async fn list_jobs(&self, skip_count: u64, limit: usize) -> Result<Vec<JobStatus>> {
-        self.get_json(&format!("/v1/jobs?skip={skip_count}&limit={limit}")).await
+    /// One page of jobs, newest first.
+    pub async fn list_jobs(&self, query: &JobQuery) -> Result<Vec<JobStatus>> {
+        self.get_json(&query.format_path("/v1/jobs")).await
     }
 
-    /// The tenant's whole bill, newest job first.
-    pub async fn get_usage(&self) -> Result<Vec<JobUsage>> {
+    /// The bill of every job that meets the conditions of `query`, newest first.
+    pub async fn get_usage(&self, mut query: JobQuery) -> Result<Vec<JobUsage>> {
         const PAGE_LENGTH: usize = 200;
-        let (mut usage, mut skip_count) = (Vec::new(), 0);
-        // A job that is submitted meanwhile shifts the pages.
-        let mut listed_jobs = hashfold_model::Set::default();
+        let mut usage = Vec::new();
+        query.limit = Some(PAGE_LENGTH);
         loop {
-            let path = format!("/v1/usage?skip={skip_count}&limit={PAGE_LENGTH}");
-            let page: Vec<JobUsage> = self.get_json(&path).await?;
-            let is_last_page = page.len() < PAGE_LENGTH;
-            usage.extend(page.into_iter().filter(|job| listed_jobs.insert(job.status.job)));
-            if is_last_page {
+            let page: Vec<JobUsage> = self.get_json(&query.format_path("/v1/usage")).await?;
+            (query.before, query.skip) =
+                (page.get(PAGE_LENGTH - 1).and_then(|job| job.ordinal), None);
+            usage.extend(page);
+            if query.before.is_none() {
                 return Ok(usage);
             }
-            skip_count += PAGE_LENGTH;
         }
     }
 

@@ -134,20 +134,43 @@ impl Batch {
 
 impl Client {
     pub async fn put_blobs(&self, blobs: Vec<Bytes>) -> Result<Vec<Handle>> {
+        self.store_blobs(blobs, true).await
+    }
+
+    /// See [`Self::store_paths`] for `confirms_copies`.
+    pub async fn store_blobs(
+        &self,
+        blobs: Vec<Bytes>,
+        confirms_copies: bool,
+    ) -> Result<Vec<Handle>> {
         let objects: Vec<LocalObject> =
             run_blocking(|| blobs.into_iter().map(|blob| Object::from_blob(blob).into()).collect())
                 .await;
         let handles = objects.iter().map(|object| object.handle).collect();
-        self.store_objects(objects, true).await?;
+        self.store_objects(objects, confirms_copies).await?;
         Ok(handles)
     }
 
     /// Stores files and directories durably.
     pub async fn put_paths(&self, paths: &[PathBuf]) -> Result<Vec<Handle>> {
+        self.store_paths(paths, true).await
+    }
+
+    /// Without `confirms_copies`, what the tenant already has is left alone. That suffices for a
+    /// job's inputs, and an auditor may do it.
+    pub async fn store_paths(
+        &self,
+        paths: &[PathBuf],
+        confirms_copies: bool,
+    ) -> Result<Vec<Handle>> {
         let paths =
             self.hash_paths(paths.to_vec()).await.into_iter().collect::<Result<Vec<_>>>()?;
         let handles = paths.iter().map(|path| path.handle).collect();
-        self.store_objects(paths.into_iter().flat_map(|path| path.objects).collect(), true).await?;
+        self.store_objects(
+            paths.into_iter().flat_map(|path| path.objects).collect(),
+            confirms_copies,
+        )
+        .await?;
         Ok(handles)
     }
 

@@ -62,11 +62,16 @@ async fn silent_and_unready_nodes_are_passed_over() {
     let endpoints = vec![silent_url, start_node(unready).await, start_node(slow).await];
     // Each client starts at a random endpoint.
     let requests = (0..20).map(async |_| {
-        create_client(endpoints.clone(), Duration::from_secs(60)).list_jobs(0, 1).await.unwrap()
+        create_client(endpoints.clone(), Duration::from_secs(60))
+            .list_jobs(&Default::default())
+            .await
+            .unwrap()
     });
     assert!(futures::future::join_all(requests).await.iter().all(Vec::is_empty));
-    let error =
-        create_client(endpoints[..2].to_vec(), Duration::ZERO).list_jobs(0, 1).await.unwrap_err();
+    let error = create_client(endpoints[..2].to_vec(), Duration::ZERO)
+        .list_jobs(&Default::default())
+        .await
+        .unwrap_err();
     assert!(error.is_retryable(), "{error}");
 }
 
@@ -161,5 +166,8 @@ async fn a_node_that_is_silent_at_first_gets_the_whole_retry_timeout() {
         tokio::time::sleep(Duration::from_secs(6)).await;
         axum::serve(listener, Router::new().fallback("[]")).await
     });
-    create_client(vec![url], Duration::from_secs(120)).list_jobs(0, 1).await.unwrap();
+    create_client(vec![url], Duration::from_secs(120))
+        .list_jobs(&Default::default())
+        .await
+        .unwrap();
 }

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{ClusterView, DiskId, JobId, TenantId, wire};
 use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport, watch};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -228,17 +229,31 @@ impl Control {
         limit: usize,
     ) -> Result<Vec<JobEntry>, ControlError> {
         let job_count = self.get_tenant(tenant).map_or(0, |tenant| tenant.job_count);
-        let ordinals = (0..job_count.saturating_sub(skip_count)).rev().take(limit);
-        let keys: Vec<_> = ordinals.map(|ordinal| derive_tenant_job_key(tenant, ordinal)).collect();
+        let end = job_count.saturating_sub(skip_count);
+        let jobs = self.read_jobs(tenant, end.saturating_sub(limit as u64)..end)?;
+        Ok(jobs.into_iter().map(|(_, entry)| entry).collect())
+    }
+
+    /// The tenant's jobs with these indexes in the order of their starts, newest first.
+    pub fn read_jobs(
+        &self,
+        tenant: TenantId,
+        ordinals: Range<u64>,
+    ) -> Result<Vec<(u64, JobEntry)>, ControlError> {
+        let end = ordinals.end;
+        let keys: Vec<_> =
+            ordinals.rev().map(|ordinal| derive_tenant_job_key(tenant, ordinal)).collect();
         let mut jobs = Vec::new();
         self.shared.table.read_table(|table| {
-            table.read_records(&keys, |_, record| {
+            table.read_records(&keys, |index, record| {
                 if let Value::TenantJob(job) = record.value {
-                    jobs.push(job);
+                    jobs.push((end - 1 - index as u64, job));
                 }
             })
         })?;
-        jobs.into_iter().filter_map(|job| self.get_job(job).transpose()).collect()
+        let read_entry =
+            |(ordinal, job)| Some(self.get_job(job).transpose()?.map(|entry| (ordinal, entry)));
+        jobs.into_iter().filter_map(read_entry).collect()
     }
 
     /// Reads the local state, so a token that was just created elsewhere needs a read barrier.
@@ -258,6 +273,10 @@ impl Control {
 
     pub fn find_tenant(&self, name: &str) -> Option<Tenant> {
         self.shared.state.borrow().find_tenant(name).cloned()
+    }
+
+    pub fn count_tenants(&self) -> u64 {
+        self.shared.state.borrow().tenants.len() as u64
     }
 
     pub fn list_tenants(&self) -> Vec<Tenant> {

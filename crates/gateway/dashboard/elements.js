@@ -27,11 +27,11 @@ export function createNumberColumn(title, key, format = formatCount) {
 }
 
 /** Shows the first `maxRowCount` of `rows`, so that the page's size is bounded. */
-export function createTable(columns, rows, maxRowCount) {
-  const createRow = (tag, getContent) =>
+export function createTable(columns, rows, maxRowCount, getKey = () => "") {
+  const createRow = (tag, getContent, key = "") =>
     createElement(
       "tr",
-      {},
+      { "data-key": key },
       columns.map((column) => createElement(tag, column.attributes, getContent(column))),
     );
   const table = createElement(
@@ -41,7 +41,9 @@ export function createTable(columns, rows, maxRowCount) {
     createElement(
       "tbody",
       {},
-      rows.slice(0, maxRowCount).map((row) => createRow("td", (column) => column.getContent(row))),
+      rows
+        .slice(0, maxRowCount)
+        .map((row) => createRow("td", (column) => column.getContent(row), getKey(row))),
     ),
   );
   const omittedCount = rows.length - maxRowCount;
@@ -50,6 +52,10 @@ export function createTable(columns, rows, maxRowCount) {
 
 export function formatCount(count) {
   return countFormat.format(count);
+}
+
+export function formatQuantity(count, unit) {
+  return `${formatCount(count)} ${unit}${count === 1 ? "" : "s"}`;
 }
 
 export function formatBytes(byteCount) {

@@ -1,51 +1,86 @@
-// Signs the viewer in, and polls the API. No request grows with a job's number of steps, except
-// the two for a finished job's report, which are made once.
+// Signs the viewer in, polls the API, and marks what is out of date.
 
-import { renderBill, renderFaults, renderJobs, renderNodes, renderTimeline } from "./views.js";
+import { fetchJson, fetchResponse, forgetToken, hasToken, storeToken } from "./api.js";
+import { createElement } from "./elements.js";
+import { loadDetails } from "./job_details.js";
+import { JobList } from "./job_list.js";
+import { renderJob, renderJobs, renderTimeline } from "./job_views.js";
+import { patchChildren } from "./patch.js";
+import { Poller } from "./poller.js";
+import { renderBill, renderFaults, renderNodes } from "./views.js";
 
 const JOB_INTERVAL_MS = 1000;
 const CLUSTER_INTERVAL_MS = 3000;
-const REQUEST_TIMEOUT_MS = 15000;
-const LISTED_JOB_COUNT = 15;
-const TOKEN_KEY = "hashfold-token";
+const STALENESS_INTERVAL_MS = 250;
 
-class ApiError extends Error {
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
-}
+const getElement = (id) => document.getElementById(id);
 
-async function getJson(path) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const body = await response.json();
-  if (!response.ok) throw new ApiError(response.status, body.error);
-  return body;
-}
-
-const shownArguments = new Map();
-
-/** Leaves an unchanged section alone, which keeps the viewer's selection and focus. */
-function showSection(id, render, ...values) {
-  const key = JSON.stringify(values);
-  if (shownArguments.get(id) === key) return;
-  shownArguments.set(id, key);
-  document.getElementById(id).replaceChildren(...render(...values));
-}
-
-const isFinished = (job) => job.state !== "pending" && job.state !== "running";
+const jobList = new JobList();
+const [readinessPoller, nodePoller, accountPoller, listPoller, detailsPoller] = Array.from(
+  { length: 5 },
+  () => new Poller(),
+);
+const SECTION_POLLERS = {
+  nodes: nodePoller,
+  jobs: listPoller,
+  job: detailsPoller,
+  timeline: detailsPoller,
+  faults: accountPoller,
+  bill: accountPoller,
+};
 
 let canSeeHealth = true;
+let nodes = null;
 let tenants = [];
-/** The selected job's timeline and, once it is finished, its usage. */
-let details = { jobId: null, timeline: null, usage: null };
+let faultCount = 0;
+let page = null;
+let details = {};
 
-async function getHealthReports() {
+function showSection(id, children) {
+  if (hasToken()) patchChildren(getElement(id), children);
+}
+
+function getProblem(poller) {
+  return readinessPoller.getProblem() ?? poller.getProblem();
+}
+
+function showNodes() {
+  if (nodes) showSection("nodes", renderNodes(...nodes, getProblem(nodePoller) !== null));
+}
+
+function showJobs() {
+  if (!hasToken()) return;
+  if (page) showSection("jobs", renderJobs(page, details.job?.job, tenants.length > 1));
+  getElement("newer").disabled = !jobList.hasNewerPage();
+  getElement("older").disabled = !jobList.hasOlderPage();
+}
+
+function showDetails() {
+  showSection("job", renderJob(details));
+  showSection("timeline", renderTimeline(details.job?.job, details.timeline));
+  showSection("bill", renderBill(tenants, details.job));
+  showJobs();
+}
+
+function showStaleness() {
+  if (!hasToken()) return;
+  for (const [id, poller] of Object.entries(SECTION_POLLERS)) {
+    const section = getElement(id).closest("section");
+    const isStale = getProblem(poller) !== null;
+    if (section.classList.contains("stale") === isStale) continue;
+    section.classList.toggle("stale", isStale);
+    const age = poller.refreshedAt ? `old: as of ${poller.refreshedAt.toLocaleString()}` : "not loaded";
+    section.querySelector("h2 small").textContent = isStale ? age : "";
+    if (poller === nodePoller) showNodes();
+  }
+  const problems = new Set(Object.values(SECTION_POLLERS).map(getProblem).filter(Boolean));
+  const warning = problems.size ? `The page is out of date: ${[...problems].join("; ")}.` : "";
+  if (getElement("error").textContent !== warning) getElement("error").textContent = warning;
+}
+
+async function fetchHealthReports() {
   try {
-    return canSeeHealth ? await getJson("nodes") : null;
+    return canSeeHealth ? await fetchJson("nodes") : null;
   } catch (error) {
     if (error.status !== 403) throw error;
     canSeeHealth = false;
@@ -54,92 +89,99 @@ async function getHealthReports() {
 }
 
 async function refreshNodes() {
-  showSection("nodes", renderNodes, ...(await Promise.all([getJson("cluster"), getHealthReports()])));
+  nodes = await Promise.all([fetchJson("cluster"), fetchHealthReports()]);
+  showNodes();
 }
 
 async function refreshFaultsAndBill() {
   // With `limit=0`, no job's graph is searched for affected outputs.
-  showSection("faults", renderFaults, await getJson("faults?limit=0"));
-  tenants = await getJson("tenants");
-  showSection("bill", renderBill, tenants, details.usage);
-}
-
-async function loadDetails(jobs, jobId) {
-  if (!jobId) return { jobId, timeline: null, usage: null };
-  if (jobId === details.jobId && details.usage) return details;
-  const index = jobs.findIndex((job) => job.job === jobId);
-  const timeline = await getJson(`jobs/${jobId}/timeline`);
-  if (index < 0) {
-    const status = await getJson(`jobs/${jobId}`);
-    return { jobId, timeline, usage: isFinished(status) ? { procedures: [] } : null };
-  }
-  const page = isFinished(jobs[index]) ? await getJson(`usage?skip=${index}&limit=1`) : [];
-  // A new job may have shifted the page. The next refresh then tries again.
-  return { jobId, timeline, usage: page.find((usage) => usage.job === jobId) ?? null };
+  const faults = await fetchJson("faults", { limit: 0 });
+  faultCount = faults.length;
+  showSection("faults", renderFaults(faults));
+  tenants = await fetchJson("tenants");
+  showSection("bill", renderBill(tenants, details.job));
+  const createOption = (value, text) => createElement("option", { value, "data-key": value }, text);
+  const options = tenants.map(({ name }) => createOption(name, name));
+  showSection("tenant", [createOption("", "Own jobs, and all unfinished ones"), ...options]);
+  getElement("tenant")?.toggleAttribute("hidden", tenants.length < 2);
 }
 
 async function refreshJobs() {
-  const entries = await getJson(`jobs?limit=${LISTED_JOB_COUNT}`);
-  // Only a job's coordinator knows its progress.
-  const jobs = await Promise.all(
-    entries.map((entry) => (isFinished(entry) ? entry : getJson(`jobs/${entry.job}`))),
-  );
-  const jobId = location.hash.match(/^#([0-9a-f]{32})$/)?.[1] ?? jobs[0]?.job;
-  showSection("jobs", renderJobs, jobs, jobId);
-  details = await loadDetails(jobs, jobId);
-  showSection("timeline", renderTimeline, jobId, details.timeline);
-  showSection("bill", renderBill, tenants, details.usage);
+  const previousLink = getLink();
+  page = (await jobList.loadPage()) ?? page;
+  showJobs();
+  if (getLink() !== previousLink) detailsPoller.requestRefresh();
 }
 
-const errorMessages = new Map();
-
-function showError(source, message) {
-  // A request that was in flight when the token was refused must not replace that message.
-  if (!sessionStorage.getItem(TOKEN_KEY)) return;
-  errorMessages.set(source, message);
-  const messages = new Set([...errorMessages.values()].filter(Boolean));
-  document.getElementById("error").textContent = [...messages].join(" ");
+/** Without a link in the URL, the first listed job is selected. */
+function getLink() {
+  return location.hash.slice(1).toLowerCase() || page?.jobs[0]?.job;
 }
 
-/** Calls `refresh` while the tab is visible, never twice at once, until the token is refused. */
-async function pollForever(refresh, intervalMs) {
-  while (sessionStorage.getItem(TOKEN_KEY)) {
-    try {
-      if (!document.hidden) await refresh();
-      showError(refresh, "");
-    } catch (error) {
-      if (error.status === 401) return showSignIn(`Not signed in: ${error.message}.`);
-      showError(refresh, `The page may be out of date: ${error.message}.`);
-    }
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
-  }
+async function refreshDetails() {
+  const loaded = await loadDetails(getLink(), faultCount, details, jobList);
+  if (loaded.link !== getLink()) return;
+  details = loaded;
+  showDetails();
 }
 
 function showSignIn(message) {
-  sessionStorage.removeItem(TOKEN_KEY);
+  forgetToken();
   document.querySelector("main")?.remove();
-  document.getElementById("sign-out").hidden = true;
-  document.getElementById("sign-in").hidden = false;
-  document.getElementById("error").replaceChildren(message);
+  getElement("sign-out").hidden = true;
+  getElement("sign-in").hidden = false;
+  getElement("error").replaceChildren(message);
+}
+
+function handleError(error) {
+  // A request that starts after the token was refused must not replace that message.
+  if (error.status === 401 && hasToken()) showSignIn(`Not signed in: ${error.message}.`);
+}
+
+function addListListener(id, eventType, changeList) {
+  getElement(id).addEventListener(eventType, () => {
+    changeList();
+    listPoller.requestRefresh();
+  });
+}
+
+function startDashboard() {
+  document.querySelector("main").hidden = false;
+  getElement("sign-out").hidden = false;
+  const applyFilter = () =>
+    jobList.setFilter({ search: getElement("search").value.trim(), tenant: getElement("tenant").value });
+  addListListener("search", "input", applyFilter);
+  addListListener("tenant", "change", applyFilter);
+  addListListener("newer", "click", () => jobList.selectNewerPage());
+  addListListener("older", "click", () => jobList.selectOlderPage());
+  window.addEventListener("hashchange", () => {
+    // The previous job must not pass for the linked one while that loads.
+    details = { message: "Loading…" };
+    showDetails();
+    detailsPoller.requestRefresh();
+    getElement("job")?.scrollIntoView({ block: "nearest" });
+  });
+  document.addEventListener("visibilitychange", () =>
+    [readinessPoller, ...Object.values(SECTION_POLLERS)].forEach((poller) => poller.requestRefresh()),
+  );
+  readinessPoller.poll(async () => (await fetchResponse("ready")).text(), JOB_INTERVAL_MS, handleError);
+  nodePoller.poll(refreshNodes, CLUSTER_INTERVAL_MS, handleError);
+  accountPoller.poll(refreshFaultsAndBill, CLUSTER_INTERVAL_MS, handleError);
+  listPoller.poll(refreshJobs, JOB_INTERVAL_MS, handleError);
+  detailsPoller.poll(refreshDetails, JOB_INTERVAL_MS, handleError);
+  setInterval(showStaleness, STALENESS_INTERVAL_MS);
 }
 
 // Reloading discards everything that the previous token showed.
-document.getElementById("sign-in").addEventListener("submit", (event) => {
+getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, document.getElementById("token").value.trim());
-  location.reload();
+  if (storeToken(getElement("token").value)) location.reload();
+  else showSignIn("Not signed in: enter one token, or the output of “hashfold token create”.");
 });
-document.getElementById("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN_KEY);
+getElement("sign-out").addEventListener("click", () => {
+  forgetToken();
   location.replace(location.pathname);
 });
 
-if (sessionStorage.getItem(TOKEN_KEY)) {
-  document.querySelector("main").hidden = false;
-  document.getElementById("sign-out").hidden = false;
-  pollForever(refreshNodes, CLUSTER_INTERVAL_MS);
-  pollForever(refreshFaultsAndBill, CLUSTER_INTERVAL_MS);
-  pollForever(refreshJobs, JOB_INTERVAL_MS);
-} else {
-  showSignIn("");
-}
+if (hasToken()) startDashboard();
+else showSignIn("");

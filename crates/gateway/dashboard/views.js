@@ -8,12 +8,10 @@ import {
   createTextColumn,
   formatBytes,
   formatCount,
-  formatDuration,
 } from "./elements.js";
 
 const MAX_ROW_COUNT = 20;
 const SEVERITIES = ["bad", "warning", "good"];
-const JOB_SEVERITIES = { succeeded: "good", failed: "bad", cancelled: "note" };
 
 function sumValues(rows, key) {
   return rows.reduce((sum, row) => sum + (row[key] ?? 0), 0);
@@ -45,14 +43,16 @@ function describeReplication(reports) {
 }
 
 /** `reports` is null unless the token belongs to the operator's tenant. */
-export function renderNodes(cluster, reports) {
+export function renderNodes(cluster, reports, isStale = false) {
   const reportsByNode = new Map(reports?.map((report) => [report.node, report]));
   const nodes = cluster.members.map((member) => {
     const health = reportsByNode.get(member.index);
-    const [state, severity] = classifyNode(member, health, reports !== null);
+    const [state, severity] = isStale
+      ? ["unknown", "note"]
+      : classifyNode(member, health, reports !== null);
     return { ...member, ...health, state, severity };
   });
-  const upNodes = nodes.filter((node) => node.is_up);
+  const upNodes = nodes.filter((node) => node.is_up && node.state !== "not answering");
   const leader = cluster.leader === null ? "there is no leader" : `node ${cluster.leader} leads`;
   const busy = reports ? `${formatCount(sumValues(reports, "busy_slot_count"))} busy of ` : "";
   const summary =
@@ -79,85 +79,11 @@ export function renderNodes(cluster, reports) {
   const getRank = (node) => SEVERITIES.indexOf(node.severity);
   nodes.sort((first, second) => getRank(first) - getRank(second));
   return [
-    createElement("p", {}, summary, " ", reports ? describeReplication(reports) : ""),
+    isStale
+      ? createElement("p", {}, `The state of the ${formatCount(nodes.length)} nodes is unknown.`)
+      : createElement("p", {}, summary, " ", reports ? describeReplication(reports) : ""),
     createElement("div", { class: "grid", "aria-hidden": true }, swatches),
-    ...createTable(columns, nodes, MAX_ROW_COUNT),
-  ];
-}
-
-function renderProgress(job) {
-  if (job.state in JOB_SEVERITIES) return `${formatCount(job.step_count)} steps`;
-  return [
-    createElement("progress", { value: job.finished_step_count, max: job.step_count }),
-    `${formatCount(job.finished_step_count)} of ${formatCount(job.step_count)}`,
-    job.waiting_for ? `, waiting for ${job.waiting_for}` : "",
-  ];
-}
-
-export function renderJobs(jobs, selectedId) {
-  if (jobs.length === 0) return [createNote("The tenant has no jobs.")];
-  const createLink = ({ job }) => {
-    const attributes = { href: `#${job}`, ...(job === selectedId && { "aria-current": true }) };
-    return createElement("a", attributes, createElement("code", {}, job));
-  };
-  const columns = [
-    createTextColumn("Job", createLink),
-    createTextColumn("Submitted", (job) => new Date(job.submitted_at_ms).toLocaleString()),
-    createTextColumn("State", ({ state }) =>
-      createElement("span", { class: JOB_SEVERITIES[state] ?? "executing" }, state),
-    ),
-    createTextColumn("Progress", renderProgress),
-    createNumberColumn("Executions", "execution_count"),
-    createNumberColumn("Memo hits", "memo_hit_count"),
-    createNumberColumn("Transferred", "transferred_bytes", formatBytes),
-    createNumberColumn("Credits", "price"),
-  ];
-  return createTable(columns, jobs, jobs.length);
-}
-
-/** Stacked bars over time. The full height is every slot of the cluster. */
-function createChart({ intervals, duration_us }) {
-  const bars = intervals.flatMap(({ start_us, end_us, executing_us, waiting_us, idle_us }) => {
-    const scale = 100 / (executing_us + waiting_us + idle_us || 1);
-    const [x, width] = [start_us, end_us - start_us].map((time) => (1000 * time) / duration_us);
-    const createBar = (kind, top, size) =>
-      createElement("rect", { class: kind, x, width, y: 100 - top * scale, height: size * scale });
-    return [
-      createBar("executing", executing_us, executing_us),
-      createBar("waiting", executing_us + waiting_us, waiting_us),
-    ];
-  });
-  const attributes = { viewBox: "0 0 1000 100", preserveAspectRatio: "none", role: "img" };
-  return createElement("svg", { ...attributes, "aria-label": "Slot use over time" }, bars);
-}
-
-export function renderTimeline(jobId, timeline) {
-  if (!jobId) return [createNote("No job is selected.")];
-  if (!timeline?.duration_us) return [createNote(`Job ${jobId} has no timeline yet.`)];
-  const total = timeline.executing_us + timeline.waiting_us + timeline.idle_us || 1;
-  const labels = { executing: "executing", waiting: "waiting for data", idle: "idle" };
-  const legend = Object.entries(labels).flatMap(([kind, label]) => [
-    createElement("span", { class: `swatch ${kind}` }),
-    createElement("span", {}, ` ${label} ${((100 * timeline[`${kind}_us`]) / total).toFixed(1)}%`),
-  ]);
-  const ticks = [0, timeline.duration_us / 2, timeline.duration_us].map((time) =>
-    createElement("span", {}, formatDuration(time)),
-  );
-  const columns = [
-    createTextColumn("Node, busiest first", (node) => node.node),
-    createNumberColumn("Executions", "execution_count"),
-    createNumberColumn("Executing", "executing_us", formatDuration),
-    createNumberColumn("Waiting for data", "waiting_us", formatDuration),
-    createNumberColumn("Idle", "idle_us", formatDuration),
-    createNumberColumn("Transferred", "transferred_bytes", formatBytes),
-  ];
-  const slots = `${formatCount(timeline.slot_count)} slots`;
-  return [
-    createNote(`Job ${jobId} on ${slots}. Planning took ${formatDuration(timeline.planning_us)}.`),
-    createElement("p", { class: "legend" }, legend),
-    createChart(timeline),
-    createElement("div", { class: "axis note" }, ticks),
-    ...createTable(columns, timeline.nodes.toSorted((a, b) => a.idle_us - b.idle_us), 10),
+    ...createTable(columns, nodes, MAX_ROW_COUNT, (node) => node.index),
   ];
 }
 
@@ -173,7 +99,7 @@ export function renderFaults(faults) {
   return [...createTable(columns, faults, MAX_ROW_COUNT), note];
 }
 
-/** `usage` is the selected job's, or null while it is unfinished. */
+/** `usage` is the selected job. It has `procedures` once it is finished. */
 export function renderBill(tenants, usage) {
   const tenantColumns = [
     createTextColumn("Tenant", (tenant) => tenant.name),
@@ -181,11 +107,9 @@ export function renderBill(tenants, usage) {
     createNumberColumn("Credits", "price"),
   ];
   const byPrice = (first, second) => second.price - first.price;
-  const totals = createTable(tenantColumns, tenants.toSorted(byPrice), MAX_ROW_COUNT);
-  if (usage?.procedures_error) {
-    return [...totals, createNote(`Job ${usage.job} lacks items: ${usage.procedures_error}`)];
-  }
-  if (!usage?.procedures.length) return totals;
+  const sortedTenants = tenants.toSorted(byPrice);
+  const totals = createTable(tenantColumns, sortedTenants, MAX_ROW_COUNT, (tenant) => tenant.name);
+  if (!usage?.procedures?.length) return totals;
   const itemColumns = [
     createTextColumn("Procedure", (item) => createElement("code", {}, item.procedure.slice(0, 16))),
     createNumberColumn("Executions", "execution_count"),
@@ -195,5 +119,7 @@ export function renderBill(tenants, usage) {
     createNumberColumn("Credits", "price"),
   ];
   const items = createTable(itemColumns, usage.procedures.toSorted(byPrice), MAX_ROW_COUNT);
-  return [...totals, createNote(`Job ${usage.job}:`), ...items];
+  const itemizedPrice = sumValues(usage.procedures, "price");
+  const remark = itemizedPrice === usage.price ? "" : ", whose report itemizes only a part of its price";
+  return [...totals, createNote(`Job ${usage.job}${remark}:`), ...items];
 }

@@ -37,8 +37,12 @@ impl Caller {
         self.tenant == tenant || self.is_operator()
     }
 
+    pub fn can_submit(self) -> bool {
+        self.role != Role::Auditor
+    }
+
     pub fn require_submitter(self) -> Result<()> {
-        require_permission(self.role != Role::Auditor, "a submitter or admin token")
+        require_permission(self.can_submit(), "a submitter or admin token")
     }
 
     pub fn require_admin(self) -> Result<()> {

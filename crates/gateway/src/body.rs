@@ -8,6 +8,7 @@ use axum::{extract::Request, http::header::EXPECT};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_client::api::ErrorCode;
+use hashfold_model::TenantId;
 use hashfold_replication::StoreError;
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
@@ -100,16 +101,21 @@ impl From<io::Error> for ApiError {
 
 impl GatewayState {
     /// Keep the reservation for as long as the bytes, or what is decoded from them.
-    pub async fn read_body(&self, body: Body, limit_bytes: usize) -> Result<(Bytes, Reservation)> {
+    pub async fn read_body(
+        &self,
+        tenant: TenantId,
+        body: Body,
+        limit_bytes: usize,
+    ) -> Result<(Bytes, Reservation)> {
         let declared_bytes = body.size_hint().lower();
         check_size(declared_bytes, limit_bytes as u64)?;
-        let mut reservation = self.buffer_budget.create_reservation();
+        let mut reservation = self.buffer_budget.create_reservation(tenant);
         // Pages that are never written cost nothing, so only received bytes are reserved.
         let mut bytes = Vec::with_capacity(declared_bytes as usize);
         let mut chunks = pin!(stream_body(body, limit_bytes as u64));
         while let Some(chunk) = chunks.try_next().await? {
             if bytes.len() + chunk.len() > UNMETERED_BYTES {
-                reservation.add_bytes(chunk.len())?;
+                reservation.add_bytes(chunk.len() as u64, self.node.control().count_tenants())?;
             }
             bytes.extend_from_slice(&chunk);
         }
@@ -117,8 +123,8 @@ impl GatewayState {
     }
 
     /// Ignores `Content-Type`, which curl does not set to JSON by default.
-    pub async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T> {
-        let (bytes, _reservation) = self.read_body(body, MAX_JSON_BYTES).await?;
+    pub async fn read_json<T: DeserializeOwned>(&self, tenant: TenantId, body: Body) -> Result<T> {
+        let (bytes, _reservation) = self.read_body(tenant, body, MAX_JSON_BYTES).await?;
         serde_json::from_slice(&bytes).map_err(|error| {
             let message = format!("invalid JSON body: {:.400}", error.to_string());
             ApiError::new(ErrorCode::InvalidInput, message)

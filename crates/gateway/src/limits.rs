@@ -2,10 +2,10 @@
 
 use crate::error::{ApiError, Result};
 use hashfold_client::api::ErrorCode;
-use hashfold_model::{Map, TenantId};
+use hashfold_model::{Map, SharedLimit, TenantId};
 use parking_lot::Mutex;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -38,33 +38,40 @@ impl Default for GatewayOptions {
     }
 }
 
+/// The memory for request bodies, of which each tenant has a share.
+#[derive(Clone)]
 pub struct BufferBudget {
-    available_bytes: Arc<AtomicUsize>,
+    capacity_bytes: u64,
+    used_bytes: Arc<Mutex<Map<TenantId, u64>>>,
 }
 
 /// Returns its bytes to the budget when it is dropped.
 pub struct Reservation {
-    available_bytes: Arc<AtomicUsize>,
-    reserved_bytes: usize,
+    budget: BufferBudget,
+    tenant: TenantId,
+    reserved_bytes: u64,
 }
 
 impl BufferBudget {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { available_bytes: Arc::new(capacity_bytes.into()) }
+        Self { capacity_bytes: capacity_bytes as u64, used_bytes: Arc::default() }
     }
 
-    pub fn create_reservation(&self) -> Reservation {
-        Reservation { available_bytes: self.available_bytes.clone(), reserved_bytes: 0 }
+    pub fn create_reservation(&self, tenant: TenantId) -> Reservation {
+        Reservation { budget: self.clone(), tenant, reserved_bytes: 0 }
     }
 }
 
 impl Reservation {
     /// Refuses instead of waiting, since partly received bodies could wait for each other forever.
-    pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
-        let subtract = |available: usize| available.checked_sub(byte_count);
-        self.available_bytes.fetch_update(Relaxed, Relaxed, subtract).map_err(|_| {
-            ApiError::new(ErrorCode::Overloaded, "the node's memory for request bodies is in use")
-        })?;
+    pub fn add_bytes(&mut self, byte_count: u64, tenant_count: u64) -> Result<()> {
+        let limit = SharedLimit { capacity: self.budget.capacity_bytes, tenant_count };
+        let mut used_bytes = self.budget.used_bytes.lock();
+        if !limit.admits(&used_bytes, self.tenant, byte_count) {
+            let message = "the node's memory for the tenant's request bodies is in use";
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        *used_bytes.entry(self.tenant).or_default() += byte_count;
         self.reserved_bytes += byte_count;
         Ok(())
     }
@@ -72,7 +79,14 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.available_bytes.fetch_add(self.reserved_bytes, Relaxed);
+        if self.reserved_bytes > 0
+            && let Entry::Occupied(mut entry) = self.budget.used_bytes.lock().entry(self.tenant)
+        {
+            *entry.get_mut() -= self.reserved_bytes;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
     }
 }
 
@@ -121,12 +135,15 @@ mod tests {
     }
 
     #[test]
-    fn a_dropped_reservation_returns_its_bytes() {
-        let budget = BufferBudget::new(100);
-        let (mut first, mut second) = (budget.create_reservation(), budget.create_reservation());
-        assert!(first.add_bytes(70).is_ok());
-        assert!(second.add_bytes(31).is_err());
+    fn a_tenant_cannot_take_the_share_of_another_and_a_dropped_reservation_returns_its_bytes() {
+        let budget = BufferBudget::new(800);
+        let [mut first, mut second, mut other] =
+            [1, 1, 2].map(|id| budget.create_reservation(TenantId(id)));
+        assert!(first.add_bytes(700, 2).is_ok());
+        assert!(second.add_bytes(1, 2).is_err());
+        assert!(other.add_bytes(100, 2).is_ok());
+        assert!(other.add_bytes(1, 2).is_err());
         drop(first);
-        assert!(second.add_bytes(100).is_ok());
+        assert!(second.add_bytes(700, 2).is_ok());
     }
 }

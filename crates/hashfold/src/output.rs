@@ -109,9 +109,10 @@ pub fn format_status(status: &JobStatus) -> String {
         false => format!("{}/{step_count}", status.finished_step_count),
     };
     let waiting = status.waiting_for.as_ref().map(|cause| format!("; waiting for {cause}"));
+    let label = status.label.as_ref().map(|label| format!("; label {label:?}")).unwrap_or_default();
     format!(
         "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
-         {} transferred, {price} credits{}",
+         {} transferred, {price} credits{label}{}",
         state.as_str(),
         if status.is_released { " and released" } else { "" },
         HumanBytes(status.transferred_bytes),

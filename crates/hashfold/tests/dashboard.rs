@@ -4,12 +4,39 @@ mod common;
 
 use common::browser::Browser;
 use common::graph::GraphText;
-use common::{Cluster, get_count, get_text};
+use common::{Cluster, get_count, get_text, send_request, wait_for};
+use serde_json::{Value, json};
 
-fn sign_in(browser: &Browser, token: &str) {
-    browser.wait_for_text("body", "Sign in");
-    browser.type_text("#token", token);
-    browser.click_element("#sign-in button");
+fn open_dashboard(browser: &Browser, cluster: &Cluster, node_index: usize) {
+    browser.open_page(&cluster.get_node(node_index).endpoint);
+    browser.sign_in(&cluster.get_client_options().token);
+    browser.wait_for_text("#nodes", "nodes are up");
+}
+
+fn follow_link(browser: &Browser, link: &str) {
+    browser.run_script(&format!("location.hash = {link:?}"));
+}
+
+fn submit_endless_job(cluster: &Cluster, label: &str) -> String {
+    let mut graph = GraphText::new();
+    graph
+        .add_step("loop", "spin forever", &[])
+        .set_key("limits", json!({"fuel": 1u64 << 60}))
+        .set_key("salt", label);
+    graph.write_file(&cluster.workspace, "endless.jsonl");
+    let output = cluster.expect_success(&["submit", "endless.jsonl", "--label", label]);
+    get_text(&output.get_last_record(), "job").into()
+}
+
+/// Waits until the job's timeline covers `duration_us`, and returns it.
+fn wait_for_timeline(cluster: &Cluster, node_index: usize, job: &str, duration_us: u64) -> Value {
+    let (endpoint, token) =
+        (cluster.get_node(node_index).endpoint, cluster.get_client_options().token);
+    wait_for("the timeline to grow", || {
+        let route = format!("GET /v1/jobs/{job}/timeline");
+        let timeline = send_request(&endpoint, Some(&token), &route, b"").parse_json();
+        (timeline["duration_us"].as_u64()? >= duration_us).then_some(timeline)
+    })
 }
 
 #[test]
@@ -23,7 +50,7 @@ fn the_operator_sees_nodes_live_jobs_a_timeline_and_the_bill() {
     graph.write_file(&cluster.workspace, "finished.jsonl");
     let summary = cluster.expect_success(&["run", "finished.jsonl"]).get_last_record();
     browser.open_page(&cluster.get_node(0).endpoint);
-    sign_in(&browser, &cluster.get_client_options().token);
+    browser.sign_in(&cluster.get_client_options().token);
 
     let nodes = browser.wait_for_text("#nodes", "5 of 5 nodes are up");
     assert!(
@@ -63,10 +90,10 @@ fn a_viewer_sees_only_its_tenant_and_only_while_its_token_is_valid() {
     cluster.run_with_token(&other_token, &["run", "graph.jsonl"]).expect_status(0);
     let token = cluster.create_token("beta", "auditor");
     browser.open_page(&cluster.get_node(0).endpoint);
-    sign_in(&browser, "wrong");
+    browser.sign_in("wrong");
     browser.wait_for_text("#error", "unknown or revoked");
 
-    sign_in(&browser, &token);
+    browser.sign_in(&token);
     browser.wait_for_text("#jobs", "no jobs");
     assert!(!browser.wait_for_text("#bill", "beta").contains("alpha"));
     assert!(!browser.wait_for_text("#nodes", "1 of 1").contains("Replication"));
@@ -106,4 +133,158 @@ fn a_thousand_nodes_make_a_small_page_and_markup_stays_text() {
             .iter()
             .all(|text| get_text(&result, "text").contains(text))
     );
+}
+
+#[test]
+fn a_failed_job_shows_its_step_and_message_and_one_price() {
+    let Some(browser) = Browser::start() else { return };
+    let cluster = Cluster::start(1);
+    let mut graph = GraphText::new();
+    graph.add_step("parse", "exit 7 <b>bad</b> row", &[]).add_step("total", "sum", &["parse"]);
+    graph.write_file(&cluster.workspace, "failing.jsonl");
+    cluster.run_command(&["run", "failing.jsonl"]).expect_status(1);
+    open_dashboard(&browser, &cluster, 0);
+    let text = browser.wait_for_text("#job", "<b>bad</b> row");
+    assert!(text.contains("step \"parse\" failed") && text.contains("“total”"), "{text}");
+
+    let mut graph = GraphText::new();
+    for index in 0..4 {
+        graph.add_step(&index.to_string(), &format!("spin 50000000 echo {index}"), &[]);
+    }
+    graph.write_file(&cluster.workspace, "costly.jsonl");
+    let output = cluster.run_command(&["run", "costly.jsonl", "--budget", "7"]).expect_status(1);
+    let status = output.get_last_record();
+    let (job, price) = (get_text(&status, "job"), get_count(&status, "price"));
+    let text = browser.wait_for_text("#job", "stopped at its budget of 7 credits");
+    assert!(text.contains(&format!("Price\n{price} credit")), "{text}");
+    let prices = browser.run_script(&format!(
+        "const sum = (selector) => [...document.querySelectorAll(selector + ' td:last-child')]
+            .reduce((sum, cell) => sum + Number(cell.textContent), 0);
+        return [sum('#jobs [data-key=\"{job}\"]'), sum('#bill table:nth-of-type(2)')]"
+    ));
+    assert_eq!(prices, json!([price, price]));
+}
+
+#[test]
+fn every_job_is_found_by_paging_search_and_link() {
+    let Some(browser) = Browser::start() else { return };
+    let cluster = Cluster::start(1);
+    let running_job = submit_endless_job(&cluster, "endless");
+    GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
+    let run_job = |index| {
+        let label = format!("Night {index:02} <i>");
+        let output = cluster.expect_success(&["run", "graph.jsonl", "--label", &label]);
+        get_text(&output.get_last_record(), "job").to_owned()
+    };
+    let jobs: Vec<_> = (0..40).map(run_job).collect();
+    open_dashboard(&browser, &cluster, 0);
+    let text = browser.wait_for_text("#jobs", "Night 39 <i>");
+    assert!(text.contains(&running_job) && !text.contains("Night 24"), "{text}");
+    for (button, label) in [("#older", "Night 24"), ("#older", "Night 00"), ("#newer", "Night 10")]
+    {
+        browser.click_element(button);
+        assert!(browser.wait_for_text("#jobs", label).contains(&running_job));
+    }
+    browser.type_text("#search", "nIGHT 03");
+    browser.wait_for_condition("document.querySelectorAll('#jobs tbody tr').length === 1");
+    browser.wait_for_text("#jobs", &jobs[3]);
+
+    let links = [jobs[0].clone(), jobs[1].to_uppercase(), jobs[2][..10].into()];
+    for (index, link) in links.iter().enumerate() {
+        follow_link(&browser, link);
+        let text = browser.wait_for_text("#job", &jobs[index]);
+        let fields = ["succeeded", "Submitted", " credit", &format!("Night {index:02}")];
+        assert!(fields.iter().all(|field| text.contains(field)), "{text}");
+    }
+    let is_shared = |digit: &&str| jobs.iter().filter(|job| job.starts_with(digit)).count() > 1;
+    let shared_prefix = jobs.iter().map(|job| &job[..1]).find(is_shared).unwrap();
+    for (link, message) in [
+        (shared_prefix, "Several job IDs start"),
+        (&"0".repeat(31), "No job ID starts"),
+        (&"0".repeat(32), "was not found"),
+        ("night", "is not a job ID"),
+    ] {
+        follow_link(&browser, link);
+        browser.wait_for_text("#job", message);
+        browser.wait_for_text("#timeline", "No job is selected");
+    }
+}
+
+#[test]
+fn data_is_marked_as_old_while_the_node_is_paused_or_lacks_a_majority() {
+    let Some(browser) = Browser::start() else { return };
+    let cluster = Cluster::start(5);
+    open_dashboard(&browser, &cluster, 0);
+    browser.run_script(
+        "document.body.style.minHeight = '300vh'; scrollTo(0, document.body.scrollHeight)",
+    );
+    let expect_warning = |cause| {
+        browser.wait_for_text("#error", cause);
+        browser.wait_for_condition("document.querySelectorAll('section:not(.stale)').length === 0");
+        assert!(!browser.wait_for_text("main", "old: as of").contains("nodes are up"));
+        let script = "return [scrollY > 0, document.querySelector('#error').getBoundingClientRect().top >= 0]";
+        assert_eq!(browser.run_script(script), json!([true, true]));
+    };
+    cluster.pause_node(0);
+    expect_warning("does not answer");
+    cluster.resume_node(0);
+    browser.wait_for_text("#nodes", "5 of 5 nodes are up");
+    browser.wait_for_condition("!document.querySelector('.stale, #error:not(:empty)')");
+    cluster.kill_nodes(&[2, 3, 4]);
+    expect_warning("cannot reach a majority");
+    cluster.kill_nodes(&[0]);
+    expect_warning("does not answer");
+}
+
+#[test]
+fn a_refresh_keeps_the_focus_the_selection_and_a_click_in_progress() {
+    let Some(browser) = Browser::start() else { return };
+    let cluster = Cluster::start(1);
+    let [first_job, second_job] =
+        ["first", "second"].map(|label| submit_endless_job(&cluster, label));
+    browser.open_page(&cluster.get_node(0).endpoint);
+    let token_output = cluster.expect_success(&["token", "create", "--role", "auditor"]).stdout;
+    browser.sign_in(str::from_utf8(&token_output).unwrap().trim_end());
+    browser.wait_for_text("#jobs", &first_job);
+
+    let link = format!("a[href='#{first_job}']");
+    browser.run_script(&format!(
+        "const link = document.querySelector({link:?}); link.focus(); getSelection().selectAllChildren(link)"
+    ));
+    // This changes the row, and moves it below a new one.
+    cluster.expect_success(&["cancel", &first_job]);
+    let third_job = submit_endless_job(&cluster, "third");
+    browser.wait_for_text("#jobs", &third_job);
+    browser.wait_for_text("#jobs", "cancelled");
+    let state =
+        browser.run_script("return [document.activeElement.textContent, String(getSelection())]");
+    assert_eq!(state, json!([first_job, first_job]));
+
+    browser.press_mouse(&format!("a[href='#{second_job}']"));
+    cluster.expect_success(&["cancel", &second_job]);
+    browser.wait_for_text(&format!("[data-key='{second_job}']"), "cancelled");
+    browser.release_mouse();
+    browser.wait_for_text("#job", &second_job);
+}
+
+#[test]
+fn the_timeline_covers_every_coordinator() {
+    let Some(browser) = Browser::start() else { return };
+    let cluster = Cluster::start_with(5, &["--slots", "1"], &[]);
+    let job = submit_endless_job(&cluster, "long step");
+    let coordinator = get_count(&cluster.get_job_status(&job), "coordinator") as usize;
+    let survivor = (coordinator + 1) % 5;
+    wait_for_timeline(&cluster, survivor, &job, 4_000_000);
+    cluster.kill_nodes(&[coordinator]);
+    wait_for_timeline(&cluster, survivor, &job, 1);
+    let status = cluster.expect_success(&["cancel", &job]).get_last_record();
+    let lifetime_ms = get_count(&status, "finished_at_ms") - get_count(&status, "submitted_at_ms");
+    let timeline = wait_for_timeline(&cluster, survivor, &job, 1);
+    // The coordinator that failed had 4 s of the job's life.
+    assert!(get_count(&timeline, "duration_us") / 1000 + 3000 > lifetime_ms, "{timeline} {status}");
+    assert!(get_count(&timeline["intervals"][0], "end_us") < 2_000_000, "{timeline}");
+
+    open_dashboard(&browser, &cluster, survivor);
+    let seconds = get_count(&timeline, "duration_us") as f64 / 1e6;
+    browser.wait_for_text("#timeline .axis", &format!("{}.", seconds.floor()));
 }

@@ -173,7 +173,8 @@ fn an_auditor_reads_and_verifies_free_of_charge_and_changes_nothing() {
     for template in list_routes(&endpoint) {
         let is_read = template.starts_with("GET ")
             || template.starts_with("POST /v1/computations/")
-            || ["POST /v1/lookups", "POST /v1/objects/download"].contains(&&*template);
+            || ["POST /v1/lookups", "POST /v1/objects/download", "POST /v1/objects/missing"]
+                .contains(&&*template);
         if !is_read {
             let (route, body) = alpha.create_request(&cluster, &template);
             assert_eq!(send_request(&endpoint, Some(&token), &route, &body).status, 403, "{route}");
@@ -326,4 +327,127 @@ fn quotas_limit_storage_and_queued_work() {
     run_as_tenant(&["run", "chain.jsonl"]).expect_status(4);
     run_as_tenant(&["cancel", get_text(&job, "job")]).expect_status(0);
     wait_until("the quota to be free", || run_as_tenant(&["run", "chain.jsonl"]).status == Some(0));
+}
+
+#[test]
+fn an_auditor_reruns_a_memoized_graph_and_can_cause_no_work() {
+    let cluster = Cluster::start(1);
+    let [submitter, auditor] =
+        ["submitter", "auditor"].map(|role| cluster.create_token("alpha", role));
+    cluster.workspace.write_file("input", "41");
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "input", "file": "input"}));
+    graph.add_step("inner", "increment", &["input"]).add_step("total", "increment", &["inner"]);
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let expected = cluster.run_with_token(&submitter, &["run", "graph.jsonl"]).find_record("total");
+    // Only another tenant has this output.
+    graph.add_step("more", "increment", &["total"]).write_file(&cluster.workspace, "other.jsonl");
+    cluster.expect_success(&["run", "other.jsonl"]);
+    let read_counters = || {
+        let records =
+            ["jobs", "storage"].map(|command| cluster.run_with_token(&auditor, &[command]).stdout);
+        (records, cluster.sum_metric("hashfold_cluster_jobs_total"))
+    };
+    let counters = read_counters();
+
+    let output =
+        cluster.run_with_token(&auditor, &["run", "graph.jsonl", "-o", "out"]).expect_status(0);
+    assert_eq!(
+        (output.find_record("total"), cluster.workspace.read_file("out/total")),
+        (expected, b"43".into())
+    );
+    assert_eq!(output.get_last_record()["price"], 0);
+    let refused_commands: [(&[_], _); 4] = [
+        (&["run", "other.jsonl"], "\"more\""),
+        (&["run", "graph.jsonl", "--retain", "all"], "\"inner\""),
+        (&["run", "graph.jsonl", "--execute-twice"], "submitter"),
+        (&["submit", "graph.jsonl"], "submitter"),
+    ];
+    for (arguments, cause) in refused_commands {
+        cluster
+            .run_with_token(&auditor, arguments)
+            .expect_invalid_input(&["permission denied", cause]);
+    }
+    assert_eq!(read_counters(), counters);
+}
+
+#[test]
+fn jobs_and_usage_select_by_label_state_and_date() {
+    let cluster = Cluster::start(1);
+    GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
+    let run_job =
+        |label| cluster.expect_success(&["run", "graph.jsonl", "--label", label]).get_last_record();
+    let labels = ["Été 1 & 2", "Winter", "été 3"];
+    let jobs = labels.map(run_job);
+    let list_labels = |arguments: &[&str]| {
+        let records = cluster.expect_success(arguments).parse_records();
+        records.iter().map(|record| get_text(record, "label").to_owned()).collect::<Vec<_>>()
+    };
+    assert_eq!(list_labels(&["jobs", "--search", "ÉTÉ"]), [labels[2], labels[0]]);
+    assert_eq!(list_labels(&["jobs", "--search", "été", "--skip", "1"]), [labels[0]]);
+    assert_eq!(list_labels(&["usage", "--search", &get_text(&jobs[1], "job")[..12]]), [labels[1]]);
+    assert!(list_labels(&["jobs", "--state", "failed"]).is_empty());
+
+    let format_time = |job| {
+        let since_epoch = std::time::Duration::from_millis(get_count(job, "submitted_at_ms"));
+        humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + since_epoch).to_string()
+    };
+    let [first, second, third] = jobs.each_ref().map(format_time);
+    assert_eq!(list_labels(&["usage", "--since", &second, "--until", &third]), [labels[1]]);
+    assert_eq!(list_labels(&["usage", "--since", &first[..10], "--until", &third[..10]]).len(), 3);
+    assert!(list_labels(&["usage", "--until", "2020-01-01"]).is_empty());
+    cluster.run_command(&["usage", "--since", "01/02/2027"]).expect_invalid_input(&["YYYY-MM-DD"]);
+    cluster
+        .run_command(&["usage", "--since", &third, "--until", &first])
+        .expect_invalid_input(&["--since"]);
+    cluster
+        .run_command(&["run", "graph.jsonl", "--label", "a\nb"])
+        .expect_invalid_input(&["control"]);
+}
+
+#[test]
+fn tenants_that_fill_the_job_table_block_no_other_and_the_operator_cancels_their_jobs() {
+    let cluster = Cluster::start(1);
+    let endpoint = cluster.get_node(0).endpoint;
+    let tokens = ["first", "second", "third"].map(|name| cluster.create_token(name, "admin"));
+    let mut graph = GraphText::new();
+    graph.add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "memoized.jsonl");
+    let modest_token = cluster.create_token("modest", "submitter");
+    cluster.run_with_token(&modest_token, &["run", "memoized.jsonl"]).expect_status(0);
+    let mut graph = GraphText::new();
+    graph.add_step("loop", "spin forever", &[]).set_key("limits", json!({"fuel": 1u64 << 60}));
+    graph.write_file(&cluster.workspace, "endless.jsonl");
+    let fill_table = |token: &String| {
+        cluster
+            .run_with_token(token, &["upload", "endless.jsonl", "-o", "stored.jsonl"])
+            .expect_status(0);
+        let body = cluster.workspace.read_file("stored.jsonl");
+        let route = "POST /v1/jobs?wait=finished&timeout_ms=0";
+        (0..)
+            .take_while(|_| send_request(&endpoint, Some(token), route, &body).status == 200)
+            .count()
+    };
+    // Five tenants have a share of 204 jobs each.
+    assert_eq!(tokens.each_ref().map(fill_table), [2048 - 4 * 204, 204, 204]);
+    cluster.run_with_token(&modest_token, &["run", "memoized.jsonl"]).expect_status(0);
+
+    let newest =
+        cluster.expect_success(&["jobs", "--all-tenants", "--limit", "1"]).get_last_record();
+    assert_eq!(newest["tenant"], "third");
+    let job = get_text(&newest, "job");
+    let own_jobs = cluster.run_with_token(&tokens[1], &["jobs", "--all-tenants"]).parse_records();
+    assert!(!own_jobs.is_empty() && own_jobs.iter().all(|job| job["tenant"] == "second"));
+    let operator_auditor =
+        cluster.expect_success(&["token", "create", "--role", "auditor"]).get_last_record();
+    for token in [&tokens[1], get_text(&operator_auditor, "token")] {
+        for arguments in [&["status", job][..], &["jobs", "--tenant", "third"]] {
+            cluster.run_with_token(token, arguments).expect_invalid_input(&["not found"]);
+        }
+    }
+    cluster.run_with_token(&tokens[1], &["cancel", job]).expect_invalid_input(&["not found"]);
+    assert_eq!(cluster.expect_success(&["cancel", job]).get_last_record()["state"], "cancelled");
+    let cancelled = cluster.expect_success(&["jobs", "--tenant", "third", "--state", "cancelled"]);
+    assert_eq!(cancelled.get_last_record()["job"], job);
+    // The bill has more than one page.
+    assert_eq!(cluster.expect_success(&["usage", "--tenant", "third"]).parse_records().len(), 204);
 }

@@ -1,6 +1,6 @@
 //! The calls between coordinators and workers.
 
-use crate::jobs::{JobError, LiveStatus};
+use crate::jobs::{JobError, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
@@ -112,6 +112,18 @@ pub struct GetLiveStatus {
     pub expedites_acceptance: bool,
 }
 define_rpc!(GetLiveStatus, 405, Option<LiveStatus>);
+
+/// The receiver keeps the longest timeline of the job in memory, until the job ends.
+#[derive(Serialize, Deserialize)]
+pub struct SaveTimeline {
+    pub job: JobId,
+    pub timeline: Timeline,
+}
+define_rpc!(SaveTimeline, 470, ());
+
+#[derive(Serialize, Deserialize)]
+pub struct LoadTimeline(pub JobId);
+define_rpc!(LoadTimeline, 471, Option<Timeline>);
 
 #[derive(Serialize, Deserialize)]
 pub struct RecordBatch {

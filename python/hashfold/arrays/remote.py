@@ -97,7 +97,7 @@ def copy_batch(files: list[StoredFile], client: Client) -> list[str]:
         for file in files:
             if describe_file(file_system, file.path) != file:
                 raise InvalidInputError(f"{file.path} changed after it was opened; open it again")
-        return client.put_paths(paths)
+        return client._connection.put_paths(paths, confirms_copies=False)
 
 
 def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:

@@ -162,7 +162,7 @@ impl Connection {
     ) -> PyResult<UploadedGraph> {
         self.run_request(python, on_progress, async |client| {
             let mut file = GraphFile::parse(graph_file)?;
-            client.put_blobs(blobs.into_iter().map(Bytes::from_owner).collect()).await?;
+            client.store_blobs(blobs.into_iter().map(Bytes::from_owner).collect(), false).await?;
             let paths: Vec<String> =
                 file.list_files().iter().map(|file| file.path.into()).collect();
             let hashes = client.upload_files(&mut file, Path::new("")).await?;
@@ -176,11 +176,11 @@ impl Connection {
         python: Python<'_>,
         graph: &UploadedGraph,
         waits_for_end: bool,
-        options: (bool, Option<u64>, Option<std::time::Duration>),
+        options: (bool, Option<u64>, Option<std::time::Duration>, Option<String>),
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<EncodedReport> {
-        let (execute_twice, budget, expire_after) = options;
-        let options = JobOptions { execute_twice, budget, expire_after };
+        let (execute_twice, budget, expire_after, label) = options;
+        let options = JobOptions { execute_twice, budget, expire_after, label };
         self.run_request(python, on_progress, async |client| {
             Ok(encode_report(match waits_for_end {
                 true => client.run_graph(&graph.graph, &options).await?,
@@ -258,9 +258,15 @@ impl Connection {
         Ok(encode_json(AnswerRecord::from(&self.run_request(python, None, request)?)))
     }
 
-    fn put_paths(&self, python: Python<'_>, paths: Vec<PathBuf>) -> PyResult<Vec<String>> {
-        let handles =
-            self.run_request(python, None, async |client| client.put_paths(&paths).await)?;
+    fn put_paths(
+        &self,
+        python: Python<'_>,
+        paths: Vec<PathBuf>,
+        confirms_copies: bool,
+    ) -> PyResult<Vec<String>> {
+        let handles = self.run_request(python, None, async |client| {
+            client.store_paths(&paths, confirms_copies).await
+        })?;
         Ok(handles.iter().map(|handle| handle.hash.to_string()).collect())
     }
 

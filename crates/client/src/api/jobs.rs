@@ -5,7 +5,7 @@ use hashfold_model::{Hash, JobId, Kind, NodeIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JobOptions {
     /// Executes every step on two nodes before anything is returned.
     pub execute_twice: bool,
@@ -13,6 +13,23 @@ pub struct JobOptions {
     pub budget: Option<u64>,
     /// Releases the job no sooner than this long after it finishes. The default is never.
     pub expire_after: Option<std::time::Duration>,
+    /// A name by which people find the job. It need not be unique.
+    pub label: Option<String>,
+}
+
+/// Returns the reason if `label` cannot name a job.
+pub fn validate_label(label: &str) -> Result<(), String> {
+    const MAX_LABEL_BYTES: usize = 200;
+    if label.trim().is_empty() || label.len() > MAX_LABEL_BYTES {
+        let length = label.len();
+        return Err(format!(
+            "label has {length} bytes, expected 1 to {MAX_LABEL_BYTES} that are not all spaces"
+        ));
+    }
+    match label.chars().find(|character| character.is_control()) {
+        Some(character) => Err(format!("label contains the control character {character:?}")),
+        None => Ok(()),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -72,6 +89,9 @@ pub struct JobStatus {
     pub waiting_for: Option<String>,
     /// The job was released, or has expired.
     pub is_released: bool,
+    pub finished_at_ms: Option<u64>,
+    pub tenant: String,
+    pub label: Option<String>,
 }
 
 /// The JSON form of an [`Answer`].
@@ -138,6 +158,18 @@ pub struct JobReportRecord<'a> {
     pub outputs: Vec<AnswerRecord<'a>>,
 }
 
+/// A job's bill and failures. Its size does not grow with the number of outputs.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct JobSummary<'a> {
+    #[serde(flatten)]
+    pub status: JobStatus,
+    pub procedures: Vec<ProcedureUsage>,
+    /// The outputs that failed or have a determinism fault.
+    pub failed_output_count: u64,
+    /// Up to 10 of those outputs which are the faults and then one for each distinct error.
+    pub failures: Vec<AnswerRecord<'a>>,
+}
+
 /// What a graph would cost if it were submitted now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Estimate {
@@ -164,6 +196,9 @@ pub struct JobUsage {
     /// Why `procedures` is incomplete, if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub procedures_error: Option<String>,
+    /// As in [`super::ListedJob`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordinal: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

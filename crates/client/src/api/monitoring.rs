@@ -21,7 +21,7 @@ impl SlotTime {
     }
 }
 
-/// Where a job's slot time went since its current coordinator started.
+/// Where a job's slot time went since it was submitted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
     pub slot_count: u64,

@@ -80,7 +80,7 @@ async fn create_token(
 ) -> Result<Json<TokenRecord>> {
     caller.require_admin()?;
     gateway.write_limiter.admit_request(caller.tenant)?;
-    let request: TokenRequest = gateway.read_json(body).await?;
+    let request: TokenRequest = gateway.read_json(caller.tenant, body).await?;
     let tenant = match request.tenant {
         Some(name) => gateway.find_or_create_tenant(caller, name).await?,
         None => caller.tenant,
@@ -175,7 +175,7 @@ async fn set_quotas(
 ) -> Result<Json<TenantRecord>> {
     caller.require_operator()?;
     let Quotas { storage_bytes, unfinished_job_count, queued_step_count } =
-        gateway.read_json(body).await?;
+        gateway.read_json(caller.tenant, body).await?;
     let quotas = control::Quotas { storage_bytes, unfinished_job_count, queued_step_count };
     gateway.node.control().wait_for_read_barrier().await?;
     let tenant = gateway.find_tenant(&name)?;

@@ -1,15 +1,14 @@
 //! Estimates before a job, and the bill after it.
 
-use super::jobs::{PageParameters, convert_status};
+use super::job_list::Match;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Query};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
 use futures::StreamExt;
-use hashfold_client::api::{Estimate, JobUsage, ProcedureUsage, StepEstimate};
+use hashfold_client::api::{Estimate, JobQuery, JobUsage, ListedJob, ProcedureUsage, StepEstimate};
 use hashfold_client::graph_file::Retention;
-use hashfold_control::JobEntry;
 use hashfold_model::{Graph, GraphError};
 use hashfold_node as node;
 use serde::Deserialize;
@@ -44,7 +43,7 @@ async fn estimate_job(
     body: Body,
 ) -> Result<Response> {
     caller.require_submitter()?;
-    let submission = gateway.read_submission(body, formats, retain).await?;
+    let submission = gateway.read_submission(caller.tenant, body, formats, retain).await?;
     let description = submission.description.clone();
     let node::Estimate { answered, estimated_price, unpriced_step_count } =
         match gateway.node.estimate_job(caller.tenant, description.clone()).await {
@@ -65,8 +64,9 @@ async fn estimate_job(
 }
 
 /// The totals are in the control log, so a job whose report is unreachable only lacks its items.
-async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
-    let status = convert_status(gateway, entry.spec.tenant, node::JobStatus::from_entry(&entry));
+async fn load_usage(gateway: &GatewayState, job: Match, has_progress: bool) -> JobUsage {
+    let ListedJob { status, ordinal } = gateway.describe_match(&job, has_progress).await;
+    let (_, entry) = job;
     let (items, procedures_error) = match gateway.node.load_job_usage(&entry).await {
         _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
         Ok(items) => {
@@ -76,6 +76,10 @@ async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
         }
         Err(error) => (Vec::new(), (status.price > 0).then(|| error.to_string())),
     };
+    JobUsage { status, procedures: convert_usage(items), procedures_error, ordinal }
+}
+
+pub fn convert_usage(items: Vec<node::ProcedureUsage>) -> Vec<ProcedureUsage> {
     let procedures = items.into_iter().map(|item| ProcedureUsage {
         procedure: item.procedure,
         execution_count: item.execution_count,
@@ -84,17 +88,18 @@ async fn load_usage(gateway: &GatewayState, entry: JobEntry) -> JobUsage {
         output_bytes: item.output_bytes,
         price: item.price,
     });
-    JobUsage { status, procedures: procedures.collect(), procedures_error }
+    procedures.collect()
 }
 
 /// Get one page of the tenant's bill, newest job first
-#[utoipa::path(get, path = "/v1/usage", params(PageParameters), responses((status = 200, body = Vec<JobUsage>)))]
+#[utoipa::path(get, path = "/v1/usage", params(JobQuery), responses((status = 200, body = Vec<JobUsage>)))]
 async fn get_usage(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(page): Query<PageParameters>,
+    Query(query): Query<JobQuery>,
 ) -> Result<Json<Vec<JobUsage>>> {
-    let entries = gateway.list_entries(caller.tenant, page).await?;
-    let loads = futures::stream::iter(entries).map(|entry| load_usage(&gateway, entry));
+    let has_progress = query.progress == Some(true);
+    let jobs = gateway.find_jobs(caller, query).await?;
+    let loads = futures::stream::iter(jobs).map(|job| load_usage(&gateway, job, has_progress));
     Ok(Json(loads.buffered(CONCURRENT_REPORT_COUNT).collect().await))
 }

@@ -35,8 +35,8 @@ async fn lookup_results(
     body: Body,
 ) -> Result<Response> {
     let hashes = match formats.is_request_binary {
-        true => gateway.read_hashes(body, MAX_HASH_COUNT).await?,
-        false => gateway.read_json(body).await?,
+        true => gateway.read_hashes(caller.tenant, body, MAX_HASH_COUNT).await?,
+        false => gateway.read_json(caller.tenant, body).await?,
     };
     if hashes.len() > MAX_HASH_COUNT {
         let message = format!("{} hashes exceed the limit {MAX_HASH_COUNT}", hashes.len());

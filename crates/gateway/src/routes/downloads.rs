@@ -191,7 +191,7 @@ async fn download_objects(
     caller: Caller,
     body: Body,
 ) -> Result<Response> {
-    let hashes = gateway.read_hashes(body, MAX_BATCH_LENGTH).await?;
+    let hashes = gateway.read_hashes(caller.tenant, body, MAX_BATCH_LENGTH).await?;
     let locations = gateway.locate_downloads(caller.tenant, &hashes).await?;
     let mut blob_bytes = 0;
     let small_objects = locations.iter().flatten().filter(|location| !is_large(location.handle));

@@ -1,6 +1,6 @@
 //! The report of determinism faults.
 
-use super::jobs::PageParameters;
+use super::job_list::PageParameters;
 use crate::Gateway;
 use crate::authentication::Caller;
 use crate::error::Result;
@@ -88,7 +88,7 @@ async fn list_faults(
 ) -> Result<Json<Vec<FaultRecord>>> {
     let control = gateway.node.control();
     let is_paged = page.skip.is_some() || page.limit.is_some();
-    let mut entries = gateway.list_entries(caller.tenant, page).await?;
+    let mut entries = gateway.list_entries(caller, page).await?;
     let faults = control.subscribe_faults().borrow().clone();
     let mut records: Vec<_> = faults.entries().iter().map(convert_fault).collect();
     if records.is_empty() {

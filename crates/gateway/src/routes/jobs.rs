@@ -1,18 +1,21 @@
 //! Routes that submit, observe and cancel jobs.
 
+use super::billing::convert_usage;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Path, Query};
 use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
-use axum::{Json, body::Body, extract::State, response::Response};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, body::Body, extract::State};
 use bytes::Bytes;
 use hashfold_client::api::{
-    AnswerRecord, JobReport, JobReportRecord, JobState, JobStatus, Milestone,
+    Answer, AnswerRecord, AnswerStatus, ErrorCode, JobReport, JobReportRecord, JobState, JobStatus,
+    JobSummary, Milestone, validate_label,
 };
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
-use hashfold_control::{JobEntry, JobTotals};
-use hashfold_model::{JobId, TenantId};
+use hashfold_control::JobTotals;
+use hashfold_model::{JobId, Set, TenantId};
 use hashfold_node::{self as node, JobError, JobOptions};
 use serde::Deserialize;
 use std::time::Duration;
@@ -22,44 +25,59 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
-const MAX_PAGE_LENGTH: usize = 10_000;
+const MAX_FAILURE_COUNT: usize = 10;
 /// A smaller graph file is parsed without waiting for the large ones.
 const SMALL_GRAPH_FILE_BYTES: usize = 256 << 10;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
-        .routes(routes!(submit_job, list_jobs))
+        .routes(routes!(submit_job))
+        .routes(routes!(get_job_summary))
         .routes(routes!(get_job_status))
         .routes(routes!(get_job_report))
         .routes(routes!(cancel_job))
 }
 
-pub fn convert_status(
-    gateway: &GatewayState,
-    tenant: TenantId,
-    status: node::JobStatus,
-) -> JobStatus {
-    let JobTotals { step_count, execution_count, memo_hit_count, transferred_bytes, price } =
-        status.totals;
-    JobStatus {
-        job: status.job,
-        state: match status.state {
-            node::JobState::Pending => JobState::Pending,
-            node::JobState::Running => JobState::Running,
-            node::JobState::Succeeded => JobState::Succeeded,
-            node::JobState::Failed => JobState::Failed,
-            node::JobState::Cancelled => JobState::Cancelled,
-        },
-        step_count,
-        finished_step_count: status.finished_step_count,
-        execution_count,
-        memo_hit_count,
-        transferred_bytes,
-        price,
-        coordinator: status.coordinator,
-        submitted_at_ms: status.submitted_at_ms,
-        waiting_for: status.waiting_for,
-        is_released: gateway.node.control().is_job_released(tenant, status.job) == Ok(true),
+impl GatewayState {
+    pub(super) fn convert_status(&self, status: node::JobStatus) -> JobStatus {
+        let JobTotals { step_count, execution_count, memo_hit_count, transferred_bytes, price } =
+            status.totals;
+        let control = self.node.control();
+        JobStatus {
+            job: status.job,
+            state: match status.state {
+                node::JobState::Pending => JobState::Pending,
+                node::JobState::Running => JobState::Running,
+                node::JobState::Succeeded => JobState::Succeeded,
+                node::JobState::Failed => JobState::Failed,
+                node::JobState::Cancelled => JobState::Cancelled,
+            },
+            step_count,
+            finished_step_count: status.finished_step_count,
+            execution_count,
+            memo_hit_count,
+            transferred_bytes,
+            price,
+            coordinator: status.coordinator,
+            submitted_at_ms: status.submitted_at_ms,
+            waiting_for: status.waiting_for,
+            finished_at_ms: status.finished_at_ms,
+            is_released: control.is_job_released(status.tenant, status.job) == Ok(true),
+            tenant: control.get_tenant(status.tenant).map(|tenant| tenant.name).unwrap_or_default(),
+            label: status.label,
+        }
+    }
+
+    /// The tenant in whose name `caller` sees and cancels `job`. The operator acts for the job's own.
+    pub(super) async fn select_job_tenant(&self, caller: Caller, job: JobId) -> Result<TenantId> {
+        if !caller.is_operator() {
+            return Ok(caller.tenant);
+        }
+        let control = self.node.control();
+        if control.get_job(job)?.is_none() {
+            control.wait_for_read_barrier().await?;
+        }
+        Ok(control.get_job(job)?.map_or(caller.tenant, |entry| entry.spec.tenant))
     }
 }
 
@@ -119,16 +137,18 @@ impl GatewayState {
 
     pub(super) async fn read_submission(
         &self,
+        tenant: TenantId,
         body: Body,
         formats: Formats,
         retain: Option<Retention>,
     ) -> Result<Submission> {
         if formats.is_request_binary {
             let (description, _reservation) =
-                self.read_body(body, self.options.max_graph_bytes).await?;
+                self.read_body(tenant, body, self.options.max_graph_bytes).await?;
             return Ok(Submission { description, graph_file: None, _reservation });
         }
-        let (bytes, _reservation) = self.read_body(body, self.options.max_graph_file_bytes).await?;
+        let (bytes, _reservation) =
+            self.read_body(tenant, body, self.options.max_graph_file_bytes).await?;
         let retention = retain.unwrap_or_default();
         let encode_graph = move |file: GraphFile<'_>| match file.step_count() {
             0 => {
@@ -138,6 +158,42 @@ impl GatewayState {
         };
         let description = self.parse_graph_file(bytes.clone(), encode_graph).await?;
         Ok(Submission { description, graph_file: Some(bytes), _reservation })
+    }
+
+    /// Answers an auditor from the tenant's publications. No job is created, so nothing is executed,
+    /// stored, kept or charged.
+    async fn answer_graph(&self, tenant: TenantId, description: Bytes) -> Result<JobReport> {
+        let result = self.node.lookup_outputs(tenant, description).await;
+        let (step_count, outputs) =
+            result.map_err(|error| ApiError::from_job_error(error, "the graph"))?;
+        if let Some(output) = outputs.iter().find(|answer| answer.status == AnswerStatus::NotFound)
+        {
+            let message = format!(
+                "permission denied: output {:?} has no memoized result for the tenant, and \
+                 computing it needs a submitter or admin token",
+                output.name.as_deref().unwrap_or_default()
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let is_success = outputs.iter().all(|answer| answer.get_result().is_some());
+        let now_ms = self.node.read_clock_ms();
+        let status = self.convert_status(node::JobStatus {
+            job: JobId([0; 16]),
+            tenant,
+            label: None,
+            state: if is_success { node::JobState::Succeeded } else { node::JobState::Failed },
+            totals: JobTotals {
+                step_count,
+                memo_hit_count: outputs.len() as u64,
+                ..JobTotals::default()
+            },
+            finished_step_count: step_count,
+            waiting_for: None,
+            coordinator: self.node.transport().get_local_index(),
+            submitted_at_ms: now_ms,
+            finished_at_ms: Some(now_ms),
+        });
+        Ok(JobReport { status, small_results: self.node.find_small_results(&outputs), outputs })
     }
 
     /// Returns the job's report as soon as it reaches `milestone`, or else its status at the timeout.
@@ -151,7 +207,7 @@ impl GatewayState {
         let duration =
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
-            status: convert_status(self, tenant, report.status),
+            status: self.convert_status(report.status),
             small_results: self.node.find_small_results(&report.outputs),
             outputs: report.outputs,
         };
@@ -162,7 +218,7 @@ impl GatewayState {
         } else if let Ok(report) = timeout(duration, self.node.wait_for_report(tenant, job)).await {
             return report.map(convert_report);
         }
-        let status = convert_status(self, tenant, self.node.get_job_status(tenant, job).await?);
+        let status = self.convert_status(self.node.get_job_status(tenant, job).await?);
         if milestone == Milestone::Finished && status.state.is_finished() {
             return self.node.wait_for_report(tenant, job).await.map(convert_report);
         }
@@ -197,6 +253,8 @@ struct SubmissionParameters {
     budget: Option<u64>,
     /// Releases the job no sooner than this long after it finishes. The default is never.
     expire_after_ms: Option<u64>,
+    /// A name of up to 200 bytes by which the job is found.
+    label: Option<String>,
 }
 
 /// Submit a graph
@@ -212,7 +270,6 @@ async fn submit_job(
     Query(parameters): Query<SubmissionParameters>,
     body: Body,
 ) -> Result<Response> {
-    caller.require_submitter()?;
     gateway.write_limiter.admit_request(caller.tenant)?;
     let SubmissionParameters {
         job,
@@ -222,7 +279,9 @@ async fn submit_job(
         execute_twice,
         budget,
         expire_after_ms,
+        label,
     } = parameters;
+    label.as_deref().map(validate_label).transpose().map_err(ApiError::from_invalid_input)?;
     let job = job.unwrap_or_else(|| JobId(rand::random()));
     let execute_twice = execute_twice.unwrap_or(false);
     let milestone = wait.unwrap_or(Milestone::Accepted);
@@ -232,10 +291,18 @@ async fn submit_job(
         budget,
         requires_acceptance,
         expire_after_ms,
+        label,
         ..JobOptions::default()
     };
-    let submission = gateway.read_submission(body, formats, retain).await?;
+    if requires_acceptance || execute_twice {
+        caller.require_submitter()?;
+    }
+    let submission = gateway.read_submission(caller.tenant, body, formats, retain).await?;
     let description = submission.description.clone();
+    if !caller.can_submit() {
+        let report = gateway.answer_graph(caller.tenant, description).await?;
+        return Ok(create_report_response(formats, &report));
+    }
     if let Err(error) = gateway.node.submit_job(caller.tenant, job, description, options).await {
         return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
     }
@@ -282,8 +349,9 @@ async fn get_job_status(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
-    let status = gateway.node.get_job_status(caller.tenant, job).await;
-    Ok(Json(convert_status(&gateway, caller.tenant, status.map_err(convert_error(job))?)))
+    let tenant = gateway.select_job_tenant(caller, job).await?;
+    let status = gateway.node.get_job_status(tenant, job).await;
+    Ok(Json(gateway.convert_status(status.map_err(convert_error(job))?)))
 }
 
 /// Stop a job, and get its final status
@@ -297,47 +365,52 @@ async fn cancel_job(
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
     caller.require_submitter()?;
-    gateway.node.cancel_job(caller.tenant, job).await.map_err(convert_error(job))?;
+    let tenant = gateway.select_job_tenant(caller, job).await?;
+    gateway.node.cancel_job(tenant, job).await.map_err(convert_error(job))?;
     get_job_status(State(gateway), caller, Path(job)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct PageParameters {
-    /// The number of newer jobs to omit.
-    pub skip: Option<u64>,
-    /// The default is 100, and the maximum 10000.
-    pub limit: Option<usize>,
+/// Faults come first, and then the outputs whose own steps failed.
+fn select_failures(outputs: &[Answer]) -> Vec<AnswerRecord<'_>> {
+    let mut failures: Vec<_> =
+        outputs.iter().filter(|answer| answer.get_result().is_none()).collect();
+    failures.sort_by_key(|answer| match &answer.status {
+        AnswerStatus::DeterminismFault(_) => 0,
+        AnswerStatus::Failed(error) if error.starts_with("step ") => 1,
+        _ => 2,
+    });
+    // Many outputs can repeat one step's error, but the error of a fault may name no step.
+    let mut errors = Set::default();
+    failures.retain(|answer| match &answer.status {
+        AnswerStatus::Failed(error) => errors.len() < MAX_FAILURE_COUNT && errors.insert(error),
+        _ => true,
+    });
+    failures.into_iter().take(MAX_FAILURE_COUNT).map(AnswerRecord::from).collect()
 }
 
-impl GatewayState {
-    /// The tenant's jobs, newest first, including every job that any node has acknowledged.
-    pub(super) async fn list_entries(
-        &self,
-        tenant: TenantId,
-        page: PageParameters,
-    ) -> Result<Vec<JobEntry>> {
-        let limit = page.limit.unwrap_or(100);
-        if limit > MAX_PAGE_LENGTH {
-            return Err(ApiError::from_invalid_input(format!(
-                "limit {limit} exceeds {MAX_PAGE_LENGTH}"
-            )));
-        }
-        let control = self.node.control();
-        control.wait_for_read_barrier().await?;
-        Ok(control.list_jobs(tenant, page.skip.unwrap_or(0), limit)?)
-    }
-}
-
-/// List the tenant's jobs, newest first; counters are those of finished jobs only
-#[utoipa::path(get, path = "/v1/jobs", params(PageParameters), responses((status = 200, body = Vec<JobStatus>)))]
-async fn list_jobs(
+/// Get a job's status, and once it is finished its bill and why it failed
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/summary", params(("job" = String, Path)),
+    responses((status = 200, body = JobSummary))
+)]
+async fn get_job_summary(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(page): Query<PageParameters>,
-) -> Result<Json<Vec<JobStatus>>> {
-    let entries = gateway.list_entries(caller.tenant, page).await?;
-    let statuses = entries.iter().map(node::JobStatus::from_entry);
-    Ok(Json(statuses.map(|status| convert_status(&gateway, caller.tenant, status)).collect()))
+    Path(job): Path<JobId>,
+) -> Result<Response> {
+    let tenant = gateway.select_job_tenant(caller, job).await?;
+    let status = gateway.node.get_job_status(tenant, job).await.map_err(convert_error(job))?;
+    let (mut outputs, mut usage) = (Vec::new(), Vec::new());
+    if status.finished_at_ms.is_some() {
+        let report = gateway.node.wait_for_report(tenant, job).await;
+        node::JobReport { outputs, usage, .. } = report.map_err(convert_error(job))?;
+    }
+    let summary = JobSummary {
+        status: gateway.convert_status(status),
+        procedures: convert_usage(usage),
+        failed_output_count: outputs.iter().filter(|answer| answer.get_result().is_none()).count()
+            as u64,
+        failures: select_failures(&outputs),
+    };
+    Ok(Json(summary).into_response())
 }

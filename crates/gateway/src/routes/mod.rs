@@ -6,6 +6,7 @@ mod cluster;
 mod computations;
 mod downloads;
 mod faults;
+mod job_list;
 mod jobs;
 mod monitoring;
 mod provenance;
@@ -47,6 +48,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
         .merge(downloads::create_routes())
         .merge(storage::create_routes())
         .merge(jobs::create_routes())
+        .merge(job_list::create_routes())
         .merge(computations::create_routes())
         .merge(receipts::create_routes())
         .merge(provenance::create_routes())

@@ -22,9 +22,15 @@ pub fn create_local_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new().routes(routes!(get_metrics))
 }
 
-/// Turns cumulative samples into intervals. A step's time is reported when it ends, so whatever
-/// exceeds an interval's capacity moves to the intervals before it.
+/// Turns cumulative samples into intervals. A report can arrive late, so whatever exceeds an
+/// interval's capacity moves to the intervals before it.
 fn compute_intervals(samples: &[TimelineSample], slot_count: u64) -> Vec<TimelineInterval> {
+    // A sample assumes that running steps go on, and a later one may show that they did not.
+    let mut samples = samples.to_vec();
+    for index in (1..samples.len()).rev() {
+        samples[index - 1].executing_us =
+            samples[index - 1].executing_us.min(samples[index].executing_us);
+    }
     let (mut executing_us, mut waiting_us) = (0, 0);
     let mut intervals = Vec::with_capacity(samples.len());
     for (index, sample) in samples.iter().enumerate().rev() {
@@ -84,7 +90,8 @@ async fn get_job_timeline(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<Timeline>> {
-    let timeline = gateway.node.get_job_timeline(caller.tenant, job).await;
+    let tenant = gateway.select_job_tenant(caller, job).await?;
+    let timeline = gateway.node.get_job_timeline(tenant, job).await;
     Ok(Json(convert_timeline(timeline.map_err(convert_error(job))?)))
 }
 
@@ -114,7 +121,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_step_fills_the_intervals_before_its_end() {
+    fn a_late_report_fills_the_intervals_before_it() {
         let samples =
             [(10, 0, 4), (20, 0, 4), (30, 25, 4)].map(|(elapsed_us, executing_us, waiting_us)| {
                 TimelineSample { elapsed_us, executing_us, waiting_us, finished_step_count: 0 }

@@ -1,6 +1,6 @@
 //! Provenance queries. They read descriptions and stored trees, and show no result hash (I4).
 
-use super::jobs::PageParameters;
+use super::job_list::PageParameters;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query};
@@ -105,7 +105,7 @@ async fn list_uses(
     Path(hash): Path<Hash>,
     Query(page): Query<PageParameters>,
 ) -> Result<Json<UsePage>> {
-    let entries = gateway.list_entries(caller.tenant, page).await?;
+    let entries = gateway.list_entries(caller, page).await?;
     let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
     for job in entries.iter().map(|entry| entry.id) {
         if gateway.node.control().is_job_released(caller.tenant, job)? {

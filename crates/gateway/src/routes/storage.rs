@@ -144,6 +144,6 @@ async fn delete_objects(
     body: Body,
 ) -> Result<Json<Vec<DeletionRecord>>> {
     caller.require_submitter()?;
-    let hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
+    let hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
     gateway.delete_uploads(caller, hashes, parameters).await.map(Json)
 }

@@ -91,7 +91,8 @@ async fn upload_objects(
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
-    let (frame, _reservation) = gateway.read_body(body, gateway.options.max_batch_bytes).await?;
+    let (frame, _reservation) =
+        gateway.read_body(caller.tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
     let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
     let upload = gateway.node.upload_objects(caller.tenant, objects);
@@ -118,8 +119,14 @@ impl GatewayState {
         Ok(result.map_err(|error| ApiError::from_job_error(error.into(), "the upload"))??)
     }
 
-    pub(super) async fn read_hashes(&self, body: Body, max_count: usize) -> Result<Vec<Hash>> {
-        let (bytes, _reservation) = self.read_body(body, max_count * size_of::<Hash>()).await?;
+    pub(super) async fn read_hashes(
+        &self,
+        tenant: TenantId,
+        body: Body,
+        max_count: usize,
+    ) -> Result<Vec<Hash>> {
+        let (bytes, _reservation) =
+            self.read_body(tenant, body, max_count * size_of::<Hash>()).await?;
         binary::decode_hashes(&bytes).map_err(ApiError::from_invalid_input)
     }
 }
@@ -144,8 +151,11 @@ async fn find_missing_objects(
     Query(QueryParameters { confirm }): Query<QueryParameters>,
     body: Body,
 ) -> Result<Response> {
-    caller.require_submitter()?;
-    let mut hashes = gateway.read_hashes(body, binary::MAX_HASH_COUNT).await?;
+    // An auditor's client asks this before it reruns a graph with `file` lines.
+    if confirm == Some(true) {
+        caller.require_submitter()?;
+    }
+    let mut hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
     let finding = gateway.node.find_uploaded_objects(caller.tenant, &hashes, confirm == Some(true));
     let stored_hashes = finding.await.map_err(ApiError::from_unavailability)?;
     hashes.retain(|hash| !stored_hashes.contains(hash));
@@ -164,8 +174,9 @@ async fn protect_objects(
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
-    let hashes =
-        gateway.read_hashes(body, gateway.options.max_batch_bytes / size_of::<Hash>()).await?;
+    let hashes = gateway
+        .read_hashes(caller.tenant, body, gateway.options.max_batch_bytes / size_of::<Hash>())
+        .await?;
     let results = gateway.node.locate_current_objects(caller.tenant, &hashes).await;
     let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
     for (hash, result) in hashes.into_iter().zip(results) {

@@ -2,7 +2,7 @@
 
 use super::{Context, jobs::GraphArguments};
 use crate::{graph_source::GraphSource, output::format_dated_status};
-use hashfold_client::api::{Estimate, JobStatus, JobUsage, ProcedureUsage};
+use hashfold_client::api::{Estimate, JobQuery, JobStatus, JobUsage, ProcedureUsage};
 use indicatif::HumanBytes;
 use serde_json::json;
 use std::io::Write;
@@ -52,8 +52,13 @@ fn format_usage(usage: &JobUsage) -> String {
 }
 
 impl Context {
-    pub(super) async fn print_usage(&mut self, is_csv: bool, is_json: bool) -> anyhow::Result<()> {
-        let usage = self.client.get_usage().await?;
+    pub(super) async fn print_usage(
+        &mut self,
+        query: JobQuery,
+        is_csv: bool,
+        is_json: bool,
+    ) -> anyhow::Result<()> {
+        let usage = self.client.get_usage(query).await?;
         for JobUsage { status, procedures_error, .. } in &usage {
             if let Some(error) = procedures_error {
                 eprintln!("warning: the bill lacks items of job {}: {error}", status.job);

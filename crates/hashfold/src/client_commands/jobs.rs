@@ -3,7 +3,7 @@
 use super::Context;
 use crate::{ExitStatus, graph_source::GraphSource};
 use clap::{Args, ValueEnum};
-use hashfold_client::api::{JobOptions, JobReport, JobState};
+use hashfold_client::api::{JobOptions, JobReport, JobState, validate_label};
 use hashfold_client::graph_file::Retention;
 use hashfold_client::validate_output_names;
 use hashfold_model::Graph;
@@ -48,6 +48,14 @@ pub struct SubmissionArguments {
     /// Release the job this long after it finishes, such as 90d or 12h [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     expire_after: Option<std::time::Duration>,
+    /// A name by which `jobs`, `usage` and the dashboard find the job
+    #[arg(long, value_name = "TEXT", value_parser = parse_label)]
+    label: Option<String>,
+}
+
+/// Fails before any file is uploaded.
+fn parse_label(text: &str) -> Result<String, String> {
+    validate_label(text).map(|()| text.into())
 }
 
 /// `M` would be months and `m` minutes, and a mistake between them removes results early.
@@ -63,6 +71,7 @@ impl SubmissionArguments {
             execute_twice: self.execute_twice,
             budget: self.budget,
             expire_after: self.expire_after,
+            label: self.label.clone(),
         }
     }
 }

@@ -4,6 +4,7 @@ mod administration;
 mod audit;
 mod billing;
 mod hash_reader;
+mod job_list;
 mod jobs;
 mod objects;
 mod results;
@@ -11,13 +12,14 @@ mod storage;
 mod timeline;
 
 use crate::cluster_command::is_cluster_down;
-use crate::output::{Output, format_dated_status};
+use crate::output::Output;
 use crate::{ExitStatus, arguments::GlobalOptions, progress::ProgressDisplay};
 use administration::{TenantCommand, TokenCommand};
 use audit::AuditCommand;
 use clap::Subcommand;
 use hashfold_client::Client;
 use hashfold_model::{Hash, JobId};
+use job_list::{JobConditions, ListArguments};
 use jobs::{GraphArguments, SubmissionArguments};
 use std::{io::Write, path::PathBuf};
 use tokio::runtime::{Builder, Runtime};
@@ -57,15 +59,8 @@ pub enum ClientCommand {
     Cancel { job: JobId },
     /// Give up a finished job's results and its hold on its inputs
     Release { job: JobId },
-    /// List the tenant's jobs, newest first
-    Jobs {
-        /// The most jobs to list
-        #[arg(long, default_value_t = 50)]
-        limit: usize,
-        /// The number of newer jobs to omit
-        #[arg(long, default_value_t = 0)]
-        skip: u64,
-    },
+    /// List or search jobs, newest first
+    Jobs(ListArguments),
     /// Store files or directories durably
     Put {
         #[arg(required = true, value_name = "PATH")]
@@ -121,6 +116,8 @@ pub enum ClientCommand {
         /// Write CSV with one row for each job and procedure
         #[arg(long)]
         csv: bool,
+        #[command(flatten)]
+        conditions: JobConditions,
     },
     /// Create, list and revoke tokens
     #[command(subcommand)]
@@ -203,11 +200,7 @@ impl Context {
             Trace { job, output } => self.write_trace(job, output.as_deref()).await?,
             Cancel { job } => self.output.write_status(&self.client.cancel_job(job).await?)?,
             Release { job } => self.release_job(job).await?,
-            Jobs { limit, skip } => {
-                for status in self.client.list_jobs(skip, limit).await? {
-                    self.output.write_record(&status, || format_dated_status(&status))?;
-                }
-            }
+            Jobs(arguments) => self.list_jobs(arguments).await?,
             Put { paths } => self.put_paths(&paths).await?,
             Get { hash, output } => self.get_object(hash, output.as_deref(), is_json).await?,
             Delete { hashes, recursive } => return self.delete_objects(&hashes, recursive).await,
@@ -215,7 +208,9 @@ impl Context {
             Upload { graph, output } => self.upload_graph(&graph, &output).await?,
             Faults => self.list_faults().await?,
             Estimate(graph) => self.estimate_graph(&graph).await?,
-            Usage { csv } => self.print_usage(csv, is_json).await?,
+            Usage { csv, conditions } => {
+                self.print_usage(conditions.into_query()?, csv, is_json).await?
+            }
             Token(command) => self.manage_tokens(command).await?,
             Tenant(command) => self.manage_tenants(command).await?,
         }

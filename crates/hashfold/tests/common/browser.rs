@@ -1,6 +1,6 @@
 //! Drives headless Chromium through WebDriver.
 
-use super::{get_text, send_request, wait_for};
+use super::{get_text, send_request, wait_for, wait_until};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
@@ -60,6 +60,13 @@ impl Browser {
         self.send_command("/url", json!({"url": url}));
     }
 
+    /// Enters `token` in the dashboard's form.
+    pub fn sign_in(&self, token: &str) {
+        self.wait_for_text("body", "Sign in");
+        self.type_text("#token", token);
+        self.click_element("#sign-in button");
+    }
+
     /// Runs the body of an async function in the page.
     #[track_caller]
     pub fn run_script(&self, script: &str) -> Value {
@@ -85,6 +92,34 @@ impl Browser {
             &format!("{}/value", self.find_element_path(selector)),
             json!({"text": text}),
         );
+    }
+
+    /// Waits until `expression` is true in the page.
+    #[track_caller]
+    pub fn wait_for_condition(&self, expression: &str) {
+        wait_until(expression, || {
+            self.run_script(&format!("return Boolean({expression})")) == true
+        });
+    }
+
+    /// Presses the mouse button on the element's center. `release_mouse` completes the click.
+    pub fn press_mouse(&self, selector: &str) {
+        let origin =
+            self.send_command("/element", json!({"using": "css selector", "value": selector}));
+        self.run_script(&format!(
+            "document.querySelector({selector:?}).scrollIntoView({{block: 'center'}})"
+        ));
+        let movement = json!({"type": "pointerMove", "origin": origin, "x": 0, "y": 0});
+        self.send_mouse_actions(json!([movement, {"type": "pointerDown", "button": 0}]));
+    }
+
+    pub fn release_mouse(&self) {
+        self.send_mouse_actions(json!([{"type": "pointerUp", "button": 0}]));
+    }
+
+    fn send_mouse_actions(&self, actions: Value) {
+        let source = json!({"type": "pointer", "id": "mouse", "actions": actions});
+        self.send_command("/actions", json!({"actions": [source]}));
     }
 
     /// Waits until the element's visible text contains `expected`, and returns that text.

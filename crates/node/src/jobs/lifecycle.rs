@@ -22,6 +22,7 @@ const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
+        let is_resumed = !self.jobs.prepared.lock().contains_key(&entry.id);
         let running = async {
             // A run may have settled a new suspect's outcomes, so it starts again from the records.
             loop {
@@ -33,7 +34,14 @@ impl Node {
                 }
             }
         };
-        live.run_while_current(running).await;
+        let coordinating = async {
+            tokio::select! {
+                biased;
+                () = running => {}
+                () = self.maintain_timeline(entry.id, live, is_resumed) => {}
+            }
+        };
+        live.run_while_current(coordinating).await;
         tracing::debug!(job = %entry.id, "ended");
     }
 
@@ -95,6 +103,7 @@ impl Node {
             return prepared;
         }
         let start_time = Instant::now();
+        self.begin_later_run(entry, live);
         loop {
             let context = self.create_context(entry.spec.tenant, entry.id, options);
             let context = RunContext { is_resumed: true, ..context };

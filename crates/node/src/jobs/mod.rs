@@ -1,11 +1,13 @@
 //! Jobs: runs that the control log names, so that they outlive their client and coordinator.
 
 mod acceptance;
+mod admission;
 mod attachments;
 mod downloads;
 mod estimate;
 mod lifecycle;
 mod lost_objects;
+mod memoized;
 mod origins;
 mod paid_steps;
 mod queries;
@@ -16,6 +18,7 @@ mod small_results;
 mod steps;
 mod submission;
 mod supervisor;
+mod timeline;
 mod types;
 
 pub(crate) use attachments::Description;

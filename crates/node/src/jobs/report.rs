@@ -1,6 +1,7 @@
 //! Turns a run's progress into a live status and a final report.
 
 use super::supervisor::LiveJob;
+use super::timeline::MAX_SAMPLE_COUNT;
 use super::types::StoredReport;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
 use crate::Node;
@@ -11,8 +12,6 @@ use tokio::time::Instant;
 
 const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// When a timeline reaches this length, every other sample is dropped.
-const MAX_SAMPLE_COUNT: usize = 128;
 /// Thousands of outputs may depend on one failed step, and each repeats this much of its error.
 const DEPENDENT_ERROR_BYTES: usize = 600;
 /// A diagnostic has up to 8 KiB, so only this many answers of a report or a lookup include theirs.
@@ -110,7 +109,8 @@ impl<'a> ProgressObserver<'a> {
 
         let timeline = &mut status.timeline;
         let workers = view.members().iter().filter(|member| member.can_execute());
-        timeline.slot_count = workers.map(|member| u64::from(member.slot_count)).sum();
+        let slot_count = workers.map(|member| u64::from(member.slot_count)).sum();
+        timeline.slot_count = timeline.slot_count.max(slot_count);
         (timeline.duration_us, timeline.nodes) = (sample.elapsed_us, nodes);
         // The last sample is always current, and is kept once it is an interval from the one before.
         let interval_us = self.sample_interval.as_micros() as u64;
@@ -146,7 +146,7 @@ pub(super) fn build_report(
     live: &LiveJob,
     options: &JobOptions,
 ) -> StoredReport {
-    let timeline = live.status.lock().timeline.clone();
+    let timeline = live.build_timeline();
     StoredReport { usage: list_usage(progress), timeline, outputs: list_answers(progress, options) }
 }
 

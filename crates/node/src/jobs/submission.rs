@@ -7,22 +7,15 @@ use super::{JobError, JobOptions};
 use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use bytes::Bytes;
-use hashfold_control::{
-    Attachment, Command, ControlError, JobSpec, Lookup, MAX_INLINE_BYTES, Rejection,
-};
+use hashfold_control::{Attachment, Command, JobSpec, Lookup, MAX_INLINE_BYTES};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Location, Set, StepIndex, TenantId};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::{Progress, RunContext, ValueId, mark_ancestors};
-use std::sync::{Arc, atomic::Ordering};
-use std::time::Duration;
+use std::sync::Arc;
 use tokio::time::Instant;
 
-/// Bounds a coordinator's memory. A single job is always admitted.
-const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
-const MAX_UNFINISHED_JOB_COUNT: usize = 2048;
 /// A job of up to this size executes while its `Start` commits. A larger one would gain little.
 const MAX_PROVISIONAL_STEP_COUNT: u64 = 64;
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 const THUNK_LIMIT: u64 = 1_000_000;
 
 /// A job that is ready to send its first assignments.
@@ -39,15 +32,6 @@ pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, H
 
 pub(crate) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
     graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
-}
-
-/// Counts a submission toward the node's limit until the control log does.
-struct Admission<'a>(&'a Node, u64);
-
-impl Drop for Admission<'_> {
-    fn drop(&mut self) {
-        self.0.jobs.admitted_step_count.fetch_sub(self.1, Ordering::Relaxed);
-    }
 }
 
 impl Node {
@@ -198,57 +182,6 @@ impl Node {
             self.jobs.prepared.lock().remove(&job);
         }
         result
-    }
-
-    fn admit_job(&self, tenant: TenantId, step_count: u64) -> Result<Admission<'_>, JobError> {
-        let mut local_count =
-            self.jobs.admitted_step_count.fetch_add(step_count, Ordering::Relaxed);
-        let admission = Admission(self, step_count);
-        let jobs = self.control.list_unfinished_jobs();
-        let mut tenant_count = step_count;
-        for entry in &jobs {
-            let count = JobSettings::from_entry(entry).step_count;
-            local_count += if entry.coordinator == self.index { count } else { 0 };
-            tenant_count += if entry.spec.tenant == tenant { count } else { 0 };
-        }
-        let quota = self.control.get_tenant(tenant).and_then(|t| t.quotas.queued_step_count);
-        if let Some(quota) = quota.filter(|quota| step_count > *quota) {
-            return Err(JobError::TooLarge(format!(
-                "the job has {step_count} steps; the quota queued_step_count is {quota}"
-            )));
-        }
-        if let Some(quota) = quota.filter(|quota| tenant_count > *quota) {
-            return Err(JobError::OverQuota(format!(
-                "the tenant would have {tenant_count} queued steps; queued_step_count is {quota}"
-            )));
-        }
-        let is_full = local_count > 0 && local_count + step_count > MAX_COORDINATED_STEP_COUNT;
-        if is_full || jobs.len() >= MAX_UNFINISHED_JOB_COUNT {
-            return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
-        }
-        Ok(admission)
-    }
-
-    /// The log enforces the quota, but by then the job has stored its description and may have
-    /// executed.
-    async fn check_job_quota(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
-        let find_reached_limit = || {
-            let limit = self.control.get_tenant(tenant)?.quotas.unfinished_job_count?;
-            let jobs = self.control.list_unfinished_jobs().into_iter();
-            (jobs.filter(|entry| entry.spec.tenant == tenant).count() >= limit as usize)
-                .then_some(limit)
-        };
-        if find_reached_limit().is_none() {
-            return Ok(());
-        }
-        // This node may not know yet that a job has finished, or that `job` has started.
-        self.control.wait_for_read_barrier().await?;
-        match (find_reached_limit(), self.control.get_job(job)?) {
-            (Some(limit), None) => {
-                Err(ControlError::Rejected(Rejection::QuotaExceeded { limit }).into())
-            }
-            _ => Ok(()),
-        }
     }
 
     pub(crate) fn create_context(

@@ -2,14 +2,15 @@
 
 use super::Timeline;
 use super::submission::PreparedJob;
+use super::timeline::History;
 use crate::Node;
 use crate::rpc::GetLiveStatus;
 use hashfold_control::{JobSpec, JobTotals};
-use hashfold_model::{JobId, Map};
+use hashfold_model::{JobId, Map, TenantId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +31,8 @@ pub(super) struct LiveJob {
     pub acceptance_requested: Notify,
     /// Separate from the run's state, so that asking never waits for the coordinator.
     pub status: Mutex<LiveStatus>,
+    /// `status` has only the current run's timeline. Lock this first.
+    pub history: Mutex<History>,
 }
 
 #[derive(Default)]
@@ -37,7 +40,9 @@ pub(crate) struct JobRegistry {
     live: Mutex<BTreeMap<JobId, Arc<LiveJob>>>,
     /// Jobs whose `Start` this node has proposed.
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
-    pub(super) admitted_step_count: AtomicU64,
+    pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
+    /// Of unfinished jobs, for their next coordinators.
+    pub(super) timeline_copies: Mutex<Map<JobId, Timeline>>,
     pub(super) index_locks: super::retention::IndexLocks,
 }
 
@@ -58,15 +63,13 @@ impl Node {
             if request.expedites_acceptance {
                 live.acceptance_requested.notify_one();
             }
+            let timeline =
+                if request.includes_timeline { live.build_timeline() } else { Timeline::default() };
             let status = live.status.lock();
-            let timeline = if request.includes_timeline {
-                status.timeline.clone()
-            } else {
-                Timeline::default()
-            };
             Some(LiveStatus { waiting_for: status.waiting_for.clone(), timeline, ..*status })
         });
         self.register(|node, _, request| node.store_delegated_attachment(request));
+        self.register_timeline_handlers();
         let guard = PreparedJobGuard(self.clone());
         self.tasks.spawn(async move {
             let node = &{ guard }.0;
@@ -74,6 +77,7 @@ impl Node {
             node.control.wait_until_ready().await;
             loop {
                 node.reconcile_jobs();
+                node.discard_timeline_copies();
                 if changes.changed().await.is_err() {
                     return;
                 }

@@ -2,7 +2,7 @@
 
 use hashfold_control::{ControlError, EndState, JobEntry, JobTotals, Rejection};
 pub use hashfold_model::{Answer, AnswerStatus};
-use hashfold_model::{Hash, JobId, NodeIndex, wire};
+use hashfold_model::{Hash, JobId, NodeIndex, TenantId, wire};
 use hashfold_replication::QuotaError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -76,6 +76,8 @@ pub struct JobOptions {
     pub expire_after_ms: Option<u64>,
     /// Set only by the node. The job evaluates a step of this one, and is released with it.
     pub parent: Option<JobId>,
+    /// The submitter's name for the job. It affects no result.
+    pub label: Option<String>,
     /// Set only by the node. The job's inputs were granted after the removals through this epoch.
     pub removal_epoch: u64,
 }
@@ -125,6 +127,8 @@ pub enum JobState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStatus {
     pub job: JobId,
+    pub tenant: TenantId,
+    pub label: Option<String>,
     pub state: JobState,
     pub totals: JobTotals,
     pub finished_step_count: u64,
@@ -146,10 +150,12 @@ impl JobStatus {
                 EndState::Cancelled => JobState::Cancelled,
             },
         };
-        let step_count = JobSettings::from_entry(entry).step_count;
+        let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         let initial_totals = JobTotals { step_count, ..JobTotals::default() };
         Self {
             job: entry.id,
+            tenant: entry.spec.tenant,
+            label: options.label,
             state,
             totals: entry.end.as_ref().map_or(initial_totals, |end| end.totals),
             finished_step_count: if state == JobState::Succeeded { step_count } else { 0 },
@@ -172,7 +178,7 @@ pub struct ProcedureUsage {
     pub price: u64,
 }
 
-/// Totals over all workers since the job's current coordinator started.
+/// Totals over all workers since the job was submitted.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TimelineSample {
     pub elapsed_us: u64,

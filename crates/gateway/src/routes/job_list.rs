@@ -1,0 +1,182 @@
+//! Lists and searches jobs.
+
+use crate::authentication::Caller;
+use crate::error::{ApiError, Result};
+use crate::extract::Query;
+use crate::{Gateway, GatewayState};
+use axum::{Json, extract::State};
+use futures::future::join_all;
+use hashfold_client::api::{ErrorCode, JobQuery, ListedJob, StateFilter};
+use hashfold_control::{Control, ControlError, JobEntry};
+use hashfold_model::TenantId;
+use hashfold_node::{JobState, JobStatus};
+use serde::Deserialize;
+use std::cmp::Reverse;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+const DEFAULT_PAGE_LENGTH: usize = 100;
+const MAX_PAGE_LENGTH: usize = 10_000;
+/// A search reads this many jobs from the control log's table at once.
+const SCAN_BATCH_LENGTH: usize = 1024;
+/// Each costs one call to a coordinator.
+const MAX_PROGRESS_COUNT: usize = 128;
+
+pub fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new().routes(routes!(list_jobs))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageParameters {
+    /// The number of newer jobs to omit.
+    pub skip: Option<u64>,
+    /// The default is 100, and the maximum 10000.
+    pub limit: Option<usize>,
+}
+
+/// A job with its index among its tenant's jobs, if that is known.
+pub type Match = (Option<u64>, JobEntry);
+
+/// `query.search` and `query.id_prefix` are in lower case.
+fn is_match(query: &JobQuery, entry: &JobEntry) -> bool {
+    let JobStatus { job, state, label, submitted_at_ms, .. } = JobStatus::from_entry(entry);
+    let has_prefix = |prefix: &String| job.to_string().starts_with(prefix);
+    let has_state = |filter| match filter {
+        StateFilter::Unfinished => entry.end.is_none(),
+        StateFilter::Finished => entry.end.is_some(),
+        StateFilter::Pending => state == JobState::Pending,
+        StateFilter::Running => state == JobState::Running,
+        StateFilter::Succeeded => state == JobState::Succeeded,
+        StateFilter::Failed => state == JobState::Failed,
+        StateFilter::Cancelled => state == JobState::Cancelled,
+    };
+    query.state.is_none_or(has_state)
+        && query.since_ms.is_none_or(|since_ms| submitted_at_ms >= since_ms)
+        && query.until_ms.is_none_or(|until_ms| submitted_at_ms < until_ms)
+        && query.id_prefix.as_ref().is_none_or(has_prefix)
+        && query.search.as_ref().is_none_or(|text| {
+            has_prefix(text) || label.is_some_and(|label| label.to_lowercase().contains(text))
+        })
+}
+
+/// Reads the tenant's jobs, newest first, until `limit` of them match.
+fn scan_jobs(
+    control: &Control,
+    tenant: TenantId,
+    query: &JobQuery,
+    limit: usize,
+) -> Result<Vec<Match>, ControlError> {
+    let job_count = control.get_tenant(tenant).map_or(0, |tenant| tenant.job_count);
+    let (mut end, mut skip_count) =
+        (query.before.unwrap_or(u64::MAX).min(job_count), query.skip.unwrap_or(0));
+    if !query.has_conditions() {
+        end = end.saturating_sub(std::mem::take(&mut skip_count));
+    }
+    let (mut matches, mut batch_length) = (Vec::new(), limit.min(SCAN_BATCH_LENGTH));
+    while end > 0 && matches.len() < limit {
+        let start = end.saturating_sub(batch_length as u64);
+        let jobs = control.read_jobs(tenant, start..end)?.into_iter();
+        for (ordinal, entry) in jobs.filter(|(_, entry)| is_match(query, entry)) {
+            match skip_count.checked_sub(1) {
+                Some(count) => skip_count = count,
+                None => matches.push((Some(ordinal), entry)),
+            }
+        }
+        (end, batch_length) = (start, SCAN_BATCH_LENGTH.min(2 * batch_length));
+    }
+    matches.truncate(limit);
+    Ok(matches)
+}
+
+impl GatewayState {
+    /// The tenant's jobs, newest first, including every job that any node has acknowledged.
+    pub(super) async fn list_entries(
+        &self,
+        caller: Caller,
+        PageParameters { skip, limit }: PageParameters,
+    ) -> Result<Vec<JobEntry>> {
+        let matches =
+            self.find_jobs(caller, JobQuery { skip, limit, ..JobQuery::default() }).await?;
+        Ok(matches.into_iter().map(|(_, entry)| entry).collect())
+    }
+
+    pub(super) async fn find_jobs(
+        &self,
+        caller: Caller,
+        mut query: JobQuery,
+    ) -> Result<Vec<Match>> {
+        let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+        if limit > MAX_PAGE_LENGTH {
+            let message = format!("limit {limit} exceeds {MAX_PAGE_LENGTH}");
+            return Err(ApiError::from_invalid_input(message));
+        }
+        for text in [&mut query.search, &mut query.id_prefix].into_iter().flatten() {
+            *text = text.trim().to_lowercase();
+        }
+        let control = self.node.control().clone();
+        control.wait_for_read_barrier().await?;
+        let tenant = match &query.tenant {
+            None => caller.tenant,
+            Some(name) => {
+                let tenant =
+                    control.find_tenant(name).filter(|tenant| caller.can_see_tenant(tenant.id));
+                let message = || format!("tenant {name:.300?} was not found");
+                tenant.ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))?.id
+            }
+        };
+        let covers_all_tenants = query.all_tenants == Some(true);
+        if !covers_all_tenants && !query.state.is_some_and(StateFilter::is_unfinished) {
+            return Ok(self
+                .run_blocking(move || scan_jobs(&control, tenant, &query, limit))
+                .await?);
+        }
+        if query.before.is_some() {
+            let message = "before does not apply to unfinished jobs; use skip";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        if covers_all_tenants
+            && (query.tenant.is_some() || query.state.is_some_and(|s| !s.is_unfinished()))
+        {
+            let message = "all_tenants lists unfinished jobs only, and excludes tenant";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        let mut entries = control.list_unfinished_jobs();
+        entries.retain(|entry| {
+            let owner = entry.spec.tenant;
+            (owner == tenant || covers_all_tenants && caller.can_see_tenant(owner))
+                && is_match(&query, entry)
+        });
+        entries.sort_by_key(|entry| Reverse(entry.spec.submitted_at_ms));
+        let page = entries.iter().skip(query.skip.unwrap_or(0) as usize).take(limit);
+        Ok(page.map(|entry| (None, JobEntry::clone(entry))).collect())
+    }
+
+    /// The status in the control log, or with `has_progress` that of the job's coordinator.
+    pub(super) async fn describe_match(
+        &self,
+        (ordinal, entry): &Match,
+        has_progress: bool,
+    ) -> ListedJob {
+        let mut status = JobStatus::from_entry(entry);
+        if has_progress && entry.end.is_none() {
+            status = self.node.get_job_status(entry.spec.tenant, entry.id).await.unwrap_or(status);
+        }
+        ListedJob { status: self.convert_status(status), ordinal: *ordinal }
+    }
+}
+
+/// List or search jobs, newest first
+#[utoipa::path(get, path = "/v1/jobs", params(JobQuery), responses((status = 200, body = Vec<ListedJob>)))]
+async fn list_jobs(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(query): Query<JobQuery>,
+) -> Result<Json<Vec<ListedJob>>> {
+    let progress_count = if query.progress == Some(true) { MAX_PROGRESS_COUNT } else { 0 };
+    let matches = gateway.find_jobs(caller, query).await?;
+    let jobs = matches.iter().enumerate();
+    let jobs = jobs.map(|(index, job)| gateway.describe_match(job, index < progress_count));
+    Ok(Json(join_all(jobs).await))
+}

@@ -1,0 +1,102 @@
+//! Decides whether a job may start: by its tenant's quotas, and by its share of the cluster's limits.
+
+use super::JobError;
+use super::types::JobSettings;
+use crate::Node;
+use hashfold_control::{ControlError, Rejection};
+use hashfold_model::{JobId, Map, SharedLimit, TenantId};
+use std::time::Duration;
+
+/// Bounds a coordinator's memory. A single job is always admitted.
+const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
+const MAX_UNFINISHED_JOB_COUNT: u64 = 2048;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Counts a submission's steps toward the node's limit until the control log does.
+pub(super) struct Admission<'a> {
+    node: &'a Node,
+    tenant: TenantId,
+    step_count: u64,
+}
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        let mut step_counts = self.node.jobs.admitted_step_counts.lock();
+        let step_count = step_counts.entry(self.tenant).or_default();
+        *step_count -= self.step_count;
+        if *step_count == 0 {
+            step_counts.remove(&self.tenant);
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn admit_job(
+        &self,
+        tenant: TenantId,
+        step_count: u64,
+    ) -> Result<Admission<'_>, JobError> {
+        let mut local_step_counts = {
+            let mut step_counts = self.jobs.admitted_step_counts.lock();
+            let earlier_counts = step_counts.clone();
+            *step_counts.entry(tenant).or_default() += step_count;
+            earlier_counts
+        };
+        let admission = Admission { node: self, tenant, step_count };
+        let (mut job_counts, mut queued_step_count) = (Map::default(), step_count);
+        for entry in self.control.list_unfinished_jobs() {
+            let (owner, count) = (entry.spec.tenant, JobSettings::from_entry(&entry).step_count);
+            *job_counts.entry(owner).or_default() += 1;
+            if entry.coordinator == self.index {
+                *local_step_counts.entry(owner).or_default() += count;
+            }
+            queued_step_count += if owner == tenant { count } else { 0 };
+        }
+        let quota = self.control.get_tenant(tenant).and_then(|t| t.quotas.queued_step_count);
+        if let Some(quota) = quota.filter(|quota| step_count > *quota) {
+            return Err(JobError::TooLarge(format!(
+                "the job has {step_count} steps; the quota queued_step_count is {quota}"
+            )));
+        }
+        if let Some(quota) = quota.filter(|quota| queued_step_count > *quota) {
+            return Err(JobError::OverQuota(format!(
+                "the tenant would have {queued_step_count} queued steps; queued_step_count is {quota}"
+            )));
+        }
+        let tenant_count = self.control.count_tenants();
+        let step_limit = SharedLimit { capacity: MAX_COORDINATED_STEP_COUNT, tenant_count };
+        let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };
+        let has_room = local_step_counts.values().all(|count| *count == 0)
+            || step_limit.admits(&local_step_counts, tenant, step_count);
+        if !has_room || !job_limit.admits(&job_counts, tenant, 1) {
+            return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
+        }
+        Ok(admission)
+    }
+
+    /// The log enforces the quota, but by then the job has stored its description and may have
+    /// executed.
+    pub(super) async fn check_job_quota(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<(), JobError> {
+        let find_reached_limit = || {
+            let limit = self.control.get_tenant(tenant)?.quotas.unfinished_job_count?;
+            let jobs = self.control.list_unfinished_jobs().into_iter();
+            (jobs.filter(|entry| entry.spec.tenant == tenant).count() >= limit as usize)
+                .then_some(limit)
+        };
+        if find_reached_limit().is_none() {
+            return Ok(());
+        }
+        // This node may not know yet that a job has finished, or that `job` has started.
+        self.control.wait_for_read_barrier().await?;
+        match (find_reached_limit(), self.control.get_job(job)?) {
+            (Some(limit), None) => {
+                Err(ControlError::Rejected(Rejection::QuotaExceeded { limit }).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Answers a graph from the tenant's publications alone, without a job.
+
+use super::attachments::Description;
+use super::{Answer, JobError};
+use crate::Node;
+use bytes::Bytes;
+use hashfold_model::{Hash, TenantId};
+
+impl Node {
+    /// Returns the number of the graph's labelled steps, and a named answer for each output, which
+    /// is `NotFound` unless it was returned to the tenant before.
+    pub async fn lookup_outputs(
+        &self,
+        tenant: TenantId,
+        description: Bytes,
+    ) -> Result<(u64, Vec<Answer>), JobError> {
+        let Description { graph, hashes } =
+            self.hash_description(self.decode_description(&description)?).await;
+        let outputs = || graph.labels().iter().filter(|label| label.is_output);
+        let keys: Vec<Hash> = outputs().map(|label| hashes[label.step as usize]).collect();
+        let mut answers = self.lookup_results(tenant, &keys).await?;
+        for (answer, label) in answers.iter_mut().zip(outputs()) {
+            answer.name = Some(label.name.clone());
+        }
+        Ok((graph.labels().len() as u64, answers))
+    }
+}
