@@ -294,7 +294,10 @@ impl Host for NodeHost<'_> {
                 self.node.start_evaluation(self.task, self.continuation, unknown, None);
             let retained = evaluation.clone();
             let (ticket, start_time) = (self.task.ticket, Instant::now());
-            self.node.update_worker(|state| state.queue.set_awaiting(ticket, true));
+            self.node.update_worker(|state| {
+                state.queue.set_awaiting(ticket, true);
+                state.executions.record_await(self.cancellation_group);
+            });
             let result = self
                 .block_on(true, async { tokio::time::timeout(INSTANCE_RETENTION, retained).await });
             self.node.update_worker(|state| {

@@ -30,7 +30,9 @@ struct RunningExecution {
     ticket: Ticket,
     binding: Binding,
     run: Arc<WorkerRun>,
-    is_background: bool,
+    /// A sampled check that has awaited nothing. Repeating awaits would create steps that preempt
+    /// other checks in turn, without end.
+    is_preemptible: bool,
     start_time: Instant,
     timeout: Duration,
     interruption: Option<Interruption>,
@@ -54,7 +56,7 @@ impl RunningExecutions {
             ticket: task.ticket,
             binding: task.binding,
             run: task.run.clone(),
-            is_background: task.mode.is_background(),
+            is_preemptible: task.mode.is_background() && task.continuation.is_none(),
             start_time: Instant::now(),
             timeout,
             interruption: None,
@@ -71,6 +73,11 @@ impl RunningExecutions {
     pub fn extend_timeout(&mut self, cancellation_group: u64, duration: Duration) {
         let index = self.find_index(cancellation_group);
         self.entries[index].timeout = self.entries[index].timeout.saturating_add(duration);
+    }
+
+    pub fn record_await(&mut self, cancellation_group: u64) {
+        let index = self.find_index(cancellation_group);
+        self.entries[index].is_preemptible = false;
     }
 
     pub fn remove(&mut self, cancellation_group: u64) -> Option<Interruption> {
@@ -104,12 +111,12 @@ impl RunningExecutions {
         let is_preempted =
             |e: &RunningExecution| matches!(e.interruption, Some(Interruption::Preempted));
         if !self.entries.iter().any(is_preempted) {
-            self.interrupt_first(|entry| entry.is_background, Interruption::Preempted);
+            self.interrupt_first(|entry| entry.is_preemptible, Interruption::Preempted);
         }
     }
 
     pub fn has_checks(&self) -> bool {
-        self.entries.iter().any(|entry| entry.is_background)
+        self.entries.iter().any(|entry| entry.is_preemptible)
     }
 
     /// Repeats every cancellation, because the engine misses one that precedes its execution.
