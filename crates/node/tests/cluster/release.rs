@@ -199,3 +199,15 @@ async fn an_unfinished_job_keeps_its_inputs_and_cannot_be_released() {
     assert_eq!(status, DeletionStatus::UsedByJob(job));
     assert!(matches!(node.release_job(TENANT, JobId([7; 16])).await, Err(JobError::NotFound)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_releases_remove_the_result_that_their_jobs_share() {
+    let mut cluster = Cluster::start(5).await;
+    let (lines, _) = create_graph(&mut cluster, "shared").await;
+    let reports = [cluster.run_checked(&lines).await, cluster.run_checked(&lines).await];
+    wait_until_indexed(&cluster).await;
+    let release_job =
+        |index: u32| cluster.nodes[&index].release_job(TENANT, reports[index as usize].status.job);
+    tokio::try_join!(release_job(0), release_job(1)).unwrap();
+    assert!(!is_readable(cluster.get_gateway(), get_result(&reports[0])).await);
+}

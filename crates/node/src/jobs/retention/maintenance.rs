@@ -15,16 +15,22 @@ const COLLECTION_ATTEMPT_COUNT: u32 = 12;
 
 impl Node {
     pub(crate) fn start_retention_tasks(&self) {
-        self.tasks.spawn(self.clone().follow_removals());
+        // The second pass finds the copies that repair or a handoff delivered after the first.
+        for delay in [POLL_INTERVAL / 2, MAX_DELAY] {
+            self.tasks.spawn(self.clone().follow_removals(delay));
+        }
         self.tasks.spawn(self.clone().maintain_tenants());
         self.tasks.spawn(self.clone().advance_expiry_clock());
     }
 
-    /// Collects this node's copies of the objects of each removal. A restart begins with the first.
-    async fn follow_removals(self) {
+    /// Collects this node's copies of the objects of each removal, at least `delay` after it ends.
+    /// A restart begins with the first removal.
+    async fn follow_removals(self, delay: Duration) {
         let mut collected_epochs = Map::<TenantId, u64>::default();
         loop {
-            for status in self.control.list_retention_statuses() {
+            let statuses = self.control.list_retention_statuses();
+            sleep(delay).await;
+            for status in statuses {
                 let closed_epoch = status.get_closed_epoch();
                 let epoch = collected_epochs.entry(status.tenant).or_default();
                 let mut hashes = Vec::new();
@@ -42,7 +48,6 @@ impl Node {
                     self.tasks.spawn(self.clone().collect_copies(hashes));
                 }
             }
-            sleep(POLL_INTERVAL).await;
         }
     }
 

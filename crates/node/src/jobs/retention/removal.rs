@@ -115,7 +115,16 @@ impl Node {
                 entries.iter().filter_map(find_description_hash).collect();
             candidates.sort_by_key(|hash| descriptions.contains(hash));
             let purpose = Purpose::Release(entries.iter().map(|entry| entry.id).collect());
-            blob_bytes += self.remove_objects(tenant, &purpose, &candidates).await?.blob_bytes;
+            let epoch = self.get_closed_epoch(tenant);
+            let verdict = self.remove_objects(tenant, &purpose, &candidates).await?;
+            blob_bytes += verdict.blob_bytes;
+            // Two concurrent releases may each have kept an object for the other's job.
+            let is_gone =
+                |status| matches!(status, DeletionStatus::Deleted | DeletionStatus::NotFound);
+            candidates.retain(|hash| !is_gone(verdict.statuses[hash]));
+            if !candidates.is_empty() && self.get_closed_epoch(tenant) > epoch + 1 {
+                blob_bytes += self.remove_objects(tenant, &purpose, &candidates).await?.blob_bytes;
+            }
         }
         result.map(|()| blob_bytes).map_err(|error| {
             create_unavailable_error(format!(

@@ -4,7 +4,7 @@ use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
 use crate::{Answer, JobError, Node};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root};
-use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, TenantId};
+use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Set, TenantId};
 use hashfold_replication::{GrantedObject, LocateError};
 use hashfold_scheduler::mark_ancestors;
 use std::sync::Arc;
@@ -22,21 +22,23 @@ pub(super) struct ReachedObjects {
     /// In the order in which they were reached.
     pub hashes: Vec<Hash>,
     pub reasons: Map<Hash, DeletionStatus>,
+    /// They may be trees, and be stored by the time that another root names them.
+    unread_hashes: Set<Hash>,
 }
 
 impl ReachedObjects {
     pub fn new(tenant: TenantId) -> Self {
-        Self { tenant, hashes: Vec::new(), reasons: Map::default() }
+        Self { tenant, hashes: Vec::new(), reasons: Map::default(), unread_hashes: Set::default() }
     }
 
-    /// Returns whether the object is new.
+    /// Returns whether the object remains to be read.
     pub fn insert_object(&mut self, (hash, reason): NamedObject) -> bool {
         let is_new = !self.reasons.contains_key(&hash);
         if is_new {
             self.reasons.insert(hash, reason);
             self.hashes.push(hash);
         }
-        is_new
+        is_new || self.unread_hashes.remove(&hash)
     }
 
     pub async fn add_hashes(
@@ -71,7 +73,7 @@ impl ReachedObjects {
                         granted_objects.push(object);
                     }
                     Err(LocateError::Unavailable) => unreadable_hashes.push(hash),
-                    Err(_) => {}
+                    Err(_) => _ = self.unread_hashes.insert(hash),
                 }
             }
             if trees.is_empty() {
@@ -94,6 +96,7 @@ impl ReachedObjects {
             }
         }
         if !unreadable_hashes.is_empty() {
+            self.unread_hashes.extend(&unreadable_hashes);
             let lost_hashes = node.find_lost_objects(&unreadable_hashes).await;
             unreadable_hashes.retain(|hash| !lost_hashes.contains(hash));
         }
