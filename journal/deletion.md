@@ -1,5 +1,7 @@
 # Deleting uploads without losing a job's input
 
+[retention.md](retention.md) replaced this design, and lists its faults.
+
 ## Problem
 
 Grants live in leaderless records, and a submission authorizes its inputs from one replica before
