@@ -26,6 +26,13 @@ nodes as unknown instead.
 The first copy is sent after one second, so short jobs send none. The successor reads the copies beside its planning, so
 recovery does not wait for them. The stored report's format is unchanged.
 
+## Running steps
+
+A step's time was counted when it ended, so one 9 s step looked like 7 s of nothing and then five busy slots. Workers
+now include their running steps in each status. That alone would draw spikes, because a busy worker is probed every 150 ms
+or less often, and samples start 20 ms apart. The coordinator therefore assumes that those steps go on until the next
+status, and a sample that overshoots is lowered to the next one. No message was added.
+
 ## An auditor's rerun
 
 A job with a budget of 0 would have been less code. But a job adds permanent rows to the control log, stores its

@@ -26,7 +26,6 @@ def summarize_usage(before: dict[str, float], after: dict[str, float]) -> Record
 
 
 def summarize_timeline(timeline: Record, makespan_seconds: float) -> Record:
-    """The timeline covers the job's last coordinator only."""
     intervals = timeline["intervals"]
 
     def find_seconds(share: float) -> float:

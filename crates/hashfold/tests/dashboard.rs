@@ -28,14 +28,20 @@ fn submit_endless_job(cluster: &Cluster, label: &str) -> String {
     get_text(&output.get_last_record(), "job").into()
 }
 
-/// Waits until the job's timeline covers `duration_us`, and returns it.
-fn wait_for_timeline(cluster: &Cluster, node_index: usize, job: &str, duration_us: u64) -> Value {
+/// Waits until the value of `key` in the job's timeline reaches `minimum`, and returns the timeline.
+fn wait_for_timeline(
+    cluster: &Cluster,
+    node_index: usize,
+    job: &str,
+    key: &str,
+    minimum: u64,
+) -> Value {
     let (endpoint, token) =
         (cluster.get_node(node_index).endpoint, cluster.get_client_options().token);
     wait_for("the timeline to grow", || {
         let route = format!("GET /v1/jobs/{job}/timeline");
         let timeline = send_request(&endpoint, Some(&token), &route, b"").parse_json();
-        (timeline["duration_us"].as_u64()? >= duration_us).then_some(timeline)
+        (timeline[key].as_u64()? >= minimum).then_some(timeline)
     })
 }
 
@@ -268,23 +274,45 @@ fn a_refresh_keeps_the_focus_the_selection_and_a_click_in_progress() {
 }
 
 #[test]
-fn the_timeline_covers_every_coordinator() {
+fn a_running_step_occupies_one_slot_throughout_and_under_every_coordinator() {
     let Some(browser) = Browser::start() else { return };
     let cluster = Cluster::start_with(5, &["--slots", "1"], &[]);
     let job = submit_endless_job(&cluster, "long step");
     let coordinator = get_count(&cluster.get_job_status(&job), "coordinator") as usize;
     let survivor = (coordinator + 1) % 5;
-    wait_for_timeline(&cluster, survivor, &job, 4_000_000);
+    let wait_for_execution =
+        |executing_us| wait_for_timeline(&cluster, survivor, &job, "executing_us", executing_us);
+    let first_timeline = wait_for_execution(5_000_000);
+    open_dashboard(&browser, &cluster, survivor);
+    browser.wait_for_text("#timeline", "5 slots");
+    // The chart is 1,000 wide, and one of five slots is 20 high.
+    let busy_width = browser.run_script(
+        "const bars = [...document.querySelectorAll('rect.executing')].map(bar => bar.getBBox());
+        return bars.filter(bar => Math.abs(bar.height - 20) < 10).reduce((sum, bar) => sum + bar.width, 0)",
+    );
+    let executing_share = get_count(&first_timeline, "executing_us") as f64
+        / get_count(&first_timeline, "duration_us") as f64;
+    assert!(
+        busy_width.as_f64().unwrap() > 700.0 * executing_share,
+        "{busy_width} {first_timeline}"
+    );
+
     cluster.kill_nodes(&[coordinator]);
-    wait_for_timeline(&cluster, survivor, &job, 1);
+    let timeline = wait_for_execution(7_000_000);
+    let first_duration_us = get_count(&first_timeline, "duration_us");
+    let intervals = timeline["intervals"].as_array().unwrap().iter();
+    let early_intervals =
+        intervals.filter(|interval| get_count(interval, "end_us") <= first_duration_us);
+    let early_executing_us: u64 =
+        early_intervals.map(|interval| get_count(interval, "executing_us")).sum();
+    assert!(early_executing_us > 2_000_000, "{timeline}");
     let status = cluster.expect_success(&["cancel", &job]).get_last_record();
     let lifetime_ms = get_count(&status, "finished_at_ms") - get_count(&status, "submitted_at_ms");
-    let timeline = wait_for_timeline(&cluster, survivor, &job, 1);
-    // The coordinator that failed had 4 s of the job's life.
-    assert!(get_count(&timeline, "duration_us") / 1000 + 3000 > lifetime_ms, "{timeline} {status}");
-    assert!(get_count(&timeline["intervals"][0], "end_us") < 2_000_000, "{timeline}");
-
-    open_dashboard(&browser, &cluster, survivor);
-    let seconds = get_count(&timeline, "duration_us") as f64 / 1e6;
-    browser.wait_for_text("#timeline .axis", &format!("{}.", seconds.floor()));
+    let duration_us = get_count(&wait_for_execution(6_000_000), "duration_us");
+    // The coordinator that failed had at least 5 s of the job's life.
+    assert!(duration_us / 1000 + 4000 > lifetime_ms, "{duration_us} {status}");
+    browser.wait_for_text("#job", "cancelled");
+    let axis = browser.wait_for_text("#timeline .axis", " s");
+    let shown_seconds: f64 = axis.lines().last().unwrap().trim_end_matches(" s").parse().unwrap();
+    assert!((shown_seconds - duration_us as f64 / 1e6).abs() < 0.01, "{axis}");
 }

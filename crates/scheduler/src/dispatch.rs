@@ -59,6 +59,7 @@ struct WorkerState {
     assignment_limit: usize,
     is_call_in_flight: bool,
     status: Option<WorkerStatus>,
+    status_time: Duration,
     /// The totals of sessions that ended.
     earlier_totals: WorkerStatus,
     last_contact: Duration,
@@ -68,11 +69,15 @@ struct WorkerState {
 }
 
 impl WorkerState {
-    fn get_totals(&self) -> WorkerStatus {
+    /// Assumes that the running steps have gone on until `now`, unless they were taken back.
+    fn get_totals(&self, now: Duration) -> WorkerStatus {
         let (current, earlier) = (self.status.unwrap_or_default(), self.earlier_totals);
+        let running_count = current.running_count.min(self.assigned_count);
+        let unreported_us =
+            (now.saturating_sub(self.status_time) * running_count).as_micros() as u64;
         WorkerStatus {
             execution_count: current.execution_count + earlier.execution_count,
-            executing_us: current.executing_us + earlier.executing_us,
+            executing_us: current.executing_us + earlier.executing_us + unreported_us,
             waiting_us: current.waiting_us + earlier.waiting_us,
             transferred_bytes: current.transferred_bytes + earlier.transferred_bytes,
             ..current
@@ -130,7 +135,7 @@ impl Dispatcher {
 
     /// Each worker's totals over all its sessions.
     pub fn iterate_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
-        self.workers.iter().map(|(node, worker)| (*node, worker.get_totals()))
+        self.workers.iter().map(|(node, worker)| (*node, worker.get_totals(self.now)))
     }
 
     /// Returns whether `capacities` changed.
@@ -240,7 +245,7 @@ impl Dispatcher {
             return self.reset_worker(node);
         };
         if worker.status.is_some_and(|known| known.session != status.session) {
-            worker.earlier_totals = worker.get_totals();
+            worker.earlier_totals = worker.get_totals(worker.status_time);
             worker.status = None;
             self.reset_worker(node);
         }
@@ -254,7 +259,7 @@ impl Dispatcher {
         let worker = self.workers.entry(node).or_default();
         worker.last_contact = self.now;
         if worker.status.is_none_or(|known| known.sequence <= status.sequence) {
-            worker.status = Some(status);
+            (worker.status, worker.status_time) = (Some(status), self.now);
         }
     }
 

@@ -332,7 +332,10 @@ pub struct WorkerStatus {
     pub suspended_count: u32,
     /// All steps that need nothing from the coordinator to finish.
     pub pending_count: u32,
+    /// Steps that occupy a slot.
+    pub running_count: u32,
     pub execution_count: u64,
+    /// Includes the time so far of the steps that have not ended.
     pub executing_us: u64,
     /// Slot time that was unused while a step waited for data.
     pub waiting_us: u64,

@@ -123,7 +123,8 @@ impl<'a> NodeHost<'a> {
     ) -> Option<T> {
         let (start_time, cancellation) = (Instant::now(), self.task.run.cancellation.clone());
         let future = cancellation.run_until_cancelled_owned(future);
-        let result = self.node.block_without_slot(is_optional, future).flatten();
+        let result =
+            self.node.block_without_slot(self.cancellation_group, is_optional, future).flatten();
         let blocked_time = start_time.elapsed();
         self.blocked_time += blocked_time;
         self.reduction_start += blocked_time;

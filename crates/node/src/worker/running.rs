@@ -9,7 +9,7 @@ use super::lookups::Hit;
 use super::{Task, WorkerRun};
 use crate::Node;
 use hashfold_model::Limits;
-use hashfold_scheduler::{Binding, Ticket};
+use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -34,6 +34,9 @@ struct RunningExecution {
     /// other checks in turn, without end.
     is_preemptible: bool,
     start_time: Instant,
+    /// The time for which the execution has waited for data or thunks, apart from a current wait.
+    blocked_time: Duration,
+    blocked_since: Option<Instant>,
     timeout: Duration,
     interruption: Option<Interruption>,
 }
@@ -58,6 +61,8 @@ impl RunningExecutions {
             run: task.run.clone(),
             is_preemptible: task.mode.is_background() && task.continuation.is_none(),
             start_time: Instant::now(),
+            blocked_time: Duration::ZERO,
+            blocked_since: None,
             timeout,
             interruption: None,
         });
@@ -78,6 +83,25 @@ impl RunningExecutions {
     pub fn record_await(&mut self, cancellation_group: u64) {
         let index = self.find_index(cancellation_group);
         self.entries[index].is_preemptible = false;
+    }
+
+    pub fn set_blocked(&mut self, cancellation_group: u64, is_blocked: bool) {
+        let (index, now) = (self.find_index(cancellation_group), Instant::now());
+        let entry = &mut self.entries[index];
+        if let Some(start_time) =
+            std::mem::replace(&mut entry.blocked_since, is_blocked.then_some(now))
+        {
+            entry.blocked_time += now - start_time;
+        }
+    }
+
+    /// Adds the run's executions that have not ended to its `status`.
+    pub fn add_running_time(&self, run: RunId, status: &mut WorkerStatus) {
+        for entry in self.entries.iter().filter(|entry| entry.ticket.run == run) {
+            let elapsed = entry.blocked_since.unwrap_or_else(Instant::now) - entry.start_time;
+            status.executing_us += elapsed.saturating_sub(entry.blocked_time).as_micros() as u64;
+            status.running_count += u32::from(entry.blocked_since.is_none());
+        }
     }
 
     pub fn remove(&mut self, cancellation_group: u64) -> Option<Interruption> {

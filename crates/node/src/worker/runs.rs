@@ -59,6 +59,7 @@ impl State {
         let (mut status, run) = self.queue.get_status(id)?;
         status.transferred_bytes +=
             run.meter.get_byte_count() + run.nested_bytes.load(Ordering::Relaxed);
+        self.executions.add_running_time(id, &mut status);
         Some(status)
     }
 }

@@ -120,6 +120,7 @@ impl Node {
     /// A future that needs a slot must be optional. It also returns `None` when the node stops.
     pub(super) fn block_without_slot<T: Send + 'static>(
         &self,
+        cancellation_group: u64,
         is_optional: bool,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
@@ -131,14 +132,15 @@ impl Node {
             let is_released = state.blocked_count < spare_count;
             state.blocked_count += u32::from(is_released);
             state.busy_slot_count -= u32::from(is_released);
+            state.executions.set_blocked(cancellation_group, is_released || !is_optional);
             is_released
         });
         if is_optional && !is_released {
             return None;
         }
         let result = futures::executor::block_on(self.tasks.spawn_with_result(future));
+        let mut state = self.worker.state.lock();
         if is_released {
-            let mut state = self.worker.state.lock();
             state.resuming_count += 1;
             while state.busy_slot_count >= self.options.slot_count {
                 self.worker.slot_available.wait(&mut state);
@@ -149,6 +151,7 @@ impl Node {
             state.busy_slot_count += 1;
             self.wake_slot(&state);
         }
+        state.executions.set_blocked(cancellation_group, false);
         result
     }
 }
