@@ -176,8 +176,10 @@ impl Node {
         let Some(losses) = self.find_losses().filter(|losses| losses.awaits_update()) else {
             return Ok(());
         };
-        // Without a ledger, no loss would be noticed at all.
-        if losses.ledger.view_version > 0 {
+        // Without a ledger, no loss would be noticed at all. But a replacement disk in the ledger
+        // vouches for the absence of records, so it must be filled first.
+        let has_replacement = losses.view.members().iter().any(|member| member.incarnation > 0);
+        if losses.ledger.view_version > 0 || has_replacement {
             let survey = self.survey_and_expedite_repairs().await;
             if survey.view.version() != losses.view.version() || !survey.is_repair_complete() {
                 return Ok(());
