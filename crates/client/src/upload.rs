@@ -289,6 +289,17 @@ impl Client {
         self.connection.call(&request, &[], |_| Ok(())).await
     }
 
+    /// Returns once a job could start the stored `modules` without compiling them. Only the first
+    /// [`binary::MAX_MODULE_COUNT`] are awaited, and an invalid or unknown one is ignored.
+    pub async fn distribute_modules(&self, modules: &[Hash]) -> Result<()> {
+        if modules.is_empty() {
+            return Ok(());
+        }
+        let body = binary::encode_hashes(&modules[..modules.len().min(binary::MAX_MODULE_COUNT)]);
+        let request = Request::new_binary(Method::POST, "/v1/modules/distribute", body);
+        self.connection.call(&request, &[], |_| Ok(())).await
+    }
+
     async fn send_batch(self, batch: Arc<Batch>) -> Result<()> {
         let (first_object, position) = &batch.objects[0];
         if is_streamed(first_object) {

@@ -5,6 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
+/// The first bytes of every core WebAssembly module: the magic number and the version.
+pub const MODULE_HEADER: &[u8; 8] = b"\0asm\x01\0\0\0";
+
 /// Limits enter no hash, so a procedure must not observe them: exceeding one aborts it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -157,6 +160,13 @@ pub enum CodeVariant {
     Alternate,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CompilationPriority {
+    Foreground,
+    /// Takes little CPU time from other work, and no foreground compilation waits for it.
+    Background,
+}
+
 pub struct Request<'a> {
     pub application: &'a Application,
     /// The module, then one value for each of `application.paths`.
@@ -236,6 +246,7 @@ pub trait CodeCache {
         &self,
         module: &Handle,
         code: CodeVariant,
+        priority: CompilationPriority,
         host: &mut dyn Host,
     ) -> Result<(), Abort>;
 }

@@ -29,8 +29,8 @@ pub use canonical::EncodingError;
 pub use cost::{Claim, Cost, PricedExecution, StatementId};
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{
-    Abort, CodeCache, CodeVariant, Completion, Engine, Execution, Host, Limit, Limits, Request,
-    Value,
+    Abort, CodeCache, CodeVariant, CompilationPriority, Completion, Engine, Execution, Host, Limit,
+    Limits, MODULE_HEADER, Request, Value,
 };
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;

@@ -156,14 +156,40 @@ pub struct ReportSpending {
 }
 define_rpc!(ReportSpending, 421, bool);
 
-/// The reply is the cached blob of the module's code, or `None` if the peer's code has another key.
+/// The reply is the cached blob of the module's code.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Compile {
     pub tenant: TenantId,
     pub module: Location,
     pub code_key: Hash,
 }
-define_rpc!(Compile, 420, Option<Handle>);
+define_rpc!(Compile, 420, Result<Handle, CompileError>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum CompileError {
+    /// The module is invalid, exceeds a limit, or makes the compiler fail.
+    Rejected,
+    /// Another node may succeed, as when this one's code has another key.
+    Unavailable,
+}
+
+/// Like [`Compile`], for the receiver's own code key and before a job needs the code.
+#[derive(Serialize, Deserialize)]
+pub struct Precompile {
+    pub tenant: TenantId,
+    pub module: Location,
+    /// A client waits for the compilation.
+    pub is_awaited: bool,
+}
+define_rpc!(Precompile, 422, Result<(), CompileError>);
+
+/// The receiver fetches the modules and their code.
+#[derive(Serialize, Deserialize)]
+pub struct LoadModules {
+    pub tenant: TenantId,
+    pub modules: Vec<Location>,
+}
+define_rpc!(LoadModules, 423, ());
 
 /// The reply lists the job's published steps that rely on a suspect and could not be executed again.
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::compiler::{Compilation, Rejection, compile_module};
 use crate::runtime::{Runtime, RuntimeKind};
 use crate::{Backend, NanCanonicalization, SandboxOptions};
 use bytes::Bytes;
-use hashfold_model::{Limit, wire};
+use hashfold_model::{CompilationPriority, Limit, wire};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
@@ -20,6 +20,9 @@ use std::time::Duration;
 
 /// With the memory limit, this bounds the memory of all compilations of a node.
 const MAX_PROCESS_COUNT: usize = 4;
+/// A background compilation has one more process, with one thread. At this nice value it gets a
+/// tenth of a busy core, so it still finishes on a machine that other programs keep busy.
+const BACKGROUND_NICE_VALUE: i32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A process causes these itself. Any other signal comes from outside, as when memory runs out.
 const CRASH_SIGNALS: [i32; 5] =
@@ -87,18 +90,37 @@ struct Request {
     backend: Backend,
     nan_canonicalization: NanCanonicalization,
     thread_count: usize,
+    priority: CompilationPriority,
     limits: CompilationLimits,
     parent_id: u32,
     wasm: Bytes,
 }
 
-pub struct CompilerProcess {
-    create_command: fn() -> io::Result<Command>,
-    limits: CompilationLimits,
-    /// Compilations start in the order of their requests.
+/// Starts processes in the order of their requests.
+#[derive(Default)]
+struct ProcessQueue {
     request_count: AtomicUsize,
     exit_count: Mutex<usize>,
     process_exited: Condvar,
+}
+
+impl ProcessQueue {
+    fn run_in_turn<T>(&self, max_process_count: usize, run_process: impl FnOnce() -> T) -> T {
+        let index = self.request_count.fetch_add(1, Relaxed);
+        let is_queued = |exit_count: &mut usize| index >= *exit_count + max_process_count;
+        self.process_exited.wait_while(&mut self.exit_count.lock(), is_queued);
+        let result = run_process();
+        *self.exit_count.lock() += 1;
+        self.process_exited.notify_all();
+        result
+    }
+}
+
+pub struct CompilerProcess {
+    create_command: fn() -> io::Result<Command>,
+    limits: CompilationLimits,
+    foreground_queue: ProcessQueue,
+    background_queue: ProcessQueue,
 }
 
 impl CompilerProcess {
@@ -111,9 +133,8 @@ impl CompilerProcess {
         Self {
             create_command,
             limits,
-            request_count: AtomicUsize::new(0),
-            exit_count: Mutex::new(0),
-            process_exited: Condvar::new(),
+            foreground_queue: ProcessQueue::default(),
+            background_queue: ProcessQueue::default(),
         }
     }
 
@@ -121,23 +142,26 @@ impl CompilerProcess {
         &self,
         wasm: Bytes,
         runtime_kind: RuntimeKind,
+        priority: CompilationPriority,
         options: &SandboxOptions,
     ) -> Compilation {
+        let (queue, max_process_count, thread_count) = match priority {
+            CompilationPriority::Foreground => {
+                (&self.foreground_queue, MAX_PROCESS_COUNT, options.compiler_thread_count)
+            }
+            CompilationPriority::Background => (&self.background_queue, 1, 1),
+        };
         let request = Request {
             runtime_kind,
             backend: options.backend,
             nan_canonicalization: options.nan_canonicalization,
-            thread_count: options.compiler_thread_count,
+            thread_count,
+            priority,
             limits: self.limits.scale_to_module(wasm.len(), runtime_kind),
             parent_id: std::process::id(),
             wasm,
         };
-        let index = self.request_count.fetch_add(1, Relaxed);
-        let is_queued = |exit_count: &mut usize| index >= *exit_count + MAX_PROCESS_COUNT;
-        self.process_exited.wait_while(&mut self.exit_count.lock(), is_queued);
-        let result = self.run_process(request);
-        *self.exit_count.lock() += 1;
-        self.process_exited.notify_all();
+        let result = queue.run_in_turn(max_process_count, || self.run_process(request));
         result.map_err(|error| format!("the compiler process failed: {error}"))?
     }
 
@@ -167,6 +191,10 @@ pub fn serve_compilation() -> io::Result<()> {
         io::stdin().read_to_end(&mut input)?;
         wire::decode(&input).map_err(io::Error::other)?
     };
+    if request.priority == CompilationPriority::Background {
+        // SAFETY: the call accesses no memory. The compiler's threads inherit the value.
+        unsafe { libc::nice(BACKGROUND_NICE_VALUE) };
+    }
     let Request { runtime_kind, backend, nan_canonicalization, limits, wasm, .. } = request;
     let options = SandboxOptions {
         instance_count: 1,

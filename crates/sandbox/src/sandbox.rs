@@ -10,6 +10,7 @@ use crate::runtime::{RUNTIME_COUNT, Runtime, RuntimeKind};
 use crate::slots::Slots;
 use crate::{Backend, CompilerProcess, HOST_STACK_BYTES, MemoryAllocator, SandboxOptions};
 use bytes::Bytes;
+use hashfold_model::CompilationPriority::{self, Background, Foreground};
 use hashfold_model::{
     Abort, CodeCache, CodeOrigin, CodeVariant, Engine, Execution, Failure, Handle, Hash, Host,
     Kind, NodeIndex, Request, SEMANTICS_VERSION, Usage, rules,
@@ -104,28 +105,33 @@ impl Sandbox {
         &self,
         module: &Handle,
         key: ModuleKey,
+        priority: CompilationPriority,
         host: &mut dyn Host,
     ) -> Result<Arc<PreparedModule>, Abort> {
-        self.modules.get_or_load(key, || {
-            match self.load_module(module, self.select_runtime(module, key), key.is_private, host) {
-                Err(Abort::Transient(error)) | Ok((Err(Rejection::CompilerFailure(error)), _))
-                    if key.uses_winch =>
-                {
-                    tracing::debug!(error, "using Cranelift instead of Winch");
-                    let key = ModuleKey { uses_winch: false, ..key };
-                    Ok((self.prepare_module(module, key, host)?, module.size))
-                }
-                result => result.map(|(prepared, size_bytes)| (Arc::new(prepared), size_bytes)),
+        let mut load = || match self.load_module(module, key, priority, host) {
+            Err(Abort::Transient(error)) | Ok((Err(Rejection::CompilerFailure(error)), _))
+                if key.uses_winch =>
+            {
+                tracing::debug!(error, "using Cranelift instead of Winch");
+                let key = ModuleKey { uses_winch: false, ..key };
+                Ok((self.prepare_module(module, key, priority, host)?, module.size))
             }
-        })
+            result => result.map(|(prepared, size_bytes)| (Arc::new(prepared), size_bytes)),
+        };
+        if priority == Background && self.modules.get(&key).is_none() {
+            // Outside the module's load lock, for which a foreground caller would wait.
+            let loaded = load();
+            return self.modules.get_or_load(key, || loaded);
+        }
+        self.modules.get_or_load(key, load)
     }
 
     /// Returns the module and its size in memory.
     fn load_module(
         &self,
         module: &Handle,
-        runtime_kind: RuntimeKind,
-        is_private: bool,
+        key: ModuleKey,
+        priority: CompilationPriority,
         host: &mut dyn Host,
     ) -> Result<(PreparedModule, u64), Abort> {
         let reject_module = |reason: String| Ok((Err(Rejection::Invalid(reason)), 0));
@@ -141,14 +147,17 @@ impl Sandbox {
                 "the module has {size} bytes; the maximum is {MAX_MODULE_BYTES}"
             ));
         }
+        let runtime_kind = self.select_runtime(module, key);
         let runtime = self.get_runtime(runtime_kind)?;
-        let key = compute_artifact_key(&module.hash, runtime, is_private, &self.options);
+        let key = compute_artifact_key(&module.hash, runtime, key.is_private, &self.options);
         let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
             Some(artifact) => artifact,
             None => {
                 let wasm = rules::read_range(module, 0, module.size, host)?;
                 let compilation = match &self.compiler_process {
-                    Some(process) => process.compile_module(wasm, runtime_kind, &self.options),
+                    Some(process) => {
+                        process.compile_module(wasm, runtime_kind, priority, &self.options)
+                    }
                     None => compile_module(wasm, runtime, &self.options),
                 };
                 let artifact = match compilation.map_err(convert_error)? {
@@ -201,7 +210,7 @@ impl Sandbox {
         host: &mut dyn Host,
     ) -> Result<Execution, Termination> {
         let slot = self.slots.acquire_slot(request.cancellation_group)?;
-        match &*self.prepare_module(&get_module(request), key, host)? {
+        match &*self.prepare_module(&get_module(request), key, Foreground, host)? {
             Ok((command, _)) => {
                 Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
             }
@@ -226,7 +235,7 @@ impl Engine for Sandbox {
     }
 
     fn prepare(&self, module: &Handle, host: &mut dyn Host) -> Result<(), Abort> {
-        self.prepare_variant(module, CodeVariant::Shared, host)
+        self.prepare_variant(module, CodeVariant::Shared, Foreground, host)
     }
 
     /// An unbounded step ran before, maybe on a compiler that needed less stack, time or memory.
@@ -305,8 +314,10 @@ impl CodeCache for Sandbox {
         &self,
         module: &Handle,
         code: CodeVariant,
+        priority: CompilationPriority,
         host: &mut dyn Host,
     ) -> Result<(), Abort> {
-        self.prepare_module(module, self.create_module_key(&module.hash, code), host).map(drop)
+        self.prepare_module(module, self.create_module_key(&module.hash, code), priority, host)
+            .map(drop)
     }
 }

@@ -8,6 +8,8 @@ use serde::{Serialize, de::DeserializeOwned};
 pub const MEDIA_TYPE: &str = "application/vnd.hashfold.binary";
 /// The most hashes in one lookup or object query.
 pub const MAX_HASH_COUNT: usize = 100_000;
+/// The modules of one request for their distribution.
+pub const MAX_MODULE_COUNT: usize = 64;
 const FORMAT_VERSION: u8 = 1;
 
 pub fn encode_value<T: Serialize>(value: &T) -> Bytes {

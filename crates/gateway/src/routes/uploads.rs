@@ -21,6 +21,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(upload_objects))
         .routes(routes!(find_missing_objects))
         .routes(routes!(protect_objects))
+        .routes(routes!(distribute_modules))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -191,4 +192,21 @@ async fn protect_objects(
     }
     let result = gateway.node.archive().protect_objects(caller.tenant, locations).await;
     result.map(|()| StatusCode::NO_CONTENT).map_err(ApiError::from_unavailability)
+}
+
+/// Wait until the workers have the compiled code of a list of stored modules
+#[utoipa::path(
+    post, path = "/v1/modules/distribute",
+    request_body(content = String, content_type = "application/vnd.hashfold.binary"),
+    responses((status = 204, description = "A job starts these modules without compiling them"))
+)]
+async fn distribute_modules(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<StatusCode> {
+    caller.require_submitter()?;
+    let hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_MODULE_COUNT).await?;
+    gateway.node.distribute_modules(caller.tenant, &hashes).await;
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -5,10 +5,19 @@ use crate::destination::{Destination, is_standard_output, write_file};
 use crate::graph_source::GraphSource;
 use anyhow::{Context as _, bail, ensure};
 use hashfold_client::{ClientError, api::ErrorCode};
-use hashfold_model::Hash;
+use hashfold_model::{Hash, MODULE_HEADER};
 use indicatif::HumanBytes;
 use serde_json::json;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
+
+fn is_module_file(path: &Path) -> bool {
+    let mut header = [0; MODULE_HEADER.len()];
+    path.is_file()
+        && File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
+        && header == *MODULE_HEADER
+}
 
 impl Context {
     pub(super) async fn put_paths(&mut self, paths: &[PathBuf]) -> anyhow::Result<()> {
@@ -60,12 +69,22 @@ impl Context {
         let source = GraphSource::read(graph)?;
         let mut file = source.parse()?;
         let upload = async {
+            let is_module: Vec<bool> = file
+                .list_files()
+                .iter()
+                .map(|file| is_module_file(&source.directory.join(file.path)))
+                .collect();
             let mut hashes = self.client.upload_files(&mut file, &source.directory).await?;
             let file_count = hashes.len();
+            let modules = hashes.iter().zip(is_module).filter(|(_, is_module)| *is_module);
+            let modules: Vec<Hash> = modules.map(|(hash, _)| *hash).collect();
             let mut distinct_hashes = hashfold_model::Set::default();
             hashes.extend(file.list_consumed_hashes());
             hashes.retain(|hash| distinct_hashes.insert(*hash));
-            self.client.protect_objects(&hashes).await.map(|()| file_count)
+            // A failed distribution only delays the first job, so it does not fail the upload.
+            let distribution = self.client.distribute_modules(&modules);
+            let (protection, _) = tokio::join!(self.client.protect_objects(&hashes), distribution);
+            protection.map(|()| file_count)
         };
         let file_count = upload.await.map_err(|error| source.explain_error(error))?;
         self.progress.clear();

@@ -1,4 +1,4 @@
-//! Prepares modules. A large one is compiled on one node, from which the others fetch its code.
+//! Prepares modules. Each is compiled on one node, from which the others fetch its code.
 //!
 //! The compiling node is the first reachable one in the module's preference order whose engine and
 //! CPU match. Its code spreads like any object that many nodes need. After any failure a node
@@ -6,23 +6,24 @@
 //!
 //! A check uses a separate compilation of its own node, so that wrong code cannot confirm itself.
 
-use super::Task;
 use super::host::LocalHost;
+use super::{Hold, Task};
 use crate::Node;
-use crate::rpc::Compile;
+use crate::rpc::{Compile, CompileError};
+use futures::FutureExt;
 use hashfold_model::{
-    Abort, CodeOrigin, CodeVariant, Handle, Hash, Location, Map, NodeIndex, Object, TenantId,
+    Abort, CodeOrigin, CodeVariant, CompilationPriority, Handle, Hash, Location, Map, NodeIndex,
+    NodeList, Object, TenantId,
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::ExecutionMode;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
-/// A smaller module compiles in under a second.
-const MIN_MODULE_BYTES: u64 = 512 << 10;
 const CANDIDATE_COUNT: usize = 4;
-/// The transport fails a call to a stopped or paused peer much sooner.
-const COMPILE_TIMEOUT: Duration = Duration::from_secs(600);
+/// For each started MiB of a module, which compiles in about 3 s of CPU time. It bounds the wait
+/// for a peer whose disk hangs. The transport fails a call to a stopped or paused peer much sooner.
+const COMPILE_TIMEOUT_PER_MIB: Duration = Duration::from_secs(20);
 const MAX_SERVED_COUNT: usize = 256;
 
 /// The blob of a module's code. Its lock is held while the module is queued and compiled.
@@ -40,21 +41,44 @@ enum Code {
     NotExchanged,
 }
 
+pub(super) fn compute_compile_timeout(module: &Handle) -> Duration {
+    COMPILE_TIMEOUT_PER_MIB * module.size.div_ceil(1 << 20).clamp(1, 30) as u32
+}
+
 impl Node {
-    /// `module` must be in the local store.
-    pub(super) async fn prepare_module(
+    /// Fetches `module` and its code at once, and prepares it. An error names the missing object.
+    pub(super) async fn load_module(
         &self,
         tenant: TenantId,
-        module: Handle,
-    ) -> Result<(), Abort> {
+        module: &Location,
+        meter: &TransferMeter,
+    ) -> Result<Hold, Hash> {
+        let fetch_module =
+            async { self.fetch_and_hold(vec![module.clone()], meter).await.remove(0) };
+        let fetch_code = self.fetch_code(tenant, module).map(Ok);
+        let (hold, ()) = futures::future::try_join(fetch_module, fetch_code).await?;
+        match self.prepare_module(tenant, module.handle).await {
+            Err(Abort::MissingObject(handle)) => Err(handle.hash),
+            // After any other error, the execution prepares the module again and reports it.
+            _ => Ok(hold),
+        }
+    }
+
+    /// `module` must be in the local store.
+    async fn prepare_module(&self, tenant: TenantId, module: Handle) -> Result<(), Abort> {
         let has_code = self.engine.is_prepared(&module.hash)
             || matches!(self.find_code(module).await, Code::Cached);
-        let _permit = match has_code {
+        let permit = match has_code {
             true => None,
             false => Some(self.worker.compilations.acquire_permit(tenant, module.hash).await),
         };
         let node = self.clone();
-        self.tasks.run_blocking(move || node.engine.prepare(&module, &mut LocalHost(&node))).await
+        let prepare = move || {
+            // The compilation continues if the caller is cancelled.
+            let _permit = permit;
+            node.engine.prepare(&module, &mut LocalHost(&node))
+        };
+        self.tasks.run_blocking(prepare).await
     }
 
     /// The code with which `task` executes `module`. It is never a suspect's.
@@ -83,10 +107,21 @@ impl Node {
         let (node, handle) = (self.clone(), module.handle);
         self.fetch_unmetered(module).await;
         let tenant = task.run.context.tenant;
-        let _permit = self.worker.compilations.acquire_permit(tenant, handle.hash).await;
+        let queue = &self.worker.compilations;
+        let (priority, permits) = match task.mode.is_background() {
+            true => (
+                CompilationPriority::Background,
+                vec![queue.background.acquire_permit(tenant).await],
+            ),
+            false => (
+                CompilationPriority::Foreground,
+                queue.acquire_permit(tenant, handle.hash).await.into(),
+            ),
+        };
         let compile = move || {
+            let _permits = permits;
             let cache = node.engine.get_code_cache()?;
-            cache.prepare_variant(&handle, code, &mut LocalHost(&node)).ok()
+            cache.prepare_variant(&handle, code, priority, &mut LocalHost(&node)).ok()
         };
         self.tasks.run_blocking(compile).await;
     }
@@ -101,31 +136,39 @@ impl Node {
         self.tasks.run_blocking(search_cache).await.unwrap_or(Code::NotExchanged)
     }
 
-    /// Adds the code of `module` to the engine's cache, unless this node should compile it.
-    pub(super) async fn fetch_code(&self, tenant: TenantId, module: &Location) {
-        let handle = module.handle;
-        if handle.size < MIN_MODULE_BYTES || self.engine.is_prepared(&handle.hash) {
-            return;
-        }
-        let Code::Missing(code_key) = self.find_code(handle).await else { return };
+    /// The nodes that should compile `module`, in order of preference.
+    pub(super) fn select_compilers(&self, module: &Handle) -> NodeList {
         let (view, faults) = (self.get_view(), self.get_faults());
-        let candidates = view.select_nodes(handle.hash.get_prefix(), CANDIDATE_COUNT, |member| {
+        view.select_nodes(module.hash.get_prefix(), CANDIDATE_COUNT, |member| {
             member.can_execute()
                 && self.is_reachable(&view, member.index)
                 && faults.suspects().iter().all(|(node, _)| *node != member.index)
-        });
-        for peer in candidates.into_iter().take_while(|peer| *peer != self.index) {
+        })
+    }
+
+    /// Adds the code of `module` to the engine's cache, unless this node should compile it.
+    async fn fetch_code(&self, tenant: TenantId, module: &Location) {
+        let handle = module.handle;
+        if self.engine.is_prepared(&handle.hash) {
+            return;
+        }
+        let Code::Missing(code_key) = self.find_code(handle).await else { return };
+        for peer in
+            self.select_compilers(&handle).into_iter().take_while(|peer| *peer != self.index)
+        {
             let request = Compile { tenant, module: module.clone(), code_key };
-            if self.fetch_code_from_peer(peer, request).await.is_some() {
-                return;
+            match self.transport.call(peer, request, compute_compile_timeout(&handle)).await {
+                Ok(Ok(code)) if self.import_code(code_key, code, peer).await.is_some() => return,
+                // Another peer would spend the same time to reject it too.
+                Ok(Err(CompileError::Rejected)) => return,
+                _ => {}
             }
         }
     }
 
-    async fn fetch_code_from_peer(&self, peer: NodeIndex, request: Compile) -> Option<()> {
-        let (node, code_key) = (self.clone(), request.code_key);
-        let handle = self.transport.call(peer, request, COMPILE_TIMEOUT).await.ok()??;
+    async fn import_code(&self, code_key: Hash, handle: Handle, peer: NodeIndex) -> Option<()> {
         self.fetch_unmetered(Location { handle, holders: [peer][..].into() }).await?;
+        let node = self.clone();
         let store_code = move || {
             let code = node.store.read_object(&handle.hash).ok()??;
             // SAFETY: an authenticated node named this hash as its code for `code_key`, and the
@@ -136,11 +179,15 @@ impl Node {
         self.tasks.run_blocking(store_code).await
     }
 
-    pub(super) async fn serve_code(self, request: Compile) -> Option<Handle> {
+    pub(super) fn compute_code_key(&self, module: &Handle) -> Option<Hash> {
+        self.engine.get_code_cache()?.compute_code_key(module)
+    }
+
+    pub(super) async fn serve_code(self, request: Compile) -> Result<Handle, CompileError> {
         let Compile { tenant, module, code_key } = request;
         let (node, handle) = (self.clone(), module.handle);
-        if self.engine.get_code_cache()?.compute_code_key(&handle)? != code_key {
-            return None;
+        if self.compute_code_key(&handle) != Some(code_key) {
+            return Err(CompileError::Unavailable);
         }
         let entry = {
             let mut entries = self.worker.served_code.0.lock();
@@ -151,8 +198,9 @@ impl Node {
         };
         let mut code = entry.lock().await;
         if code.is_none_or(|code| self.store.find_handle(&code.hash).is_none()) {
-            self.fetch_unmetered(module).await?;
-            self.prepare_module(tenant, handle).await.ok()?;
+            let _pin = self.store.pin(handle.hash);
+            self.fetch_unmetered(module).await.ok_or(CompileError::Unavailable)?;
+            self.prepare_module(tenant, handle).await.map_err(|_| CompileError::Unavailable)?;
             let cache_code = move || {
                 let object = Object::from_blob(node.engine.get_code_cache()?.load_code(&code_key)?);
                 let handle = object.handle();
@@ -161,7 +209,10 @@ impl Node {
             };
             *code = self.tasks.run_blocking(cache_code).await;
         }
-        *code
+        code.ok_or_else(|| match self.find_code_origin(handle) {
+            Some(_) => CompileError::Unavailable,
+            None => CompileError::Rejected,
+        })
     }
 
     /// Code serves every later job too, so no job's transfers include it.

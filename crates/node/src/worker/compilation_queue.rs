@@ -10,12 +10,20 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// One fewer than the sandbox's compiler processes, so that no tenant occupies them all.
 const MAX_MODULES_PER_TENANT: usize = 3;
+/// Bounds the tasks that uploads leave behind. A further module is compiled when a job needs it.
+const MAX_UPLOADED_MODULES_PER_TENANT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct CompilationQueue {
     tenants: Semaphores<TenantId, MAX_MODULES_PER_TENANT>,
     /// Keeps the jobs that need one module from taking several of their tenant's permits.
     modules: Semaphores<(TenantId, Hash), 1>,
+    /// The modules that this node has received, and whose compilation has not ended.
+    pub uploads: Semaphores<TenantId, MAX_UPLOADED_MODULES_PER_TENANT>,
+    /// Taken first for a module that nobody awaits yet, so that the other permits are left to jobs.
+    pub unawaited: Semaphores<TenantId, 1>,
+    /// For sampled checks, whose compilations have their own queue in the engine.
+    pub background: Semaphores<TenantId, 1>,
 }
 
 impl CompilationQueue {
@@ -32,7 +40,7 @@ impl CompilationQueue {
 }
 
 /// A semaphore for each key that is in use.
-struct Semaphores<K, const PERMIT_COUNT: usize>(Mutex<Map<K, Weak<Semaphore>>>);
+pub(super) struct Semaphores<K, const PERMIT_COUNT: usize>(Mutex<Map<K, Weak<Semaphore>>>);
 
 impl<K, const PERMIT_COUNT: usize> Default for Semaphores<K, PERMIT_COUNT> {
     fn default() -> Self {
@@ -54,7 +62,11 @@ impl<K: Eq + std::hash::Hash, const PERMIT_COUNT: usize> Semaphores<K, PERMIT_CO
         semaphore
     }
 
-    async fn acquire_permit(&self, key: K) -> OwnedSemaphorePermit {
+    pub fn try_acquire_permit(&self, key: K) -> Option<OwnedSemaphorePermit> {
+        self.get_semaphore(key).try_acquire_owned().ok()
+    }
+
+    pub async fn acquire_permit(&self, key: K) -> OwnedSemaphorePermit {
         self.get_semaphore(key).acquire_owned().await.expect("it is never closed")
     }
 }

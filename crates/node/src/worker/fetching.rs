@@ -4,7 +4,7 @@ use super::holds::Hold;
 use super::{Fetch, Task};
 use crate::Node;
 use futures::future::join_all;
-use hashfold_model::{Abort, Hash, Kind, Location};
+use hashfold_model::{Hash, Kind, Location};
 use hashfold_replication::TransferMeter;
 
 /// Inputs of up to this size are fetched together. A larger one must not delay them.
@@ -36,16 +36,12 @@ impl Node {
     /// All of `fetches` belong to one run, and a module is alone.
     async fn fetch_inputs(self, fetches: Vec<Fetch>) {
         let Fetch { attachment: run, is_module, location, .. } = &fetches[0];
-        let locations = fetches.iter().map(|fetch| fetch.location.clone()).collect();
-        let mut results = self.fetch_and_hold(locations, &run.meter).await;
-        if *is_module && results[0].is_ok() {
-            let (tenant, module) = (run.context.tenant, location.handle);
-            self.fetch_code(tenant, location).await;
-            // After any other error, the execution prepares the module again and reports it.
-            if let Err(Abort::MissingObject(handle)) = self.prepare_module(tenant, module).await {
-                results[0] = Err(handle.hash);
-            }
-        }
+        let results = if *is_module {
+            vec![self.load_module(run.context.tenant, location, &run.meter).await]
+        } else {
+            let locations = fetches.iter().map(|fetch| fetch.location.clone()).collect();
+            self.fetch_and_hold(locations, &run.meter).await
+        };
         for (fetch, hold) in fetches.iter().zip(&results) {
             // Its holders keep what is worth caching.
             if let (Ok(hold), false) = (hold, fetch.is_module || fetch.is_shared) {

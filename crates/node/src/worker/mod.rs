@@ -12,6 +12,7 @@ mod handover;
 mod holds;
 mod host;
 mod lookups;
+mod precompilation;
 mod read_ahead;
 mod recording;
 mod relocation;
@@ -206,6 +207,8 @@ impl Node {
         });
         self.register(|node, _, EndRun(run)| async move { node.end_run(run) });
         self.register(|node, _, request: Compile| node.serve_code(request));
+        self.register(|node, _, request| node.serve_precompilation(request));
+        self.register(|node, _, request| node.serve_module_loading(request));
         self.tasks.spawn(self.clone().poll_periodically());
         self.tasks.spawn(self.clone().record_completed_steps());
         self.tasks.spawn(self.clone().send_releases(releases));

@@ -3,8 +3,8 @@
 use crate::harness::{Cluster, ENGINE};
 use bytes::Bytes;
 use hashfold_model::{
-    Abort, CodeCache, CodeOrigin, CodeVariant, Completion, Engine, Execution, Handle, Hash, Host,
-    Kind, NodeIndex, Object, Outcome, Request,
+    Abort, CodeCache, CodeOrigin, CodeVariant, CompilationPriority, Completion, Engine, Execution,
+    Handle, Hash, Host, Kind, NodeIndex, Object, Outcome, Request,
 };
 use hashfold_node::NodeOptions;
 use std::sync::{Arc, Mutex};
@@ -113,6 +113,7 @@ impl CodeCache for FaultyEngine {
         &self,
         module: &Handle,
         _: CodeVariant,
+        _: CompilationPriority,
         host: &mut dyn Host,
     ) -> Result<(), Abort> {
         self.prepare(module, host)

@@ -3,10 +3,10 @@
 use super::guard::{MAX_ATTEMPT_COUNT, RemovalGuard};
 use crate::{JobError, Node};
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, TryStreamExt};
 use hashfold_control::{Command, RetentionCommand};
 use hashfold_model::{
-    Handle, Hash, Kind, Location, NodeList, Object, Position, Set, TenantId, Tree,
+    Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
 };
 use hashfold_replication::{Grant, LocateError, StoreError};
 
@@ -31,9 +31,15 @@ impl Node {
         if !blobs.is_empty() {
             let guard = RemovalGuard::for_inputs(self, tenant);
             let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
+            let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
+            let modules: Vec<_> =
+                modules.map(|(blob, position)| (blob.handle(), *position)).collect();
             self.replication
                 .store_granted_objects(&Grant::for_upload(tenant, guard.epoch), blobs)
                 .await?;
+            for (module, position) in modules {
+                self.start_precompilation(tenant, module, position);
+            }
             self.confirm_upload(guard, &handles).await?;
         }
         if trees.is_empty() { Ok(()) } else { self.upload_trees(tenant, trees).await }
@@ -50,7 +56,14 @@ impl Node {
     ) -> Result<Handle, StoreError> {
         let guard = RemovalGuard::for_inputs(self, tenant);
         let grant = Grant::for_upload(tenant, guard.epoch);
+        let mut header = Vec::new();
+        let body = body.inspect_ok(|bytes| {
+            header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
+        });
         let handle = self.replication.store_stream(&grant, position, expected_hash, body).await?;
+        if header == MODULE_HEADER {
+            self.start_precompilation(tenant, handle, position);
+        }
         self.confirm_upload(guard, &[handle]).await.map(|()| handle)
     }
 
