@@ -4,6 +4,7 @@ from hashfold.arrays.analysis import fit_trend, regrid_array
 from hashfold.arrays.dataset import open_dataset
 from hashfold.arrays.kernels import KERNELS_HASH, pin_kernels
 from hashfold.arrays.manager import build_graph
+from hashfold.arrays.results import read_result
 from hashfold.client import Client, Job, JobStatus, Result
 from hashfold.cluster import LocalCluster
 from hashfold.errors import (
@@ -17,6 +18,7 @@ from hashfold.errors import (
     UnsupportedFormatError,
     UnsupportedOperationError,
 )
+from hashfold.functions.procedures import WasmFunction
 from hashfold.graph import Graph, Node
 
 __all__ = [
@@ -37,9 +39,11 @@ __all__ = [
     "UnavailableError",
     "UnsupportedFormatError",
     "UnsupportedOperationError",
+    "WasmFunction",
     "build_graph",
     "fit_trend",
     "open_dataset",
     "pin_kernels",
+    "read_result",
     "regrid_array",
 ]

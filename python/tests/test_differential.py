@@ -20,7 +20,7 @@ from support import PLAIN_OPTIONS
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 
-SEEDS = range(*map(int, os.getenv("HASHFOLD_SEEDS", "0:200").split(":")))
+SEEDS = range(*map(int, os.getenv("HASHFOLD_SEEDS", "0:300").split(":")))
 DTYPES = ["?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f4", "f4", "f8", "f8", "f8"]
 SCALARS: list[Any] = [0, 1, 2, 3, -1, -7, 300, 70000, 0.5, -2.25, np.inf, -np.inf, np.nan, True]
 SCALARS += [np.float32(1.5), np.float64(0.1), np.int8(-3), np.uint16(9), np.int64(5)]
@@ -152,7 +152,9 @@ def compute_quantiles(array: Any, generator: random.Random) -> Any:
     probabilities = generator.choice([0.5, 1, [0, 0.25, 0.9]])
     skipna = generator.choice([None, False])
     # NumPy subtracts neighbors in the array's dtype, which can overflow or round.
-    return array.astype("f8").quantile(probabilities, draw_dims(array, generator), skipna=skipna)
+    array, dims = array.astype("f8"), draw_dims(array, generator)
+    method = generator.choice(["linear", "linear", "hazen", "weibull", "interpolated_inverted_cdf"])
+    return array.quantile(probabilities, dims, method=method, skipna=skipna)
 
 
 @register_operation
@@ -171,6 +173,7 @@ def reduce_groups(array: Any, generator: random.Random) -> Any:
             return apply_reduction(array.coarsen({dim: length}, boundary=boundary), generator)
         case _:
             minimum, center = generator.choice([None, 1]), generator.random() < 0.5
+            length = generator.choice([length, array.sizes[dim]])
             windows = array.rolling({dim: length}, min_periods=minimum, center=center)
             return getattr(windows, generator.choice([*REDUCTION_NAMES[:7], "median"]))()
 
@@ -184,6 +187,100 @@ def reduce_with_weights(array: Any, generator: random.Random) -> Any:
     if name == "dot":
         return xr.dot(array, weights)
     return getattr(array.weighted(weights), name)(dims)
+
+
+def convert_to_finite(array: Any) -> Any:
+    """Next to an infinity, NaN depends on the order in which a library evaluates its formula."""
+    return array.where(~np.isinf(array), 1) if array.dtype.kind == "f" else array
+
+
+@register_operation
+def accumulate_elements(array: Any, generator: random.Random) -> Any:
+    name = generator.choice(["cumsum", "cumprod", "prod"])
+    dims, skipna = draw_dims(array, generator), generator.choice([None, False])
+    # Products stay in range, since overflow depends on the order of the factors.
+    array = array if name == "cumsum" else array.clip(0, 1)
+    return getattr(array, name)(dims, skipna=skipna)
+
+
+@register_operation
+def locate_extrema(array: Any, generator: random.Random) -> Any:
+    name, dim = (
+        generator.choice(["argmin", "argmax", "idxmin", "idxmax"]),
+        generator.choice(array.dims),
+    )
+    skipna = generator.choice([None, False])
+    if name.startswith("arg") and generator.random() < 0.3:
+        return getattr(array, name)(array.dims, skipna=skipna)[dim]
+    labels = (np.arange(array.sizes[dim]) * 3).astype(generator.choice(["i4", "f4", "f8"]))
+    return getattr(array.assign_coords({dim: labels}), name)(dim, skipna=skipna)
+
+
+@register_operation
+def select_ends_of_groups(array: Any, generator: random.Random) -> Any:
+    dim, length = generator.choice(array.dims), generator.randint(1, 4)
+    labels = xr.DataArray(np.arange(array.sizes[dim]) % length, dims=dim, name=f"{dim}_label")
+    groups = array.groupby(labels) if generator.random() < 0.5 else array.resample(time="3D")
+    return getattr(groups, generator.choice(["first", "last"]))(generator.choice([None, False]))
+
+
+def assign_positions(array: Any, dim: str, generator: random.Random) -> Any:
+    steps: Any = [generator.choice([1, 1.5, 4]) for _ in range(array.sizes[dim])]
+    return array.assign_coords({dim: np.cumsum(generator.choice([steps, [2] * len(steps)]))})
+
+
+@register_operation
+def fill_gaps(array: Any, generator: random.Random) -> Any:
+    dim, limit = generator.choice(array.dims), generator.choice([None, None, 1, 2])
+    array, name = (
+        assign_positions(array, dim, generator),
+        generator.choice(["ffill", "bfill", "", ""]),
+    )
+    # xarray has no implementation without one of the accelerators.
+    with xr.set_options(use_bottleneck=True):
+        if name:
+            return getattr(array.astype(np.result_type(array.dtype, "f4")), name)(dim, limit)
+        return array.interpolate_na(dim, limit=limit, max_gap=generator.choice([None, None, 5]))
+
+
+@register_operation
+def interpolate_points(array: Any, generator: random.Random) -> Any:
+    points = {}
+    for dim in draw_dims(array, generator):
+        array = assign_positions(array, dim, generator)
+        if array.sizes[dim] < 2:
+            raise ValueError(f"{dim} has no interval")
+        positions = [generator.randrange(4 * array.sizes[dim]) / 2 for _ in range(3)]
+        points[dim] = generator.choice(
+            [positions, positions[0], xr.DataArray(positions, dims="site")]
+        )
+    return convert_to_finite(array).interp(points, method=generator.choice(["linear", "nearest"]))
+
+
+@register_operation
+def differentiate_values(array: Any, generator: random.Random) -> Any:
+    dim = generator.choice(array.dims)
+    array = assign_positions(convert_to_finite(array), dim, generator)
+    return array.differentiate(dim, edge_order=generator.choice([1, 2]))
+
+
+@register_operation
+def fit_polynomial(array: Any, generator: random.Random) -> Any:
+    dim, degree = generator.choice(array.dims), generator.randrange(3)
+    if array.sizes[dim] <= degree or "degree" in array.dims or array.size == 0:
+        raise ValueError(f"{dim} is too short for degree {degree}")
+    array = assign_positions(convert_to_finite(array), dim, generator).astype("f8")
+    fit = array.polyfit(dim, degree, full=True)
+    # NumPy picks one of the solutions of a fit with too few values, where lazy arrays give NaN.
+    return fit.polyfit_coefficients.where(array.count(dim) > degree).astype("f4")
+
+
+@register_operation
+def compute_weighted_quantiles(array: Any, generator: random.Random) -> Any:
+    dims, probabilities = draw_dims(array, generator), generator.choice([0.5, [0, 0.3, 1]])
+    weights = xr.DataArray((np.arange(array.sizes[dims[0]]) + 1) % 4 / 2, dims=dims[0])
+    weighted = convert_to_finite(array).weighted(weights)
+    return weighted.quantile(probabilities, dim=dims, skipna=generator.choice([None, False]))
 
 
 def draw_values(generator: np.random.Generator, dtype: np.dtype[Any], shape: Any) -> Any:

@@ -125,6 +125,24 @@ def test_unreadable_chunk_directory_is_an_error(
         hashfold.open_dataset(tmp_path)
 
 
+def test_netcdf_group_has_its_own_values(tmp_path: Path) -> None:
+    for day in range(2):
+        for value, group in enumerate([None, "same", "same/different"]):
+            variables = {
+                "field": (("time", "x"), [[day, value]]),
+                "mask": ("x", [0, day * (value == 2)]),
+            }
+            xr.Dataset(variables, {"time": [day]}).to_netcdf(
+                tmp_path / f"{day}.nc", "a" if group else "w", group=group
+            )
+    assert hashfold.open_dataset(tmp_path / "*.nc", group="same").mask.dims == ("x",)
+    dataset = hashfold.open_dataset(tmp_path / "*.nc", group="/same/different/")
+    assert dataset.field.values.tolist() == [[0, 2], [1, 2]]
+    assert dataset.mask.values.tolist() == [[0, 0], [0, 1]]
+    with pytest.raises(hashfold.InvalidInputError, match="no group 'absent'"):
+        hashfold.open_dataset(tmp_path / "0.nc", group="absent")
+
+
 def test_zarr_group_has_its_own_values(tmp_path: Path) -> None:
     write_zarr(tmp_path, 3, create_field())
     write_zarr(tmp_path / "inner", 3, create_field() + 1)

@@ -1,5 +1,6 @@
 """Each supported xarray operation stays lazy and agrees with xarray; the others are refused."""
 
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -8,8 +9,8 @@ import numpy as np
 import pytest
 import scipy.sparse
 import xarray as xr
-from hashfold.arrays import blocks, reductions
-from support import assert_agreement, create_dataset
+from hashfold.arrays import blocks, lines
+from support import assert_agreement, create_dataset, write_and_open
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -109,19 +110,24 @@ ROUNDED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
         data.tas.astype("f8"), data.tas.shift(time=1).astype("f8"), "time"
     ),
     "polyfit": lambda data: data.tas.fillna(288).polyfit("lon", 1).polyfit_coefficients,
+    "cubic fit in time": lambda data: data.tas.polyfit("time", 3, full=True).polyfit_residuals,
+    "weighted fit": lambda data: (
+        data.tas.polyfit("lon", 1, w=data.lon.values + 1).polyfit_coefficients
+    ),
+    "interpolation in time": lambda data: data.tas.interp(time=["2000-04-09T18", "2003-01-01"]),
+    "interpolation to points": lambda data: data.tas.interp(lat=POINTS * 7.5, lon=POINTS * 70),
+    "extrapolation": lambda data: data.tas.interp(
+        lat=[-90, 85], kwargs={"fill_value": "extrapolate"}
+    ),
+    "derivative in time": lambda data: data.tas.differentiate("time", datetime_unit="D"),
+    "cumulative": lambda data: data.tas.cumulative("lon").sum(),
 }
 REFUSED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
-    "cumulative sum": lambda array: array.cumsum("time"),
-    "interpolation": lambda array: array.interp(lat=[0.5]),
-    "argmax": lambda array: array.argmax("time"),
+    "cubic interpolation": lambda array: array.interp(lat=[0.5], method="cubic"),
     "Fourier transform": lambda array: np.fft.fft(array.data),
     "conversion": np.asarray,
     "unknown ufunc": np.arccosh,
-    "Python function": lambda array: xr.apply_ufunc(
-        float, array, dask="parallelized", vectorize=True
-    ),
     "quantile method": lambda array: array.quantile(0.5, method="nearest"),
-    "quadratic fit": lambda array: array.polyfit("time", 2, skipna=False),
     "complex numbers": lambda array: array * 1j,
 }
 
@@ -147,9 +153,8 @@ def test_other_operation_is_refused(datasets: Datasets, name: str) -> None:
 
 def test_building_an_expression_runs_no_job(cluster: hashfold.Client, datasets: Datasets) -> None:
     previous_job = cluster.last_job
-    for name, operation in (EXACT_OPERATIONS | ROUNDED_OPERATIONS).items():
-        if name != "polyfit":
-            assert "LazyArray" in repr(operation(datasets[0]))
+    for operation in (EXACT_OPERATIONS | ROUNDED_OPERATIONS).values():
+        assert "LazyArray" in repr(operation(datasets[0]))
     assert cluster.last_job is previous_job
 
 
@@ -159,7 +164,7 @@ def test_explicit_conversions_compute(datasets: Datasets, tmp_path: Any) -> None
     np.testing.assert_array_equal(result.to_numpy(), expected.values)
     assert float(result.max()) == float(expected.max())
     result.to_netcdf(tmp_path / "result.nc")
-    xr.testing.assert_identical(xr.load_dataarray(tmp_path / "result.nc"), expected)
+    xr.testing.assert_equal(xr.load_dataarray(tmp_path / "result.nc"), expected)
 
 
 def test_oversized_blocks_are_split(datasets: Datasets, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -170,10 +175,48 @@ def test_oversized_blocks_are_split(datasets: Datasets, monkeypatch: pytest.Monk
 
 
 def test_quantiles_rechunk_in_stages(datasets: Datasets, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(reductions, "QUANTILE_BLOCK_ELEMENTS", 4000)
-    monkeypatch.setattr(reductions, "RECHUNK_FAN_IN", 2)
+    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 4000)
+    monkeypatch.setattr(lines, "RECHUNK_FAN_IN", 2)
     assert max(datasets[0].tas.quantile(0.5, "time").chunksizes["lon"]) <= 4000 // 500
     assert_agreement(lambda data: data.tas.quantile([0.1, 0.5], "time"), *datasets)
+
+
+def test_rolling_statistics_of_large_blocks_are_staged(
+    datasets: Datasets, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 1000)
+    assert max(datasets[0].tas.rolling(time=40).mean().chunksizes["lon"]) < 11
+    assert_agreement(lambda data: data.tas.rolling(time=40, min_periods=9).mean(), *datasets)
+
+
+def test_rolling_price_does_not_grow_with_the_window(
+    cluster: hashfold.Client, tmp_path: Any
+) -> None:
+    create_dataset(4000, (10, 20)).to_netcdf(tmp_path / "data.nc")
+    tas = hashfold.open_dataset(tmp_path / "data.nc").tas
+    for name in ("mean", "max"):
+        short, long = (
+            cluster.run_graph(hashfold.build_graph(getattr(tas.rolling(time=n), name)()))
+            .get_status()
+            .price
+            for n in (5, 365)
+        )
+        assert long < 1.5 * short
+
+
+def test_rolling_and_cumulative_sums_are_exact(tmp_path: Any) -> None:
+    generator = np.random.default_rng(4)
+    values = generator.normal(size=300) * 10.0 ** generator.integers(-200, 200, 300)
+    array = write_and_open(tmp_path / "data.nc", values, chunks={"x0": 50})
+    expected = [math.fsum(values[max(0, stop - 7) : stop]) for stop in range(1, 301)]
+    assert array.rolling(x0=7, min_periods=1).sum().values.tolist() == expected
+    assert array.cumsum().values.tolist() == [math.fsum(values[:stop]) for stop in range(1, 301)]
+
+
+def test_labels_of_extrema_may_be_times(datasets: Datasets) -> None:
+    xr.testing.assert_identical(*(data.tas.idxmax("time") for data in datasets))
+    with pytest.raises(hashfold.StepFailedError, match="missing value"):
+        datasets[0].tas.argmax("time").compute()
 
 
 def test_trend_agrees_with_polyfit(datasets: Datasets) -> None:

@@ -93,11 +93,11 @@ def test_appending_a_day_to_ten_years_executes_few_steps(
         return hashfold.open_dataset(files).tas.mean("time")
 
     assert count_executions(cluster, compute_mean(paths[:-1])) > len(paths)
-    # The day's step, one merge on each level, and the step that gathers the output.
-    assert count_executions(cluster, compute_mean(paths)) == 2 + level_count
+    # The day's step, one merge on each level, and the steps that gather and describe the output.
+    assert count_executions(cluster, compute_mean(paths)) == 3 + level_count
     assert count_executions(cluster, compute_audit(paths[:-1])) > len(paths)
-    # The day's step, and the one that divides and gathers the last days.
-    assert count_executions(cluster, compute_audit(paths)) == 2
+    # The day's step, the one that divides and gathers the last days, and the description.
+    assert count_executions(cluster, compute_audit(paths)) == 3
     assert count_executions(cluster, compute_audit(paths)) == 0
 
 

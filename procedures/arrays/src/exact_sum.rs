@@ -144,6 +144,76 @@ impl ExactSums {
     }
 }
 
+/// One exact sum from which terms can also be removed. It is `high + low + excess`.
+#[derive(Default)]
+pub struct RunningSum {
+    high: f64,
+    low: f64,
+    excess: Option<BigInt>,
+    /// How many terms are NaN, positive infinity and negative infinity.
+    non_finite_counts: [i32; 3],
+    has_non_finite: bool,
+}
+
+impl RunningSum {
+    #[inline(always)]
+    pub fn add_term(&mut self, term: f64) {
+        self.update_sum(term, term, 1);
+    }
+
+    #[inline(always)]
+    pub fn remove_term(&mut self, term: f64) {
+        self.update_sum(term, -term, -1);
+    }
+
+    #[inline(always)]
+    fn update_sum(&mut self, term: f64, change: f64, count: i32) {
+        // Sums of `f32` terms rarely round.
+        match add_with_error(self.high, change) {
+            (high, 0.0) => self.high = high,
+            _ => self.update_inexact_sum(term, change, count),
+        }
+    }
+
+    fn update_inexact_sum(&mut self, term: f64, change: f64, count: i32) {
+        let [high, low, remainder] = add_to_pair(self.high, self.low, change);
+        if remainder == 0.0 {
+            (self.high, self.low) = (high, low);
+        } else if term.is_finite() {
+            *self.excess.get_or_insert_default() += convert_to_units(change);
+        } else {
+            self.non_finite_counts[usize::from(term > 0.0) + 2 * usize::from(term < 0.0)] += count;
+            self.has_non_finite = self.non_finite_counts != [0; 3];
+        }
+    }
+
+    #[inline(always)]
+    pub fn round_sum(&mut self) -> f64 {
+        if self.has_non_finite {
+            return match self.non_finite_counts {
+                [0, _, 0] => f64::INFINITY,
+                [0, 0, _] => f64::NEG_INFINITY,
+                _ => f64::NAN,
+            };
+        }
+        if self.excess.is_some() { self.round_with_excess() } else { self.high + self.low }
+    }
+
+    /// Moves what fits back into the pair, so one extreme term does not slow all later results.
+    fn round_with_excess(&mut self) -> f64 {
+        let mut rest = self.excess.take().unwrap_or_default()
+            + convert_to_units(self.high)
+            + convert_to_units(self.low);
+        let sum = round_units(&rest);
+        for part in [&mut self.high, &mut self.low] {
+            *part = if sum.is_finite() { round_units(&rest) } else { 0.0 };
+            rest -= convert_to_units(*part);
+        }
+        self.excess = (rest.sign() != Sign::NoSign).then_some(rest);
+        sum
+    }
+}
+
 /// `value` must be finite.
 fn convert_to_units(value: f64) -> BigInt {
     let bits = value.abs().to_bits();

@@ -1,4 +1,5 @@
-//! The array kernels that the Python package runs. `argv[1]` is a [`program::Program`] in JSON.
+//! The array kernels that the Python package runs. `argv[1]` is a [`program::Program`] in JSON,
+//! or a command of [`packaging`].
 //!
 //! A step either evaluates a fused expression over one block of an array and reduces it, or merges
 //! the partial reductions of other steps. Every value is an `f64` while it is computed, and the
@@ -13,20 +14,24 @@ mod codecs;
 mod element;
 mod evaluator;
 mod exact_sum;
+mod lines;
 mod operators;
+mod packaging;
 mod partial;
 mod program;
+mod quantiles;
 mod reader;
 mod reducers;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use program::{Program, Task};
 use reducers::Accumulator;
 use std::io::Write;
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    match run_program() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    match run_command(&arguments) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("{error:#}");
@@ -35,10 +40,18 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_program() -> Result<()> {
-    let text = std::env::args().nth(1).context("argument 1, the program, is missing")?;
+fn run_command(arguments: &[String]) -> Result<()> {
+    match arguments {
+        [command] if command == "collect" => packaging::collect_arguments(),
+        [command, size] if command == "check-size" => packaging::check_size(size.parse()?),
+        [program] => run_program(program),
+        _ => bail!("expected one program or command, not {} arguments", arguments.len()),
+    }
+}
+
+fn run_program(text: &str) -> Result<()> {
     let Program { version, task, outputs, is_final } =
-        serde_json::from_str(&text).context("the program is invalid")?;
+        serde_json::from_str(text).context("the program is invalid")?;
     ensure!(version == program::VERSION, "program version {version} is not {}", program::VERSION);
 
     let accumulators = match task {
@@ -58,7 +71,7 @@ fn run_program() -> Result<()> {
     let mut bytes = Vec::new();
     for (accumulator, output) in accumulators.into_iter().zip(&outputs) {
         if is_final {
-            output.dtype.encode_values(&accumulator.compute_results(), &mut bytes)?;
+            accumulator.encode_results(output.dtype, &mut bytes)?;
         } else {
             accumulator.encode_partial(&mut bytes)?;
         }

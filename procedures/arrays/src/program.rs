@@ -2,6 +2,7 @@
 
 use crate::codecs::Codec;
 use crate::element::ElementType;
+use crate::lines::LineFunction;
 use crate::operators::Operator;
 use serde::Deserialize;
 
@@ -68,8 +69,8 @@ pub enum Reducer {
     /// This and the following skip NaN, and give NaN if there is no other value.
     Minimum,
     Maximum,
-    /// Linear interpolation. Adds a last axis for the probabilities, and has no partial form.
-    Quantiles(Vec<Number>),
+    /// Adds a last axis for the function's results.
+    Lines(LineFunction),
 }
 
 /// A function of the positions in `shape`, the *iteration space*.

@@ -1,9 +1,14 @@
 //! The state of each reducer while it receives rows or partial reductions.
 
+use crate::element::ElementType;
 use crate::exact_sum::ExactSums;
+use crate::lines::LineFunction;
 use crate::partial::{Decoder, encode_plane};
 use crate::program::Reducer;
 use anyhow::{Result, bail};
+
+/// Results of lines are encoded while they are still in the cache.
+const RESULT_BATCH_LENGTH: usize = 4096;
 
 /// Element `i` of a row belongs to the state's element `start + i * stride`.
 #[derive(Clone, Copy)]
@@ -41,10 +46,10 @@ pub enum Accumulator {
         sign: f64,
     },
     /// Holds all `sample_count` samples of each result.
-    Quantiles {
+    Lines {
         samples: Vec<f64>,
         sample_count: usize,
-        probabilities: Vec<f64>,
+        function: LineFunction,
     },
 }
 
@@ -70,10 +75,10 @@ impl Accumulator {
             },
             Reducer::Minimum => Self::Extremum { minima: vec![f64::NAN; length], sign: 1.0 },
             Reducer::Maximum => Self::Extremum { minima: vec![f64::NAN; length], sign: -1.0 },
-            Reducer::Quantiles(probabilities) => Self::Quantiles {
+            Reducer::Lines(function) => Self::Lines {
                 samples: vec![0.0; length * sample_count],
                 sample_count,
-                probabilities: probabilities.iter().map(|number| number.0).collect(),
+                function: function.clone(),
             },
         }
     }
@@ -115,7 +120,7 @@ impl Accumulator {
                 let combine = |minimum, value| select_minimum(minimum, sign * value);
                 destination.update_elements(minima, row, combine);
             }
-            Self::Quantiles { samples, sample_count, .. } => {
+            Self::Lines { samples, sample_count, .. } => {
                 let start = destination.start * *sample_count + sample.start;
                 let stride = destination.stride * *sample_count + sample.stride;
                 Destination { start, stride }.update_elements(samples, row, |_, value| value);
@@ -130,7 +135,7 @@ impl Accumulator {
                 counts.iter().for_each(|counts| encode_plane(counts, bytes));
             }
             Self::Extremum { minima, .. } => encode_plane(minima, bytes),
-            Self::Copy(_) | Self::Quantiles { .. } => bail!("this reducer has no partial form"),
+            Self::Copy(_) | Self::Lines { .. } => bail!("this reducer has no partial form"),
         }
         Ok(())
     }
@@ -151,12 +156,12 @@ impl Accumulator {
                 counts.iter_mut().try_for_each(|counts| merge_plane(partial, counts, |x, y| x + y))
             }
             Self::Extremum { minima, .. } => merge_plane(partial, minima, select_minimum),
-            Self::Copy(_) | Self::Quantiles { .. } => bail!("this reducer has no partial form"),
+            Self::Copy(_) | Self::Lines { .. } => bail!("this reducer has no partial form"),
         }
     }
 
-    pub fn compute_results(self) -> Vec<f64> {
-        match self {
+    pub fn encode_results(self, dtype: ElementType, bytes: &mut Vec<u8>) -> Result<()> {
+        let results = match self {
             Self::Copy(values) => values,
             Self::Sum { sums, returns_error: true, .. } => sums.compute_errors(),
             Self::Sum { sums, counts, .. } => {
@@ -168,34 +173,18 @@ impl Accumulator {
             Self::Extremum { minima, sign } => {
                 minima.into_iter().map(|value| sign * value + 0.0).collect()
             }
-            Self::Quantiles { mut samples, sample_count, probabilities } => {
+            Self::Lines { mut samples, sample_count, function } => {
                 let mut results = Vec::new();
-                for samples in samples.chunks_mut(sample_count.max(1)) {
-                    // With one sign of NaN and of zero, the total order puts the NaNs last.
-                    for sample in samples.iter_mut() {
-                        *sample = if sample.is_nan() { f64::NAN.abs() } else { *sample + 0.0 };
+                for line in samples.chunks_mut(sample_count.max(1)) {
+                    function.append_results(line, &mut results);
+                    if results.len() >= RESULT_BATCH_LENGTH {
+                        dtype.encode_values(&results, bytes)?;
+                        results.clear();
                     }
-                    samples.sort_unstable_by(f64::total_cmp);
-                    let sorted = &samples[..samples.partition_point(|sample| !sample.is_nan())];
-                    results.extend(probabilities.iter().map(|&p| interpolate_quantile(sorted, p)));
                 }
                 results
             }
-        }
-    }
-}
-
-/// NumPy's `linear` method, including its choice of the nearer end to interpolate from. Unlike
-/// NumPy's, it is not NaN merely because a neighbor of the result is infinite.
-fn interpolate_quantile(sorted: &[f64], probability: f64) -> f64 {
-    let Some(last_index) = sorted.len().checked_sub(1) else { return f64::NAN };
-    let position = last_index as f64 * probability;
-    let index = (position as usize).min(last_index);
-    let (lower, upper) = (sorted[index], sorted[last_index.min(index + 1)]);
-    match position - index as f64 {
-        0.0 => lower,
-        fraction if !(upper - lower).is_finite() => lower * (1.0 - fraction) + upper * fraction,
-        fraction if fraction < 0.5 => lower + (upper - lower) * fraction,
-        fraction => upper - (upper - lower) * (1.0 - fraction),
+        };
+        dtype.encode_values(&results, bytes)
     }
 }

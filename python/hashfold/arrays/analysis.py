@@ -118,7 +118,7 @@ def fit_trend(array: xr.DataArray, dim: Hashable) -> xr.Dataset:
 
 @register_function(np.linalg.lstsq)
 def solve_least_squares(matrix: Any, values: Any, rcond: Any = None) -> tuple[Any, Any, int, None]:
-    """The case that `polyfit(deg=1)` needs: a column of positions, and a constant column."""
+    """What `polyfit(deg=1)` calls while earlier kernels are pinned."""
     if not isinstance(matrix, np.ndarray) or matrix.shape[1] != 2 or np.ptp(matrix[:, 1]) != 0:
         refuse_operation("A fit other than an unweighted straight line")
     slope, first_value = fit_line(matrix[:, 0] - matrix[0, 0], values)

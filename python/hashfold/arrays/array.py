@@ -39,15 +39,19 @@ def refuse_operation(description: str, advice: str = "") -> NoReturn:
     )
 
 
-def is_explicit_conversion() -> bool:
-    """Whether `__array__` was reached from user code that uses one of `EXPLICIT_CONVERSIONS`.
+def is_explicit_conversion(function_name: str | None = None) -> bool:
+    """Whether user code reached the caller, `function_name`, by one of `EXPLICIT_CONVERSIONS`.
 
     xarray and other libraries also convert implicitly, which would move the work to the client.
     """
     frame: Any = sys._getframe(2)
-    function_name = None
-    while frame is not None and frame.f_globals.get("__name__", "").startswith("xarray."):
-        frame, function_name = frame.f_back, frame.f_code.co_name
+    while frame is not None:
+        module_name = frame.f_globals.get("__name__", "")
+        if module_name.startswith("xarray."):
+            function_name = frame.f_code.co_name
+        elif module_name != "hashfold.arrays.xarray_hooks":
+            break
+        frame = frame.f_back
     return function_name in EXPLICIT_CONVERSIONS
 
 
@@ -149,10 +153,7 @@ class LazyArray(NDArrayOperatorsMixin):
     def __getitem__(self, key: Any) -> "LazyArray":
         key = key if isinstance(key, tuple) else (key,)
         if any(isinstance(item, LazyArray) for item in key):
-            advice = (
-                "Use .where() to mask, and hashfold.fit_trend for polyfit with missing values. "
-            )
-            refuse_operation("Indexing by a lazy array", advice)
+            refuse_operation("Indexing by a lazy array", "Use .where() to mask. ")
         return LazyArray(views.index_axes(self.expression, key))
 
     def __setitem__(self, _key: Any, _value: Any) -> None:
@@ -193,6 +194,8 @@ class LazyArray(NDArrayOperatorsMixin):
     def imag(self) -> "LazyArray":
         return convert_to_lazy(np.broadcast_to(np.zeros((), self.dtype), self.shape))
 
+    argmax = delegate_to(np.argmax)
+    argmin = delegate_to(np.argmin)
     all = delegate_to(np.all)
     any = delegate_to(np.any)
     clip = delegate_to(np.clip)
@@ -201,6 +204,7 @@ class LazyArray(NDArrayOperatorsMixin):
     min = delegate_to(np.min)
     ravel = delegate_to(np.ravel)
     round = delegate_to(np.round)
+    squeeze = delegate_to(np.squeeze)
     sum = delegate_to(np.sum)
 
 

@@ -64,6 +64,15 @@ def merge_blocks(boundaries: Index, factor: int) -> Index:
     return np.append(boundaries[:-1:factor], boundaries[-1])
 
 
+def merge_short_blocks(boundaries: Index, min_length: int) -> Index:
+    """Only the last block may stay shorter than `min_length`."""
+    starts = [0]
+    for start in boundaries[1:-1].tolist():
+        if start - starts[-1] >= min_length:
+            starts.append(start)
+    return np.array([*starts, boundaries[-1]])
+
+
 def split_blocks(
     boundaries: Boundaries, axes: Sequence[int], counted_axes: Sequence[int], limit: int
 ) -> Boundaries:

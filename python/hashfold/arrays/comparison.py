@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.cache import FileCache
+from hashfold.arrays.calls import CallResult
 from hashfold.arrays.expressions import (
     Concatenation,
     Constant,
@@ -17,6 +18,7 @@ from hashfold.arrays.expressions import (
     Expression,
     Reduction,
     Source,
+    Tiled,
     View,
 )
 from hashfold.arrays.planner import iterate_expressions
@@ -36,7 +38,7 @@ def read_chunk(chunk: Chunk) -> bytes:
 def is_decodable(expression: Expression) -> bool:
     """Whether `evaluate_expression` gives the kernels' values, in bounded memory."""
     return not any(
-        isinstance(item, Reduction)
+        isinstance(item, Tiled)
         or math.prod(item.shape) > MAX_DECODED_ELEMENTS
         or (isinstance(item, Source) and item.stored.has_missing_chunks)
         for item in iterate_expressions([expression])
@@ -76,7 +78,7 @@ class Comparer:
         self._verdicts: dict[tuple[bytes, bytes], bool] = {}
 
     def _hash_chunks(self, stored: StoredArray) -> bytes:
-        cache = self._cache.select_subtopic(stored.name)
+        cache = self._cache.select_subtopic(f"{stored.group}/{stored.name}")
         if stored.file is not None and (value := cache.find_value(stored.file)):
             return value
         digest = hashlib.sha256()
@@ -108,6 +110,8 @@ class Comparer:
                     parts.append(expression.operator)
                 case Reduction():
                     parts += [expression.axes, expression.reducer]
+                case CallResult():
+                    parts += [id(expression.call), expression.index]
             parts += [(item.shape, hashlib.sha256(item.tobytes()).digest()) for item in arrays]
             self._digests[expression] = hashlib.sha256(repr(parts).encode()).digest()
         return self._digests[expression]

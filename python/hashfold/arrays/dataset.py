@@ -27,7 +27,7 @@ from hashfold.arrays.netcdf import open_netcdf
 from hashfold.arrays.remote import add_fingerprint, describe_file, get_content_hash, hash_file
 from hashfold.arrays.storage import StoredFile
 from hashfold.arrays.zarr_store import open_zarr
-from hashfold.errors import InvalidInputError, UnsupportedFormatError
+from hashfold.errors import InvalidInputError
 from hashfold.graph import StrPath
 
 # The other parameters of `xarray.open_mfdataset`, by what uses them.
@@ -115,9 +115,7 @@ def open_file(file: StoredFile, options: Mapping[str, Any], cache: FileCache) ->
     """Opening a NetCDF-4 file takes about 15 ms, and loading its cached dataset about 0.5 ms."""
     if contents := cache.find_value(file):
         return cast(xr.Dataset, DatasetUnpickler(contents, file).load())
-    if options.get("group", "").strip("/"):
-        raise UnsupportedFormatError(f"{file.path}: the option group is supported only for Zarr")
-    with open_netcdf(file) as container:
+    with open_netcdf(file, options.get("group", "").strip("/")) as container:
         dataset = decode_dataset(container, select_options(options, DECODING_OPTIONS))
     if (content_hash := get_content_hash(file)) and content_hash != hash_file(file.path):
         raise InvalidInputError(f"{file.path} changed while it was opened; open it again")

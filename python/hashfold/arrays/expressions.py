@@ -134,6 +134,16 @@ class View(Expression):
         self.keys = tuple(keys)
 
 
+class SlidingWindow(View):
+    """A view whose last axis holds consecutive elements along `axis`."""
+
+    def __init__(
+        self, operand: Expression, keys: Sequence[Index], shape: Sequence[int], axis: int
+    ) -> None:
+        super().__init__(operand, keys, shape)
+        self.axis = axis
+
+
 class Concatenation(Expression):
     """Operands of one dtype, none of which is empty along `axis`."""
 
@@ -153,12 +163,25 @@ class Concatenation(Expression):
         super().__init__(boundaries, operands[0].dtype, operands)
 
 
-class Reduction(Expression):
-    """The only expression that steps compute, one *tile* for each of its own blocks.
+class Tiled(Expression):
+    """An expression that steps compute, one *tile* for each of its own blocks."""
 
-    A reduced axis is kept with length 1, except that the last axis holds a quantile's
-    probabilities. `input_boundaries` cuts the operand into one step for each block.
+    def __init__(
+        self, boundaries: Boundaries, dtype: np.dtype[Any], operands: Sequence[Expression]
+    ) -> None:
+        super().__init__(boundaries, dtype, operands, is_origin=True)
+        self.reads_files = self.has_inexact_integers = False
+
+
+class Reduction(Tiled):
+    """What the kernels compute. `input_boundaries` cuts the operand into one step for each block.
+
+    A reduced axis is kept with length 1, except that the last one holds the `result_count` results
+    of a function of lines.
     """
+
+    # How far a block reads past its end along the last axis, if that holds windows.
+    overlap: int | None = None
 
     def __init__(
         self,
@@ -167,6 +190,7 @@ class Reduction(Expression):
         reducer: Reducer,
         dtype: np.dtype[Any],
         input_boundaries: Boundaries | None = None,
+        result_count: int | None = None,
     ) -> None:
         self.axes = tuple(sorted(axes))
         self.reducer = reducer
@@ -177,10 +201,24 @@ class Reduction(Expression):
             np.array([0, 1]) if axis in self.axes else axis_boundaries
             for axis, axis_boundaries in enumerate(self.input_boundaries)
         ]
-        if isinstance(reducer, dict) and "quantiles" in reducer:
-            boundaries[-1] = np.array([0, len(reducer["quantiles"])])
-        super().__init__(tuple(boundaries), dtype, [operand], is_origin=True)
-        self.reads_files = self.has_inexact_integers = False
+        if result_count is not None:
+            boundaries[-1] = np.array([0, result_count])
+        super().__init__(tuple(boundaries), dtype, [operand])
+
+
+class MovingReduction(Reduction):
+    """One result for each window of `overlap + 1` elements along the last axis."""
+
+    def __init__(
+        self,
+        operand: Expression,
+        reducer: Reducer,
+        dtype: np.dtype[Any],
+        boundaries: Boundaries,
+        overlap: int,
+    ) -> None:
+        super().__init__(operand, (), reducer, dtype, boundaries)
+        self.overlap = overlap
 
 
 def plan_blocks(operand: Expression, reduced_axes: Sequence[int]) -> Boundaries:

@@ -22,8 +22,8 @@ from hashfold.arrays.expressions import (
     Constant,
     Elementwise,
     Expression,
-    Reduction,
     Source,
+    Tiled,
     View,
 )
 from hashfold.arrays.kernels import is_first_revision
@@ -49,7 +49,7 @@ class Resolver(Protocol):
     def add_bytes(self, contents: bytes) -> Node: ...
     def add_blob(self, blob: Blob) -> Node: ...
     def select_range(self, blob: Blob, start: int, stop: int) -> Node: ...
-    def find_tile(self, reduction: Reduction, coordinates: Coordinates) -> Chunk: ...
+    def find_tile(self, expression: Tiled, coordinates: Coordinates) -> Chunk: ...
 
 
 class Indexes:
@@ -207,7 +207,7 @@ class ProgramBuilder:
                     stored.find_chunk,
                     stored.name,
                 )
-            case Reduction():
+            case Tiled():
                 find_tile = functools.partial(self._resolver.find_tile, expression)
                 encoding = Encoding(expression.dtype.newbyteorder("<"))
                 register = self._lower_read(encoding, expression.boundaries, indexes, find_tile)

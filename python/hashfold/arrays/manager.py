@@ -1,17 +1,20 @@
 """The entry point through which xarray computes and rechunks lazy arrays."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.core.dataarray import _THIS_ARRAY
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-from hashfold.arrays import blocks, reductions, views  # noqa: F401 (registers the reductions)
+from hashfold.arrays import blocks, scans, views  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
 from hashfold.arrays.planner import Plan
+from hashfold.arrays.results import Description, describe_variables
 from hashfold.client import Client, get_default_client
+from hashfold.functions.gufuncs import apply_gufunc
 from hashfold.graph import Graph
 
 
@@ -60,10 +63,12 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         )
         return LazyArray(views.map_axes(data.expression, range(data.ndim), data.shape, boundaries))
 
-    def compute(self, *data: Any, client: Client | None = None) -> tuple[Any, ...]:
+    def compute(
+        self, *data: Any, client: Client | None = None, descriptions: Sequence[Description] = ()
+    ) -> tuple[Any, ...]:
         client = client or get_default_client()
         expressions = [item.expression for item in data if isinstance(item, LazyArray)]
-        arrays = iter(Plan(expressions, client).compute_arrays(client))
+        arrays = iter(Plan(expressions, client, descriptions).compute_arrays(client))
         return tuple(next(arrays) if isinstance(item, LazyArray) else item for item in data)
 
     def persist(self, *data: Any, **_: Any) -> tuple[Any, ...]:
@@ -78,17 +83,9 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             target[region or ...] = values
 
     def apply_gufunc(
-        self,
-        func: Callable[..., Any],
-        signature: str,
-        *args: Any,
-        vectorize: bool | None = None,
-        **_: Any,
+        self, func: Callable[..., Any], signature: str, *args: Any, **options: Any
     ) -> Any:
-        """`func` is traced on the lazy arrays, so it works if it consists of lazy operations."""
-        if vectorize:
-            refuse_operation("A vectorized Python function")
-        return func(*args)
+        return apply_gufunc(func, signature, args, **options)
 
     def unify_chunks(self, *args: Any, **_: Any) -> Any:
         refuse_operation("unify_chunks", "Operands need no common blocks. ")
@@ -106,17 +103,24 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         refuse_operation(f"The Python function {func!r}")
 
 
+def describe_object(item: xr.DataArray | xr.Dataset) -> tuple[list[LazyArray], list[Description]]:
+    """The lazy variables, in the order in which xarray computes them."""
+    names: dict[Hashable, Hashable] = {}
+    if isinstance(item, xr.DataArray):
+        names[_THIS_ARRAY], item = item.name, item._to_temp_dataset()
+    variables = item.variables.items()
+    arrays: dict[Hashable, Any] = {
+        key: value._data for key, value in variables if isinstance(value._data, LazyArray)
+    }
+    return list(arrays.values()), describe_variables(item, list(arrays), names)
+
+
 def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = None) -> Graph:
     """The graph that `.compute()` would run, to submit, price or write to a file.
 
     Once it has run, computing the same objects only downloads its results. `client` is used only to
     store files from an object store.
     """
-    datasets = [
-        item.to_dataset(name=item.name or "") if isinstance(item, xr.DataArray) else item
-        for item in objects
-    ]
-    arrays: list[Any] = [
-        variable._data for dataset in datasets for variable in dataset.variables.values()
-    ]
-    return Plan([item.expression for item in arrays if isinstance(item, LazyArray)], client).graph
+    pairs = [pair for item in objects for pair in zip(*describe_object(item), strict=True)]
+    expressions = [array.expression for array, _ in pairs]
+    return Plan(expressions, client, [description for _, description in pairs]).graph

@@ -100,9 +100,10 @@ def list_hdf5_chunks(file: StoredFile, dataset: h5py.Dataset) -> dict[Coordinate
     return correct_coordinates(dataset, chunks)
 
 
-def find_hdf5_dataset(file: h5py.File, name: str) -> h5py.Dataset:
+def find_hdf5_dataset(file: h5py.File, group: str, name: str) -> h5py.Dataset:
     # NetCDF-4 renames a data variable that has a dimension's name.
-    dataset = file[f"_nc4_non_coord_{name}" if f"_nc4_non_coord_{name}" in file else name]
+    renamed_path = f"{group}/_nc4_non_coord_{name}"
+    dataset = file[renamed_path if renamed_path in file else f"{group}/{name}"]
     if dataset.file != file:
         raise UnsupportedFormatError(f"it is a link to the file {dataset.file.filename}")
     return dataset
@@ -130,13 +131,19 @@ def is_fill_value_masked(dataset: h5py.Dataset, raw: xr.Variable) -> bool:
 class Hdf5Container:
     has_default_fill_values = True
 
-    def __init__(self, file: StoredFile, hdf5: h5py.File) -> None:
-        self._file, self._hdf5, self.path = file, hdf5, file.path
+    def __init__(self, file: StoredFile, hdf5: h5py.File, group: str) -> None:
+        if group and not isinstance(hdf5.get(group), h5py.Group):
+            raise InvalidInputError(f"{file.path} has no group {group!r}")
+        self._file, self._hdf5, self._group, self.path = file, hdf5, group, file.path
         netcdf = h5netcdf.File(hdf5, "r", decode_vlen_strings=True, phony_dims="access")
-        self.dataset = xr.open_dataset(xr.backends.H5NetCDFStore(netcdf), **RAW_OPTIONS)
+        store = xr.backends.H5NetCDFStore(netcdf, group=group or None)
+        self.dataset = xr.open_dataset(store, **RAW_OPTIONS)
 
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
-        dataset, raw = find_hdf5_dataset(self._hdf5, name), self.dataset.variables[name]
+        dataset, raw = (
+            find_hdf5_dataset(self._hdf5, self._group, name),
+            self.dataset.variables[name],
+        )
         is_allocated = dataset.id.get_space_status() == h5py.h5d.SPACE_STATUS_ALLOCATED
         if (is_allocated and dataset.shape == raw.shape) or is_fill_value_data(dataset, raw):
             return None
@@ -149,7 +156,10 @@ class Hdf5Container:
 
     def index_variable(self, name: str) -> StoredArray | None:
         """The variable's shape may exceed its dataset's along an unlimited dimension."""
-        dataset, raw = find_hdf5_dataset(self._hdf5, name), self.dataset.variables[name]
+        dataset, raw = (
+            find_hdf5_dataset(self._hdf5, self._group, name),
+            self.dataset.variables[name],
+        )
         if dataset.is_virtual or dataset.external or dataset.file.userblock_size:
             raise UnsupportedFormatError(
                 "virtual datasets, external storage and user blocks are not supported"
@@ -163,7 +173,9 @@ class Hdf5Container:
             return None
         if dataset.chunks is None and (offset := dataset.id.get_offset()) is not None:
             layout = describe_raw_array(self._file, offset, raw.shape, dataset.dtype)
-            return describe_variable(self._file, name, raw, Encoding(dataset.dtype), *layout)
+            return describe_variable(
+                self._file, name, raw, Encoding(dataset.dtype), *layout, self._group
+            )
 
         is_masked = is_fill_value_masked(dataset, raw)
         chunk_shape = dataset.chunks or describe_raw_array(self._file, 0, raw.shape, raw.dtype)[0]
@@ -190,6 +202,7 @@ class Hdf5Container:
             Encoding(dataset.dtype, list_hdf5_codecs(dataset), float(dataset.fillvalue)),
             chunk_shape,
             chunks.get,
+            self._group,
             has_missing_chunks=not (is_complete or is_marked),
             is_unallocated=dataset.chunks is None,
             ambiguity=ambiguity,
@@ -296,32 +309,37 @@ def describe_variable(
     encoding: Encoding,
     chunk_shape: tuple[int, ...],
     find_chunk: ChunkFinder,
+    group: str = "",
     **absence: Any,
 ) -> StoredArray:
-    read = functools.partial(read_values, file, name)
-    return StoredArray(raw.shape, chunk_shape, encoding, find_chunk, name, read, file, **absence)
+    read = functools.partial(read_values, file, group, name)
+    return StoredArray(
+        raw.shape, chunk_shape, encoding, find_chunk, name, read, file, group=group, **absence
+    )
 
 
-def read_values(file: StoredFile, name: str) -> NDArray[Any]:
-    with open_netcdf(file) as container:
+def read_values(file: StoredFile, group: str, name: str) -> NDArray[Any]:
+    with open_netcdf(file, group) as container:
         return container.dataset.variables[name].to_numpy()
 
 
 @contextlib.contextmanager
-def open_netcdf(file: StoredFile) -> Iterator[ClassicContainer | Hdf5Container]:
+def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf5Container]:
     with file.open_stream() as stream:
         signature = stream.read(4)
         stream.seek(0)
         # A path lets the libraries read a local file directly.
         source = file.path if file.file_system is None else stream
         if signature in CLASSIC_SIGNATURES:
+            if group:
+                raise InvalidInputError(f"{file.path} is NetCDF-3, so it has no group {group!r}")
             header = ClassicHeader(stream, file.size)
             stream.seek(0)
             with xr.open_dataset(source, engine="scipy", **RAW_OPTIONS) as dataset:
                 yield ClassicContainer(file, header, dataset)
         elif signature == HDF5_SIGNATURE:
             with h5py.File(source) as hdf5:
-                yield Hdf5Container(file, hdf5)
+                yield Hdf5Container(file, hdf5, group)
         else:
             raise UnsupportedFormatError(
                 f"{file.path} starts with {signature!r}, so it is not a classic, 64-bit offset or "

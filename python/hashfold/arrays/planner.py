@@ -8,15 +8,17 @@ import itertools
 import json
 import math
 import os
-import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hashfold.arrays.expressions import Expression, Reduction
-from hashfold.arrays.kernels import add_kernels
+from hashfold.arrays import results
+from hashfold.arrays.calls import Call, CallResult, Invocation, Layout
+from hashfold.arrays.expressions import Expression, Reduction, Tiled
+from hashfold.arrays.kernels import add_kernels, has_line_functions
+from hashfold.arrays.labels import Labeler, describe_reducer, describe_sources
 from hashfold.arrays.lowering import Indexes, ProgramBuilder
 from hashfold.arrays.remote import (
     find_stored_hashes,
@@ -29,12 +31,11 @@ from hashfold.arrays.storage import Blob, Chunk, Coordinates, StepResult, Stored
 from hashfold.arrays.views import orient_key
 from hashfold.client import Client, Job
 from hashfold.errors import InvalidInputError
+from hashfold.functions.runtime import use_stored_runtime
 from hashfold.graph import Graph, Node
 
 PROGRAM_VERSION = 1
 MERGE_FAN_IN = 16
-MAX_NAMED_FILES = 4
-CHUNK_KEY = re.compile(r"c?[\d./]*")
 
 
 def iterate_expressions(roots: Sequence[Expression]) -> Iterator[Expression]:
@@ -58,59 +59,76 @@ def group_reductions(roots: Sequence[Expression]) -> dict[Reduction, list[Reduct
         if isinstance(expression, Reduction):
             boundaries = tuple(axis.tobytes() for axis in expression.input_boundaries)
             is_copy = expression.reducer == "copy"
-            key = (expression.operands[0].origins, expression.axes, boundaries, is_copy)
+            origins = expression.operands[0].origins
+            key = (origins, expression.axes, boundaries, is_copy, expression.overlap)
             groups.setdefault(key, []).append(expression)
     return {member: group for group in groups.values() for member in group}
 
 
-def get_tile_slices(reduction: Reduction, coordinates: Coordinates) -> tuple[slice, ...]:
-    pairs = zip(reduction.boundaries, coordinates, strict=True)
+def get_tile_slices(expression: Tiled, coordinates: Coordinates) -> tuple[slice, ...]:
+    pairs = zip(expression.boundaries, coordinates, strict=True)
     return tuple(slice(int(axis[index]), int(axis[index + 1])) for axis, index in pairs)
 
 
-def get_tile_shape(reduction: Reduction, coordinates: Coordinates) -> list[int]:
-    return [item.stop - item.start for item in get_tile_slices(reduction, coordinates)]
+def get_tile_shape(expression: Tiled, coordinates: Coordinates) -> list[int]:
+    return [item.stop - item.start for item in get_tile_slices(expression, coordinates)]
 
 
-def describe_sources(variable_names: dict[StoredFile, dict[str, None]]) -> str:
-    """The end of a step's name, which tells the reader of an error what the step was decoding."""
-    sources = []
-    for file, names in itertools.islice(variable_names.items(), MAX_NAMED_FILES):
-        # The path of a Zarr chunk contains the variable's name, after that of the store.
-        store, separator, key = file.path.rpartition(f"/{next(iter(names))}/")
-        is_chunk = separator and CHUNK_KEY.fullmatch(key)
-        path = (
-            os.path.basename(store) + separator + key if is_chunk else os.path.basename(file.path)
-        )
-        sources.append(f"{', '.join(names)} in {path}")
-    if len(variable_names) > MAX_NAMED_FILES:
-        sources.append(f"{len(variable_names) - MAX_NAMED_FILES} more files")
-    return f" ({'; '.join(sources)})" if sources else ""
+def split_result(node: Node, sizes: list[int]) -> list[Chunk]:
+    result = StepResult(node, sum(sizes))
+    offsets = itertools.accumulate(sizes, initial=0)
+    return [Chunk(result, offset, size) for offset, size in zip(offsets, sizes, strict=False)]
+
+
+def describe_group(group: list[Reduction]) -> str:
+    return ", ".join(dict.fromkeys(describe_reducer(item.reducer) for item in group))
 
 
 class Plan:
-    """The graph that computes `expressions`. Its outputs are their tiles."""
+    """The graph that computes `expressions`.
 
-    def __init__(self, expressions: Sequence[Expression], client: Client | None) -> None:
+    Its outputs are their tiles and, with `descriptions`, a tree that describes each one's tiles.
+    """
+
+    def __init__(
+        self,
+        expressions: Sequence[Expression],
+        client: Client | None,
+        descriptions: Sequence[results.Description] = (),
+    ) -> None:
         self.graph = Graph()
         self._kernels = add_kernels(self.graph)
         self._files: dict[StoredFile, Node] = {}
         self._ranges: dict[tuple[Blob, int, int], Node] = {}
-        self._tiles: dict[tuple[Reduction, Coordinates], Chunk] = {}
-        self._step_numbers = itertools.count()
+        self._tiles: dict[tuple[Tiled, Coordinates], Chunk] = {}
+        self._call_tiles: dict[tuple[Call, Coordinates], list[Chunk]] = {}
+        self._call_inputs: dict[tuple[Call, int, Coordinates], Node] = {}
+        self._labeler = Labeler()
+        # The variable and file in which each step's data starts.
+        self._first_sources: dict[Node, str] = {}
         self._roots = [
-            item if isinstance(item, Reduction) else Reduction(item, (), "copy", item.dtype)
+            item if isinstance(item, Tiled) else Reduction(item, (), "copy", item.dtype)
             for item in expressions
         ]
+        names = [item.name for item in descriptions] or ["array"] * len(expressions)
+        self._root_names = dict(zip(self._roots, names, strict=True))
         self._groups = group_reductions(self._roots)
         self._outputs: list[tuple[int, Coordinates, Node, int]] = []
+        self._trees: dict[int, Node] = {}
         for index, root in enumerate(self._roots):
             tile_counts = [len(axis) - 1 for axis in root.boundaries]
-            for coordinates in np.ndindex(*tile_counts) if 0 not in root.shape else ():
-                tile = self.find_tile(root, coordinates)
+            tiles = {
+                coordinates: self.find_tile(root, coordinates)
+                for coordinates in (np.ndindex(*tile_counts) if 0 not in root.shape else ())
+            }
+            for coordinates, tile in tiles.items():
                 node = self.add_blob(tile.blob)
                 self.graph.mark_output(node)
                 self._outputs.append((index, coordinates, node, tile.offset))
+            if descriptions and tiles and has_line_functions():
+                self._trees[index] = self._add_tree(root, tiles, descriptions[index])
+        if self._call_tiles:
+            use_stored_runtime(self.graph, client)
         remote_files = [file for file in self._files if file.file_system is not None]
         for file, hash in upload_remote_files(remote_files, client).items():
             self.graph._replace_object(self._files[file], hash)
@@ -122,7 +140,7 @@ class Plan:
         if isinstance(blob, StepResult):
             return blob.node
         if blob not in self._files:
-            name = f"file {len(self._files)} ({os.path.basename(blob.path)})"
+            name = self._labeler.create_name(f"file {os.path.basename(blob.path)}")
             self._files[blob] = (
                 self.graph.add_file(blob.path, name=name, version=blob.version)
                 if blob.file_system is None
@@ -133,20 +151,88 @@ class Plan:
     def select_range(self, blob: Blob, start: int, stop: int) -> Node:
         key = (blob, start, stop)
         if key not in self._ranges:
-            self._ranges[key] = self.graph.select_range(self.add_blob(blob), start, stop - start)
+            source = self.add_blob(blob)
+            name = self._labeler.create_name(f"range of {source.name}")
+            self._ranges[key] = self.graph.select_range(source, start, stop - start, name=name)
         return self._ranges[key]
 
-    def find_tile(self, reduction: Reduction, coordinates: Coordinates) -> Chunk:
-        if (reduction, coordinates) not in self._tiles:
-            group = self._groups[reduction]
+    def _add_tree(
+        self, root: Tiled, tiles: dict[Coordinates, Chunk], description: results.Description
+    ) -> Node:
+        lengths = [np.diff(axis).tolist() for axis in root.boundaries]
+        metadata = self.add_bytes(results.encode_metadata(description, lengths))
+        entries = {results.METADATA_NAME: metadata}
+        for coordinates, (blob, offset, size, _) in tiles.items():
+            is_shared = size < blob.size
+            entries[results.name_tile(coordinates)] = (
+                self.select_range(blob, offset, offset + size) if is_shared else self.add_blob(blob)
+            )
+        name = self._labeler.create_name(description.name)
+        tree = self.graph.add_step(self._kernels, args=["collect"], references=entries, name=name)
+        self.graph.mark_output(tree)
+        return tree
+
+    def _label_tile(self, members: Sequence[Expression], coordinates: Coordinates) -> str | None:
+        """The label of the last step of a tile that is an output."""
+        names = [self._root_names[item] for item in members if item in self._root_names]
+        return f"{', '.join(names)} {results.name_tile(coordinates)}" if names else None
+
+    def _name_step(self, label: str, predecessors: Iterable[Node]) -> tuple[str, str]:
+        """Returns the name and the first source of a step that reads no file."""
+        source = next(filter(None, map(self._first_sources.get, predecessors)), "")
+        return self._labeler.create_name(f"{label} (from {source})" if source else label), source
+
+    def find_tile(self, expression: Tiled, coordinates: Coordinates) -> Chunk:
+        if isinstance(expression, CallResult):
+            key = (expression.call, expression.find_position(coordinates))
+            if key not in self._call_tiles:
+                self._call_tiles[key] = self._add_call_step(*key)
+            return self._call_tiles[key][expression.index]
+        if (expression, coordinates) not in self._tiles:
+            assert isinstance(expression, Reduction)
+            group = self._groups[expression]
             sizes = [
                 math.prod(get_tile_shape(item, coordinates)) * item.dtype.itemsize for item in group
             ]
-            result = StepResult(self._add_tile_steps(group, coordinates), sum(sizes))
-            offsets = itertools.accumulate(sizes, initial=0)
-            for member, offset, size in zip(group, offsets, sizes, strict=False):
-                self._tiles[member, coordinates] = Chunk(result, offset, size)
-        return self._tiles[reduction, coordinates]
+            tiles = split_result(self._add_tile_steps(group, coordinates), sizes)
+            for member, tile in zip(group, tiles, strict=True):
+                self._tiles[member, coordinates] = tile
+        return self._tiles[expression, coordinates]
+
+    def _add_call_input(self, call: Call, index: int, position: Coordinates) -> Node:
+        operand, layout = call.inputs[index]
+        key = (call, index, layout.find_block(position))
+        if key not in self._call_inputs:
+            self._call_inputs[key] = self._add_operand_block(operand, layout, position)
+        return self._call_inputs[key]
+
+    def _add_operand_block(
+        self, operand: Expression | NDArray[Any], layout: Layout, position: Coordinates
+    ) -> Node:
+        if isinstance(operand, Expression):
+            copy = Reduction(operand, (), "copy", operand.dtype, layout.boundaries)
+            return self._add_block_step([copy], layout.find_block(position), True, None)
+        values = np.asarray(operand[layout.get_slices(position)], operand.dtype)
+        return self.add_bytes(values.astype(values.dtype.newbyteorder("<")).tobytes())
+
+    def _add_call_step(self, call: Call, position: Coordinates) -> list[Chunk]:
+        inputs = [self._add_call_input(call, index, position) for index in range(len(call.inputs))]
+        input_types = [layout.get_block_type(position) for _, layout in call.inputs]
+        output_types = [layout.get_block_type(position) for layout in call.outputs]
+        name, source = self._name_step(call.procedure.name, inputs)
+        node = call.procedure.add_step(
+            self.graph, Invocation(name, inputs, input_types, output_types)
+        )
+        sizes = [dtype.itemsize * math.prod(shape) for dtype, shape in output_types]
+        if not call.procedure.checks_outputs:
+            node = self.graph.add_step(
+                self._kernels,
+                args=["check-size", str(sum(sizes))],
+                references={"0": node},
+                name=self._labeler.create_name(f"result of {name}"),
+            )
+        self._first_sources[node] = source
+        return split_result(node, sizes)
 
     def _add_tile_steps(self, group: list[Reduction], coordinates: Coordinates) -> Node:
         first = group[0]
@@ -155,61 +241,76 @@ class Plan:
             for axis, boundaries in enumerate(first.input_boundaries)
         ]
         block_list = list(itertools.product(*choices))
-        level = [self._add_block_step(group, block, len(block_list) == 1) for block in block_list]
+        tile_label = self._label_tile(group, coordinates)
+        if len(block_list) == 1:
+            return self._add_block_step(group, block_list[0], True, tile_label)
+        level = [self._add_block_step(group, block, False, None) for block in block_list]
         length = math.prod(get_tile_shape(first, coordinates))
-        while len(level) > 1:
-            is_final = len(level) <= MERGE_FAN_IN
+
+        def merge_steps(inputs: list[Node], label: str, is_final: bool) -> Node:
+            task = {"merge": {"length": length, "input_count": len(inputs)}}
+            return self._add_step(group, task, inputs, is_final, *self._name_step(label, inputs))
+
+        for depth in itertools.count(1):
+            label = f"merge {depth} of {describe_group(group)}"
+            if len(level) <= MERGE_FAN_IN:
+                break
             subtrees = [
                 level[start : start + MERGE_FAN_IN] for start in range(0, len(level), MERGE_FAN_IN)
             ]
-            level = [
-                self._add_step(
-                    group, "merge", {"length": length, "input_count": len(inputs)}, inputs, is_final
-                )
-                if len(inputs) > 1
-                else inputs[0]
-                for inputs in subtrees
-            ]
-        return level[0]
+            level = [merge_steps(item, label, False) if item[1:] else item[0] for item in subtrees]
+        return merge_steps(level, tile_label or f"merge of {describe_group(group)}", True)
 
-    def _add_block_step(self, group: list[Reduction], block: Coordinates, is_final: bool) -> Node:
-        pairs = zip(group[0].input_boundaries, block, strict=True)
+    def _add_block_step(
+        self, group: list[Reduction], block: Coordinates, is_final: bool, label: str | None
+    ) -> Node:
+        first = group[0]
+        pairs = zip(first.input_boundaries, block, strict=True)
         ranges = [np.arange(axis[index], axis[index + 1]) for axis, index in pairs]
+        reduced_axes = first.axes
+        if first.overlap is not None:
+            ranges[-1] = np.arange(ranges[-1][0], ranges[-1][-1] + 1 + first.overlap)
+            reduced_axes = (len(ranges) - 1,)
         shape = [len(indexes) for indexes in ranges]
         indexes = Indexes([orient_key(item, axis, len(shape)) for axis, item in enumerate(ranges)])
         builder = ProgramBuilder(self)
-        results = [
+        registers = [
             builder.lower_expression(item.operands[0], indexes) for item in group if 0 not in shape
         ]
         inputs = builder.resolve_inputs()
         task = {
             "shape": shape,
-            "reduced_axes": group[0].axes,
+            "reduced_axes": reduced_axes,
             "instructions": builder.instructions,
-            "results": results,
+            "results": registers,
         }
-        suffix = describe_sources(builder.variable_names)
-        return self._add_step(group, "evaluate", task, inputs, is_final, suffix)
+        label = label or describe_group(group)
+        if sources := describe_sources(builder.variable_names):
+            name, source = self._labeler.create_name(f"{label} ({'; '.join(sources)})"), sources[0]
+        else:
+            name, source = self._name_step(label, map(self.add_blob, builder.chunk_entries))
+        return self._add_step(group, {"evaluate": task}, inputs, is_final, name, source)
 
     def _add_step(
         self,
         group: list[Reduction],
-        kind: str,
         task: dict[str, Any],
         inputs: list[Node],
         is_final: bool,
-        name_suffix: str = "",
+        name: str,
+        first_source: str,
     ) -> Node:
         outputs = [{"reducer": item.reducer, "dtype": item.dtype.name} for item in group]
         program = {
             "version": PROGRAM_VERSION,
-            "task": {kind: task},
+            "task": task,
             "outputs": outputs,
             "is_final": is_final,
         }
         arguments = [json.dumps(program, separators=(",", ":"))]
-        name = f"{kind} {next(self._step_numbers)}{name_suffix}"
-        return self.graph.add_step(self._kernels, inputs, args=arguments, name=name)
+        node = self.graph.add_step(self._kernels, inputs, args=arguments, name=name)
+        self._first_sources[node] = first_source
+        return node
 
     def _run_graph(self, client: Client) -> Job:
         """Does not read a local file that an earlier run has hashed and stored."""
@@ -231,17 +332,19 @@ class Plan:
         arrays = [np.empty(root.shape, root.dtype) for root in self._roots]
         if not self._outputs:
             return arrays
-        results = self._run_graph(client).get_results()
-        hashes = list({result.hash: None for result in results.values()})
+        outputs = self._run_graph(client).get_results()
+        hashes = list({outputs[node.name].hash: None for _, _, node, _ in self._outputs})
         blobs = dict(zip(hashes, client.read_blobs(hashes), strict=True))
         for index, coordinates, node, offset in self._outputs:
             root = self._roots[index]
             shape = get_tile_shape(root, coordinates)
             tile = np.frombuffer(
-                blobs[results[node.name].hash],
+                blobs[outputs[node.name].hash],
                 root.dtype.newbyteorder("<"),
                 math.prod(shape),
                 offset,
             )
             arrays[index][get_tile_slices(root, coordinates)] = tile.reshape(shape)
+        for index, tree in self._trees.items():
+            results.record_computation(arrays[index], outputs[tree.name].computation)
         return arrays

@@ -1,16 +1,15 @@
 """NumPy's reductions on lazy arrays. No result depends on how its operand is chunked."""
 
 import functools
-import math
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
-from numpy.typing import DTypeLike
+from numpy.typing import DTypeLike, NDArray
 
-from hashfold.arrays import blocks, views
+from hashfold.arrays import views
 from hashfold.arrays.array import (
     IMPLEMENTATIONS,
     LazyArray,
@@ -18,22 +17,26 @@ from hashfold.arrays.array import (
     refuse_operation,
     register_function,
 )
-from hashfold.arrays.expressions import Expression, Reducer, Reduction
+from hashfold.arrays.expressions import Reducer, Reduction
 from hashfold.arrays.functions import (
     FLOAT64,
     check_exactness,
     choose_elements,
-    create_filled,
     move_axes,
 )
-from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.kernels import has_line_functions, is_first_revision
+from hashfold.arrays.lines import find_window, reduce_lines, reduce_window, select_function
 from hashfold.arrays.lowering import format_number
 
-# A quantile step holds 8 bytes for each sample of each of its results.
-QUANTILE_BLOCK_ELEMENTS = 1 << 23
-MAX_QUANTILE_SAMPLES = 1 << 26
-# The most blocks that one stage of a rechunking merges, which bounds its selections a step.
-RECHUNK_FAN_IN = 32
+# The plotting positions `(alpha, beta)` of NumPy's continuous methods.
+QUANTILE_METHODS = {
+    "hazen": (1 / 2, 1 / 2),
+    "interpolated_inverted_cdf": (0.0, 1.0),
+    "linear": (1.0, 1.0),
+    "median_unbiased": (1 / 3, 1 / 3),
+    "normal_unbiased": (3 / 8, 3 / 8),
+    "weibull": (0.0, 0.0),
+}
 
 Axes = tuple[int, ...]
 # Returns the reduced axes with length 1.
@@ -82,6 +85,11 @@ def compute_sum(
 ) -> LazyArray:
     dtype = dtype or np.zeros(0, array.dtype).sum().dtype
     check_exactness("sum", [array.expression], int(np.dtype(dtype).kind == "f"))
+    if (window := find_window(array, axes)) and np.can_cast(array.dtype, dtype):
+        # A count's tiles are a quarter of the size in this dtype.
+        is_small_count = array.dtype.kind == "b" and array.shape[-1] < 1 << 16
+        tile_dtype = np.uint16 if is_small_count else dtype
+        return reduce_window(window, "sum", skips_nan, tile_dtype).astype(dtype)
     return reduce_axes(array.astype(dtype), axes, {"sum": {"skips_nan": skips_nan}}, dtype)
 
 
@@ -138,6 +146,8 @@ def propagate_nan(result: LazyArray, array: LazyArray, axes: Axes, skips_nan: bo
 def compute_extremum(reducer: str, array: LazyArray, axes: Axes, skips_nan: bool) -> LazyArray:
     if any(array.shape[axis] == 0 for axis in axes):
         raise ValueError(f"an empty axis has no {reducer}: the shape is {array.shape}")
+    if window := find_window(array, axes):
+        return reduce_window(window, reducer, skips_nan, array.dtype)
     return propagate_nan(reduce_axes(array, axes, reducer, array.dtype), array, axes, skips_nan)
 
 
@@ -145,37 +155,20 @@ register_reduction(np.min, np.nanmin)(functools.partial(compute_extremum, "minim
 register_reduction(np.max, np.nanmax)(functools.partial(compute_extremum, "maximum"))
 
 
-def rechunk_for_quantiles(
-    operand: Expression, kept_count: int
-) -> tuple[Expression, blocks.Boundaries]:
-    """Returns an equal expression, and blocks of it that span its trailing, reduced axes.
-
-    Blocks that span a long time axis cover few cells, so reading the files directly would decode
-    every chunk once for each block. Instead each stage stores its blocks with the kept axes first,
-    and the next selects byte ranges of up to `RECHUNK_FAN_IN` of them.
-    """
-    kept_axes, all_axes = range(kept_count), range(len(operand.shape))
-
-    def merge_reduced_axes(
-        boundaries: blocks.Boundaries, budget: int
-    ) -> tuple[blocks.Boundaries, bool]:
-        merged = list(boundaries)
-        for axis in reversed(all_axes[kept_count:]):
-            block_count = len(merged[axis]) - 1
-            merged[axis] = blocks.merge_blocks(merged[axis], max(1, budget))
-            budget //= block_count
-        split = blocks.split_blocks(tuple(merged), kept_axes, all_axes, QUANTILE_BLOCK_ELEMENTS)
-        return split, sum(map(len, split)) > sum(map(len, merged))
-
-    boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
-    if not needs_splitting:
-        return operand, boundaries
-    stage = Reduction(operand, (), "copy", operand.dtype)
-    while True:
-        boundaries, _ = merge_reduced_axes(stage.boundaries, RECHUNK_FAN_IN)
-        if all(len(axis) == 2 for axis in boundaries[kept_count:]):
-            return stage, boundaries
-        stage = Reduction(stage, (), "copy", operand.dtype, boundaries)
+def reduce_quantiles(
+    array: LazyArray,
+    axes: Sequence[int],
+    probabilities: NDArray[np.float64],
+    plotting_positions: tuple[float, float],
+) -> LazyArray:
+    """Skips NaN. The last axis of the result holds the probabilities."""
+    texts = [format_number(item) for item in probabilities.flat]
+    reducer: Reducer = {"quantiles": texts}
+    if has_line_functions() or plotting_positions != QUANTILE_METHODS["linear"]:
+        alpha, beta = map(format_number, plotting_positions)
+        options = {"probabilities": texts, "alpha": alpha, "beta": beta}
+        reducer = select_function({"quantiles": options})
+    return reduce_lines(array, axes, reducer, len(texts), FLOAT64)
 
 
 def compute_quantiles(
@@ -190,27 +183,20 @@ def compute_quantiles(
     if not ((probabilities >= 0) & (probabilities <= 1)).all():
         raise ValueError(f"the quantiles q={q} are not all between 0 and 1")
     axes = normalize_axis_tuple(range(array.ndim) if axis is None else axis, array.ndim)
-    sample_count = math.prod(array.shape[axis] for axis in axes)
-    if method != "linear" or sample_count > MAX_QUANTILE_SAMPLES:
-        refuse_operation(
-            f"A quantile of {sample_count} samples with method={method!r}",
-            f"The method must be 'linear', with at most {MAX_QUANTILE_SAMPLES} samples. ",
-        )
+    if method not in QUANTILE_METHODS:
+        advice = f"The methods are {', '.join(QUANTILE_METHODS)}. "
+        refuse_operation(f"A quantile with method={method!r}", advice)
     shape = [
         1 if axis in axes else length
         for axis, length in enumerate(array.shape)
         if keepdims or axis not in axes
     ]
-    if array.size == 0 or probabilities.size == 0:
-        return create_filled(array, np.nan, FLOAT64, shape=(*probabilities.shape, *shape))
-    kept_axes = [axis for axis in range(array.ndim) if axis not in axes]
-    # The added last axis receives the probabilities.
-    samples = array.transpose([*kept_axes, *sorted(axes)])[..., None]
-    reduced_axes = tuple(range(len(kept_axes), samples.ndim))
-    operand, boundaries = rechunk_for_quantiles(samples.expression, len(kept_axes))
-    reducer = {"quantiles": [format_number(item) for item in probabilities.flat]}
-    result = LazyArray(Reduction(operand, reduced_axes, reducer, FLOAT64, boundaries))
-    result = propagate_nan(result, samples, reduced_axes, skips_nan)
+    result = reduce_quantiles(array, axes, probabilities, QUANTILE_METHODS[method])
+    if not skips_nan and array.dtype.kind == "f":
+        kept_axes = [axis for axis in range(array.ndim) if axis not in axes]
+        is_nan: Any = np.isnan(array.transpose([*kept_axes, *sorted(axes)])[..., None])
+        has_nan = is_nan.any(axis=tuple(range(len(kept_axes), is_nan.ndim)))
+        result = choose_elements(has_nan[..., None], np.nan, result)
     return move_axes(result, -1, 0).reshape([*probabilities.shape, *shape])
 
 

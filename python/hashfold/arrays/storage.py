@@ -92,6 +92,8 @@ class StoredArray:
     is_unallocated: bool = False
     # Why absent chunks could be either data or missing, if they could.
     ambiguity: str | None = None
+    # The NetCDF group. Those of one file may have variables of the same name.
+    group: str = ""
 
 
 def describe_raw_array(

@@ -6,12 +6,13 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.typing import NDArray
 
 from hashfold.arrays.blocks import Boundaries, Index
-from hashfold.arrays.expressions import Concatenation, Expression, View
+from hashfold.arrays.expressions import Concatenation, Expression, SlidingWindow, View
 
 
-def orient_key(key: Index, first_axis: int, ndim: int) -> Index:
+def orient_key(key: NDArray[Any], first_axis: int, ndim: int) -> NDArray[Any]:
     """Gives `key` `ndim` dimensions, of which its own start at `first_axis`."""
     return key.reshape((1,) * first_axis + key.shape + (1,) * (ndim - first_axis - key.ndim))
 
@@ -64,7 +65,7 @@ def index_axes(operand: Expression, key: tuple[Any, ...]) -> Expression:
         raise IndexError(f"too many indexes for an array of shape {operand.shape}")
     position = next((index for index, item in enumerate(key) if item is ...), len(key))
     key = (*key[:position], *[slice(None)] * free_count, *key[position + 1 :])
-    if all(isinstance(item, slice) and item == slice(None) for item in key):
+    if all(isinstance(item, slice) and item in (slice(None), slice(None, None, 1)) for item in key):
         return operand
 
     # One entry for each item. `None` adds an axis, so it has no length of its own.
@@ -130,7 +131,7 @@ def slide_window(operand: Expression, axis: int, window_length: int) -> Expressi
         raise ValueError(f"window length {window_length} exceeds axis length {operand.shape[axis]}")
     keys = [orient_key(np.arange(length), index, len(shape)) for index, length in enumerate(shape)]
     keys[axis] = keys[axis] + keys[-1]
-    return View(operand, keys[:-1], shape)
+    return SlidingWindow(operand, keys[:-1], shape, axis)
 
 
 def concatenate_expressions(operands: Sequence[Expression], axis: int) -> Expression:

@@ -1,21 +1,34 @@
-"""Keeps xarray from handing lazy arrays to libraries that accept only NumPy and Dask arrays.
+"""Gives lazy arrays the operations that xarray implements only for NumPy and Dask arrays.
 
-xarray chooses Dask, flox, numbagg, bottleneck and opt_einsum by options of the whole process, not
-by the type of an array. Each hook here changes a call only if that call involves a lazy array.
+xarray also chooses Dask, flox, numbagg, bottleneck and opt_einsum by options of the whole process,
+not by the type of an array. Each hook here changes a call only if that call involves a lazy array,
+or writes a computed one.
 """
 
 import functools
+import importlib
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.computation import computation, fit
 from xarray.computation.rolling import DataArrayRolling
-from xarray.core import _aggregations, duck_array_ops, groupby
+from xarray.core import _aggregations, dtypes, duck_array_ops, groupby, indexing, missing, parallel
 
-from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays import scans
+from hashfold.arrays.array import (
+    LazyArray,
+    convert_to_lazy,
+    is_explicit_conversion,
+    refuse_operation,
+)
 from hashfold.arrays.expressions import is_supported_dtype
-from hashfold.arrays.manager import ChunkManager
+from hashfold.arrays.kernels import has_line_functions
+from hashfold.arrays.manager import ChunkManager, describe_object
+from hashfold.arrays.polynomials import fit_coefficients
+from hashfold.arrays.results import COMPUTATION_ATTRIBUTE, find_computation
+from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
 
@@ -97,14 +110,158 @@ def contract_arrays(original: Original, /, *args: Any, **options: Any) -> Any:
     return (np.einsum if is_any_lazy else original)(*args, **options)
 
 
+@install_hook("push", duck_array_ops, missing)
+def fill_forward(original: Original, array: Any, n: int | None, axis: int, **options: Any) -> Any:
+    if isinstance(array, LazyArray):
+        return scans.fill_forward(array, n, axis)
+    return original(array, n, axis, **options)
+
+
+@install_hook("chunked_nanfirst", duck_array_ops)
+def find_first(original: Original, array: Any, axis: Any) -> Any:
+    if isinstance(array, LazyArray):
+        return scans.find_first(array, int(np.squeeze(axis)))
+    return original(array, axis)
+
+
+@install_hook("chunked_nanlast", duck_array_ops)
+def find_last(original: Original, array: Any, axis: Any) -> Any:
+    if isinstance(array, LazyArray):
+        return scans.find_first(scans.flip_axes(array, axis), int(np.squeeze(axis)))
+    return original(array, axis)
+
+
+@install_hook("_calc_idxminmax", computation)
+def find_extremum_labels(original: Original, *, array: xr.DataArray, **options: Any) -> Any:
+    """Lazy arrays hold only numbers, so other labels are looked up in computed indexes."""
+    dim: Any = array.dims[0] if options["dim"] is None and array.ndim == 1 else options["dim"]
+    if not isinstance(array.data, LazyArray) or dim not in array.dims or dim not in array.coords:
+        return original(array=array, **options)
+    skipna, labels = options["skipna"], array[dim].variable.to_base_variable()
+    is_missing = (
+        array.isnull().all(dim) if skipna is not False and array.dtype.kind == "f" else None
+    )
+    array = array if is_missing is None else array.where(~is_missing, 0)
+    indexes = options["func"](array, dim=dim, keep_attrs=options["keep_attrs"], skipna=skipna)
+    attributes = indexes.attrs
+    if (
+        is_supported_dtype(labels.dtype)
+        and not convert_to_lazy(labels).expression.has_inexact_integers
+    ):
+        result = indexes.copy(data=scans.look_up_labels(labels.values, indexes.data))
+    else:
+        indexes = (indexes if is_missing is None else indexes.where(~is_missing, -1)).compute()
+        result = indexes._replace(labels[indexes.variable,])
+        is_missing = None if is_missing is None else indexes < 0
+    if skipna or is_missing is not None:
+        is_valid = True if is_missing is None else ~is_missing
+        result = result.where(is_valid, options.get("fill_value", dtypes.NA))
+    result.attrs = attributes
+    return result.rename(dim)
+
+
+@install_hook("polyfit", xr.Dataset, xr.DataArray)
+def fit_polynomials(
+    original: Original,
+    item: Any,
+    dim: Any,
+    deg: int,
+    skipna: Any = None,
+    *args: Any,
+    **options: Any,
+) -> Any:
+    """By default, xarray would run a job to find whether there are missing values."""
+    if skipna is None and is_lazy(item) and has_line_functions():
+        skipna = True
+    return original(item, dim, deg, skipna, *args, **options)
+
+
+@install_hook("least_squares", fit)
+def solve_least_squares(original: Original, matrix: Any, values: Any, **options: Any) -> Any:
+    if isinstance(values, LazyArray) and has_line_functions():
+        return fit_coefficients(matrix, values, bool(options["skipna"]))
+    return original(matrix, values, **options)
+
+
+@install_hook("__setitem__", xr.Variable)
+def assign_elements(original: Original, variable: xr.Variable, key: Any, value: Any) -> None:
+    """Assigns a scalar by giving the variable a new array, since lazy arrays are immutable."""
+    if not isinstance(variable._data, LazyArray) or np.ndim(value) > 0:
+        return original(variable, key, value)  # type: ignore[no-any-return]
+    keys = indexing.expanded_indexer(variable._item_key_to_tuple(key), variable.ndim)
+    pairs = zip(keys, variable.shape, strict=True)
+    shape = [1 if isinstance(item, slice) and item == slice(None) else n for item, n in pairs]
+    is_assigned = xr.Variable(variable.dims, np.zeros(shape, bool))
+    is_assigned[keys] = True
+    scalar = convert_to_lazy(value.data if hasattr(value, "dims") else value, variable.dtype)
+    variable._data = np.where(is_assigned.values, scalar, variable._data)
+
+
+@install_hook("apply_variable_ufunc", importlib.import_module("xarray.computation.apply_ufunc"))
+def apply_variable_function(original: Original, /, *args: Any, **options: Any) -> Any:
+    """Core dimensions are merged as needed, so they may have several blocks."""
+    if any(isinstance(getattr(item, "_data", item), LazyArray) for item in args):
+        gufunc_options = options.get("dask_gufunc_kwargs") or {}
+        options["dask_gufunc_kwargs"] = {"allow_rechunk": True} | gufunc_options
+    return original(*args, **options)
+
+
+@install_hook("map_blocks", xr, parallel)
+def apply_block_function(
+    original: Original, func: Any, obj: Any, *args: Any, **options: Any
+) -> Any:
+    is_remote = isinstance(obj, xr.DataArray | xr.Dataset) and is_lazy(obj) and has_line_functions()
+    return (map_blocks if is_remote else original)(func, obj, *args, **options)
+
+
+@install_hook("load", xr.Dataset, xr.DataArray)
+def load_object(original: Original, item: Any, /, **options: Any) -> Any:
+    """xarray passes only the bare arrays on, but also any option."""
+    if is_lazy(item) and "descriptions" not in options:
+        options["descriptions"] = describe_object(item)[1]
+    return original(item, **options)
+
+
+def convert_to_numpy(original: Original, array: xr.DataArray) -> Any:
+    """Computes through `load_object`, so that the job's output is described."""
+    if not (is_lazy(array.variable) and is_explicit_conversion("values")):
+        return original(array)
+    lazy_names = [name for name, item in array.coords.variables.items() if is_lazy(item)]
+    return original(array.drop_vars(lazy_names).compute())
+
+
+install_hook("to_numpy", xr.DataArray)(convert_to_numpy)
+_values: Any = vars(xr.DataArray)["values"]
+xr.DataArray.values = _values.getter(functools.partial(convert_to_numpy, _values.fget))  # type: ignore[method-assign]
+
+
+@install_hook("set_variables", xr.backends.ZarrStore)
+def write_zarr_variables(
+    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+) -> None:
+    """xarray keeps the attributes of an existing array, whose computation this write outdates."""
+    original(store, variables, *args, **options)
+    for name, variable in variables.items() if store._mode not in ("w", "w-") else ():
+        array = store.zarr_group[str(name)]
+        is_whole = array.shape == variable.shape
+        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE) if is_whole else None
+        if array.attrs.get(COMPUTATION_ATTRIBUTE) != hash:
+            array.attrs[COMPUTATION_ATTRIBUTE] = hash or ""
+
+
 @install_hook("to_netcdf", xr.Dataset, xr.DataArray)
 @install_hook("to_zarr", xr.Dataset, xr.DataArray)
 def write_object(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
     """xarray creates the output first, so a failed job would leave one of fill values."""
-    if not is_lazy(item):
+    computed = item.compute() if is_lazy(item) else item
+    computations = [find_computation(variable._data) for variable in list_variables(computed)]
+    if computed is item and not any(computations):
         return original(item, *args, **options)
-    computed = item.compute()
-    for variable, result in zip(list_variables(item), list_variables(computed), strict=True):
+    computed = computed.copy(deep=False)
+    triples = zip(list_variables(item), list_variables(computed), computations, strict=True)
+    for variable, result, hash in triples:
+        if hash is not None:
+            result.attrs = result.attrs | {COMPUTATION_ATTRIBUTE: hash}
         if isinstance(variable._data, LazyArray) and variable.ndim > 0 and variable.size > 0:
             # Zarr's chunks. The NetCDF backends ignore this key.
             chunk_shape = tuple(max(lengths) for lengths in variable._data.chunks)

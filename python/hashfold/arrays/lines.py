@@ -1,0 +1,144 @@
+"""Applies the kernels' functions of whole *lines*: all samples along some axes, in order."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from hashfold.arrays import blocks, views
+from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.expressions import (
+    Expression,
+    MovingReduction,
+    Reducer,
+    Reduction,
+    SlidingWindow,
+)
+from hashfold.arrays.functions import FLOAT64, concatenate_arrays, create_filled, move_axes
+from hashfold.arrays.kernels import has_line_functions
+
+# A step holds 8 bytes for each sample of each of its lines.
+LINE_BLOCK_ELEMENTS = 1 << 23
+MAX_LINE_SAMPLES = 1 << 26
+# The most blocks that one stage of a rechunking merges, which bounds its selections a step.
+RECHUNK_FAN_IN = 32
+# A block has at least this many results for each sample that it shares with the next one.
+MIN_RESULTS_PER_OVERLAP = 4
+
+
+def rechunk_lines(operand: Expression, kept_count: int) -> tuple[Expression, blocks.Boundaries]:
+    """Returns an equal expression, and blocks of it that span all axes after the first ones.
+
+    Blocks that span a long time axis cover few cells, so reading the files directly would decode
+    every chunk once for each block. Instead each stage stores its blocks with the kept axes first,
+    and the next selects byte ranges of up to `RECHUNK_FAN_IN` of them.
+    """
+    kept_axes, all_axes = range(kept_count), range(len(operand.shape))
+    if (sample_count := math.prod(operand.shape[kept_count:])) > MAX_LINE_SAMPLES:
+        refuse_operation(
+            f"An operation that needs {sample_count} samples at once",
+            f"The limit is {MAX_LINE_SAMPLES}. ",
+        )
+
+    def merge_reduced_axes(
+        boundaries: blocks.Boundaries, budget: int
+    ) -> tuple[blocks.Boundaries, bool]:
+        merged = list(boundaries)
+        for axis in reversed(all_axes[kept_count:]):
+            block_count = len(merged[axis]) - 1
+            merged[axis] = blocks.merge_blocks(merged[axis], max(1, budget))
+            budget //= block_count
+        split = blocks.split_blocks(tuple(merged), kept_axes, all_axes, LINE_BLOCK_ELEMENTS)
+        return split, sum(map(len, split)) > sum(map(len, merged))
+
+    boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
+    if not needs_splitting:
+        return operand, boundaries
+    stage = Reduction(operand, (), "copy", operand.dtype)
+    while True:
+        boundaries, _ = merge_reduced_axes(stage.boundaries, RECHUNK_FAN_IN)
+        if all(len(axis) == 2 for axis in boundaries[kept_count:]):
+            return stage, boundaries
+        stage = Reduction(stage, (), "copy", operand.dtype, boundaries)
+
+
+def reduce_lines(
+    array: LazyArray,
+    axes: Sequence[int],
+    reducer: Reducer,
+    result_count: int,
+    dtype: DTypeLike,
+    partner: Any = None,
+) -> LazyArray:
+    """The result has the other axes of `array`, and then one for the results of a line.
+
+    In a line, each sample is followed by its element of `partner`, if that is given.
+    """
+    kept_axes = [axis for axis in range(array.ndim) if axis not in axes]
+    shape = [*(array.shape[axis] for axis in kept_axes), result_count]
+    if array.size == 0 or result_count == 0:
+        return create_filled(array, np.nan, FLOAT64, shape=shape).astype(dtype)
+
+    def arrange_axes(values: LazyArray) -> Expression:
+        return values.transpose([*kept_axes, *sorted(axes)])[..., None].expression
+
+    operand, boundaries = rechunk_lines(arrange_axes(array), len(kept_axes))
+    if partner is not None:
+        partners = views.broadcast_axes(convert_to_lazy(partner, FLOAT64).expression, array.shape)
+        pair = [LazyArray(operand), LazyArray(arrange_axes(LazyArray(partners)))]
+        operand = concatenate_arrays(pair, -1).expression
+        boundaries = (*boundaries[:-1], np.array([0, 2]))
+    reduced_axes = range(len(kept_axes), len(operand.shape))
+    result = Reduction(operand, reduced_axes, reducer, np.dtype(dtype), boundaries, result_count)
+    return LazyArray(result).reshape(shape)
+
+
+def select_function(function: Reducer) -> Reducer:
+    """`function` is a variant of `LineFunction` in `procedures/arrays/src/lines.rs`."""
+    if not has_line_functions():
+        refuse_operation("This operation", "The pinned kernels predate it. ")
+    return {"lines": function}
+
+
+def scan_lines(
+    array: LazyArray, axis: int, function: Reducer, dtype: DTypeLike, partner: Any = None
+) -> LazyArray:
+    """For a `function` with one result for each sample."""
+    axes, length = [axis % array.ndim], array.shape[axis]
+    result = reduce_lines(array, axes, select_function(function), length, dtype, partner)
+    return move_axes(result, -1, axis)
+
+
+def find_window(array: LazyArray, axes: Sequence[int]) -> SlidingWindow | None:
+    """The window that a reduction of `axes` collapses, if `reduce_window` can do that."""
+    window = array.expression
+    is_suitable = tuple(axes) == (array.ndim - 1,) and array.size > 0 and has_line_functions()
+    if is_suitable and isinstance(window, SlidingWindow) and not window.has_inexact_integers:
+        return window
+    return None
+
+
+def reduce_window(
+    window: SlidingWindow, statistic: str, skips_nan: bool, dtype: DTypeLike
+) -> LazyArray:
+    """Reads each sample about once, whatever the window's length. Keeps the window's axis."""
+    length = window.shape[-1]
+    operand = move_axes(LazyArray(window.operands[0]), window.axis, -1).expression
+    *kept_boundaries, ends = operand.boundaries
+    # The last sample of a window decides its block.
+    cuts = np.unique(np.maximum(ends - (length - 1), 0))
+    cuts = blocks.merge_short_blocks(cuts, MIN_RESULTS_PER_OVERLAP * (length - 1))
+    read_lengths = np.array([0, np.diff(cuts).max() + length - 1])
+    kept_axes, all_axes = range(len(kept_boundaries)), range(len(operand.shape))
+    split = blocks.split_blocks(
+        (*kept_boundaries, read_lengths), kept_axes, all_axes, 2 * LINE_BLOCK_ELEMENTS
+    )
+    if operand.reads_files and sum(map(len, split[:-1])) > sum(map(len, kept_boundaries)):
+        operand = Reduction(operand, (), "copy", operand.dtype)
+    function = {"window": {"length": length, "statistic": statistic, "skips_nan": skips_nan}}
+    result = MovingReduction(
+        operand, select_function(function), np.dtype(dtype), (*split[:-1], cuts), length - 1
+    )
+    return move_axes(LazyArray(result), -1, window.axis)[..., None]

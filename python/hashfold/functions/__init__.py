@@ -1,0 +1,9 @@
+"""Users' own code on the blocks of lazy arrays.
+
+- `gufuncs` implements `xarray.apply_ufunc`, and `mapping` implements `xarray.map_blocks`;
+- `procedures` adds the step that applies a Python function or a WebAssembly module to a block;
+- `capture` writes a Python function, with everything that it uses, as a script, from the
+  `sources` of functions;
+- `guest` holds the functions of this package that such a script includes;
+- `runtime` installs the interpreter that runs the scripts, which `snapshot` pre-initializes.
+"""

@@ -1,0 +1,230 @@
+"""Writes a value, with all the code and data that it reaches, as a Python script.
+
+The script is the value's identity: it is an input of each step, so it decides the computation
+hashes. It holds no path, line number, address or hash order, and anything that it cannot hold is
+refused. Libraries are only named, since the runtime's hash covers them.
+"""
+
+import base64
+import datetime
+import functools
+import math
+import sys
+import sysconfig
+from collections.abc import Sequence
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from hashfold.arrays.array import LazyArray
+from hashfold.errors import UnsupportedOperationError
+from hashfold.functions.runtime import LIBRARY_NAMES
+from hashfold.functions.sources import CaptureError, read_source
+
+# Every byte of this affects the hashes of users' steps.
+PRELUDE = """\
+import base64, datetime, functools, linecache, numpy, types, xarray
+from importlib import import_module
+def define_function(text, file_name):
+    linecache.cache[file_name] = (len(text), None, text.splitlines(True), file_name)
+    scope, names = {"__name__": "__main__"}, {}
+    exec(compile("_ = " * text.startswith("lambda") + text, file_name, "exec"), scope, names)
+    return names.popitem()[1]
+def decode_array(text, dtype, shape):
+    return numpy.ndarray(shape, dtype, bytearray(base64.b64decode(text)))
+class Module:
+    def __getattr__(self, name):
+        raise RuntimeError(f"{name!r} was not captured: write it as module.{name} in the function")
+"""
+# These reach variables whose names the source does not show.
+DYNAMIC_BUILTINS = ("__import__", "eval", "exec", "globals")
+# Their compiled functions do not say which module exports them.
+EXPORTING_MODULES = ("numpy", "numpy.random", "scipy.special", "scipy.stats")
+
+
+def is_library(module_name: str) -> bool:
+    package = module_name.partition(".")[0]
+    if package not in sys.stdlib_module_names:
+        return package in LIBRARY_NAMES
+    # A user's file may have the name of a standard module.
+    path = getattr(sys.modules.get(package), "__file__", None)
+    return path is None or path.startswith(sysconfig.get_path("stdlib"))
+
+
+def find_library_name(value: Any) -> str | None:
+    """An expression for a library's function or class, by its shortest and so most stable path."""
+    parts = str(getattr(value, "__module__", "")).split(".")
+    module_names = [".".join(parts[:count]) for count in range(1, len(parts) + 1)]
+    own_name = getattr(value, "__name__", None)
+    for module_name in filter(is_library, [*module_names, *EXPORTING_MODULES]):
+        members = vars(sys.modules[module_name]) if module_name in sys.modules else {}
+        if names := [name for name, member in members.items() if member is value]:
+            return f"import_module({module_name!r}).{own_name if own_name in names else min(names)}"
+    return None
+
+
+class ScriptWriter:
+    def __init__(self) -> None:
+        self.statements: list[str] = []
+        # The variable of each value that has one, and the value, which keeps its `id` in use.
+        self._variables: dict[object, tuple[str, Any]] = {}
+        # The names through which the current value was reached.
+        self.path: list[str] = []
+
+    def _declare_variable(self, key: object, value: Any, expression: str) -> str:
+        name = f"value_{len(self._variables)}"
+        self._variables[key] = (name, value)
+        self.statements.append(f"{name} = {expression}")
+        return name
+
+    def _encode_members(self, members: dict[str, Any], attribute_names: Sequence[str]) -> str:
+        items = []
+        for name, value in members.items():
+            self.path.append(name)
+            is_own_module = isinstance(value, ModuleType) and not is_library(value.__name__)
+            expression = (
+                self._encode_module(value, attribute_names)
+                if is_own_module
+                else self.encode_value(value)
+            )
+            items.append(f"{name!r}: {expression}")
+            self.path.pop()
+        return f"{{{', '.join(items)}}}"
+
+    def _encode_module(self, module: ModuleType, attribute_names: Sequence[str]) -> str:
+        """Only the attributes that the function names."""
+        key = (id(module), tuple(attribute_names))
+        if key not in self._variables:
+            variable = self._declare_variable(key, module, "Module()")
+            members = {name: vars(module)[name] for name in attribute_names if name in vars(module)}
+            encoded_members = self._encode_members(members, attribute_names)
+            self.statements.append(f"vars({variable}).update({encoded_members})")
+        return self._variables[key][0]
+
+    def _encode_function(self, function: FunctionType) -> str:
+        source = read_source(function)
+        if own_modules := [name for name in source.imported_modules if not is_library(name)]:
+            raise CaptureError(f"it imports {own_modules[0]!r} in its body; import it outside")
+        cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+        members = {}
+        for name in source.outer_names:
+            if name in cells:
+                try:
+                    members[name] = cells[name].cell_contents
+                except ValueError:
+                    raise CaptureError(f"its variable {name!r} has no value yet") from None
+            elif name in function.__globals__:
+                members[name] = function.__globals__[name]
+            elif name in DYNAMIC_BUILTINS:
+                raise CaptureError(f"it calls {name}, so its source does not show what it uses")
+        file_name = f"{function.__code__.co_name.strip('<>')}:{len(self._variables)}"
+        definition = f"define_function({source.text!r}, {file_name!r})"
+        variable = self._declare_variable(id(function), function, definition)
+        for field, values in [("__globals__", members), ("__dict__", vars(function))]:
+            if values:
+                encoded_values = self._encode_members(values, source.attribute_names)
+                self.statements.append(f"{variable}.{field}.update({encoded_values})")
+        for field in ("__defaults__", "__kwdefaults__"):
+            if defaults := getattr(function, field):
+                self.statements.append(f"{variable}.{field} = {self.encode_value(defaults)}")
+        return variable
+
+    def _encode_call(self, name: str, *arguments: Any) -> str:
+        return f"{name}({', '.join(map(self.encode_value, arguments))})"
+
+    def _encode_array(self, array: Any) -> str:
+        if array.dtype.kind == "O":
+            items = self.encode_value(array.ravel().tolist())
+            return f"numpy.fromiter({items}, object).reshape({array.shape})"
+        if array.dtype.kind not in "biufcmMSU":
+            raise CaptureError(f"arrays of dtype {array.dtype} are not supported")
+        text = base64.b64encode(array.tobytes())
+        return self._encode_call("decode_array", text, array.dtype.str, array.shape)
+
+    def _encode_mutable(self, value: Any) -> str | None:
+        kind = type(value)
+        if kind is list:
+            return f"[{', '.join(map(self.encode_value, value))}]"
+        if kind is dict:
+            return self._encode_call("dict", tuple(value.items()))
+        if kind in (set, frozenset):
+            # The order of a set, and so of any declarations, differs between processes.
+            items = sorted(value, key=lambda item: write_script(item, "set element"))
+            return self._encode_call(kind.__name__, tuple(items))
+        if kind is np.ndarray:
+            return self._encode_array(value)
+        if kind is SimpleNamespace:
+            return f"types.SimpleNamespace(**{self._encode_members(vars(value), ())})"
+        if kind is functools.partial:
+            arguments = self.encode_value((value.func, *value.args))
+            return f"functools.partial(*{arguments}, **{self._encode_members(value.keywords, ())})"
+        if kind is np.vectorize:
+            fields = (
+                value.pyfunc,
+                value.otypes,
+                None,
+                value.excluded,
+                value.cache,
+                value.signature,
+            )
+            return self._encode_call("numpy.vectorize", *fields)
+        if kind in (xr.Variable, xr.IndexVariable):
+            return self._encode_call("xarray.Variable", value.dims, value.data, value.attrs)
+        if kind is xr.DataArray:
+            fields = (value.data, dict(value.coords.variables), value.dims, value.name, value.attrs)  # type: ignore[assignment]
+            return self._encode_call("xarray.DataArray", *fields)
+        return None
+
+    def encode_value(self, value: Any) -> str:
+        """Returns an expression, and adds the statements that it needs."""
+        kind = type(value)
+        if id(value) in self._variables:
+            return self._variables[id(value)][0]
+        if value is None or value is ... or kind in (bool, int, range):
+            return repr(value)
+        if kind in (str, bytes):
+            return ascii(value)
+        if kind is float:
+            return repr(value) if math.isfinite(value) else f"float('{value}')"
+        if kind is complex:
+            return self._encode_call("complex", value.real, value.imag)
+        if kind is tuple:
+            return f"({''.join(f'{self.encode_value(item)}, ' for item in value)})"
+        if kind is slice:
+            return self._encode_call("slice", value.start, value.stop, value.step)
+        if kind in (datetime.date, datetime.timedelta) or (
+            kind is datetime.datetime and value.tzinfo is None
+        ):
+            return repr(value)
+        if isinstance(value, np.generic):
+            return f"{self._encode_array(np.asarray(value))}[()]"
+        if isinstance(value, np.dtype) and value.kind != "V":
+            return self._encode_call("numpy.dtype", value.str)
+        if isinstance(value, ModuleType) and is_library(value.__name__):
+            return self._encode_call("import_module", value.__name__)
+        if isinstance(value, LazyArray):
+            raise CaptureError("it is a lazy array; pass it as an argument, or compute it first")
+        if (expression := self._encode_mutable(value)) is not None:
+            return self._declare_variable(id(value), value, expression)
+        if callable(value) and (expression := find_library_name(value)):
+            return expression
+        if kind is FunctionType:
+            return self._encode_function(value)
+        description = "a class" if isinstance(value, type) else f"of type {kind.__qualname__}"
+        raise CaptureError(
+            f"it is {description}; use functions, numbers, strings, containers and NumPy arrays"
+        )
+
+
+def write_script(value: Any, name: str) -> str:
+    """A script that sets the variable `root` to a copy of `value`. `name` is for errors."""
+    writer = ScriptWriter()
+    try:
+        expression = writer.encode_value(value)
+    except (CaptureError, RecursionError) as error:
+        reason = "it contains itself" if isinstance(error, RecursionError) else str(error)
+        subject = " -> ".join([name, *writer.path[:20]])
+        raise UnsupportedOperationError(f"cannot capture {subject}: {reason}") from None
+    return "\n".join([PRELUDE, *writer.statements, f"root = {expression}\n"])

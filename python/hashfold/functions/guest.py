@@ -1,0 +1,69 @@
+"""Functions that run in the sandbox, captured like a user's. Any edit changes users' hashes."""
+
+import json
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+
+def run_invocation(function: Callable[..., Sequence[Any]]) -> None:
+    with open("/in/types") as file:
+        input_types, output_types = json.load(file)
+    arrays = [np.empty(shape, dtype) for dtype, shape in input_types]
+    for index, array in enumerate(arrays):
+        with open(f"/in/{index}", "rb", buffering=0) as stream:
+            stream.readinto(array.reshape(-1).view("u1").data)
+    sys.stdout = sys.stderr
+    results = function(*arrays)
+    if len(results) != len(output_types):
+        raise ValueError(f"the function has {len(results)} results, expected {len(output_types)}")
+    with open(1, "wb", closefd=False) as output:
+        for result, (dtype, shape) in zip(results, output_types, strict=True):
+            values = np.ma.filled(result, np.nan) if np.ma.is_masked(result) else np.asarray(result)
+            if list(values.shape) != shape:
+                raise ValueError(f"a result has shape {values.shape}, expected {tuple(shape)}")
+            values = values.astype(dtype, order="C", casting="same_kind", copy=False)
+            output.write(values.reshape(-1).view("u1").data)
+
+
+def call_gufunc(
+    function: Callable[..., Any], scalars: dict[int, Any], output_count: int, *arrays: Any
+) -> Any:
+    arguments = list(arrays)
+    for index, scalar in scalars.items():
+        arguments.insert(index, scalar)
+    results = function(*arguments)
+    return [results] if output_count == 1 else results
+
+
+def call_with_objects(
+    function: Callable[..., Any],
+    arguments: Sequence[tuple[str, Any]],
+    outputs: Sequence[tuple[Any, Sequence[Any]]],
+    labeled_dims: Sequence[Any],
+    *arrays: Any,
+) -> Any:
+    """`arrays` are the variables of the xarray `arguments`, and then the expected labels."""
+    remaining_arrays, values = iter(arrays), []
+    for kind, value in arguments:
+        if kind != "value":
+            name, attributes, *groups = value
+            variables, coordinates = (
+                {key: (dims, next(remaining_arrays), attrs) for key, dims, attrs in group}
+                for group in groups
+            )
+            value = xr.Dataset(variables, coordinates, attributes)
+            value = value if kind == "dataset" else value[None].rename(name)
+        values.append(value)
+    result = function(*values)
+    if not isinstance(result, xr.DataArray | xr.Dataset):
+        raise TypeError(f"the function returned {type(result)}, expected a DataArray or Dataset")
+    for dim, labels in zip(labeled_dims, remaining_arrays, strict=True):
+        if dim in result.coords and not result[dim].variable.equals(xr.Variable(dim, labels)):
+            raise ValueError(f"the result's coordinate {dim!r} differs from the template's")
+    return [
+        (result if key is None else result[key]).transpose(*dims).values for key, dims in outputs
+    ]

@@ -1,0 +1,167 @@
+"""`xarray.map_blocks` on lazy arrays."""
+
+import functools
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from hashfold.arrays import blocks
+from hashfold.arrays.array import LazyArray
+from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
+from hashfold.errors import InvalidInputError
+from hashfold.functions import guest
+from hashfold.functions.gufuncs import copy_operand
+from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
+
+Grid = dict[Hashable, blocks.Index]
+Variables = dict[Hashable, xr.Variable]
+
+
+def is_xarray(value: Any) -> bool:
+    return isinstance(value, xr.DataArray | xr.Dataset)
+
+
+def get_data_variables(item: Any) -> Variables:
+    """The key of a `DataArray`'s own variable is `None`."""
+    return (
+        {None: item.variable} if isinstance(item, xr.DataArray) else dict(item.data_vars.variables)
+    )
+
+
+def find_grid(objects: Sequence[Any]) -> Grid:
+    """Each dimension is cut wherever a lazy variable is."""
+    grid: Grid = {}
+    for item in objects:
+        for variable in [*get_data_variables(item).values(), *item.coords.variables.values()]:
+            if isinstance(variable._data, LazyArray):
+                for dim, cuts in zip(
+                    variable.dims, variable._data.expression.boundaries, strict=True
+                ):
+                    grid[dim] = blocks.unite_boundaries(int(cuts[-1]), [cuts, grid.get(dim, cuts)])
+    return grid
+
+
+def create_empty(item: Any) -> Any:
+    """A copy in memory with every dimension of length 0."""
+    if not is_xarray(item):
+        return item
+    empty = item.isel(dict.fromkeys(item.dims, slice(0))).copy(deep=False)
+    for variable in [*get_data_variables(empty).values(), *empty.coords.variables.values()]:
+        if isinstance(variable._data, LazyArray):
+            variable.data = np.zeros(variable.shape, variable.dtype)
+    return empty
+
+
+def infer_template(function: Callable[..., Any], arguments: Sequence[Any]) -> Any:
+    """As with Dask, the function is called on this machine, with empty arguments."""
+    try:
+        sample = function(*map(create_empty, arguments))
+    except Exception as error:
+        raise InvalidInputError(
+            f"cannot infer the result, because the function raised {error!r}; pass template"
+        ) from error
+    if not is_xarray(sample):
+        raise TypeError(f"the function returned {type(sample)}, expected a DataArray or Dataset")
+    objects = list(filter(is_xarray, arguments))
+    sizes = dict(sample.sizes) | {dim: n for item in objects for dim, n in item.sizes.items()}
+    known = {key: value for item in objects for key, value in item.coords.variables.items()}
+
+    def create_placeholder(variable: xr.Variable) -> xr.Variable:
+        shape = [sizes[dim] for dim in variable.dims]
+        values = np.zeros((), variable.dtype)
+        return xr.Variable(variable.dims, np.broadcast_to(values, shape), variable.attrs)
+
+    coordinates = {}
+    for key, variable in sample.coords.variables.items():
+        if variable.size == 0 and (key not in known or known[key].dims != variable.dims):
+            raise InvalidInputError(f"cannot infer the new coordinate {key!r}; pass template")
+        coordinates[key] = known[key] if variable.size == 0 else variable
+    variables = {key: create_placeholder(item) for key, item in get_data_variables(sample).items()}
+    if isinstance(sample, xr.DataArray):
+        return xr.DataArray(variables[None], coordinates, name=sample.name, attrs=sample.attrs)
+    return xr.Dataset(variables, coordinates, sample.attrs)
+
+
+def match_grid(grid: Grid, template: Any) -> Grid:
+    """The blocks of the result. A dimension that changes its length has the template's."""
+    template_grid, result = find_grid([template]), {}
+    for dim, cuts in grid.items():
+        if len(cuts) > 2:
+            result[dim] = (
+                cuts if template.sizes.get(dim) == cuts[-1] else template_grid.get(dim, cuts[:2])
+            )
+            if len(result[dim]) != len(cuts):
+                raise InvalidInputError(
+                    f"the argument has {len(cuts) - 1} blocks along {dim!r}, but the result has "
+                    f"{len(result[dim]) - 1}; call .chunk({{{dim!r}: -1}}) first, or chunk template"
+                )
+    return result
+
+
+def map_blocks(
+    func: Callable[..., Any],
+    obj: xr.DataArray | xr.Dataset,
+    args: Sequence[Any] = (),
+    kwargs: Mapping[str, Any] | None = None,
+    template: xr.DataArray | xr.Dataset | None = None,
+) -> Any:
+    aligned = xr.align(obj, *filter(is_xarray, args), join="exact", copy=False)
+    arguments = [obj, *args]
+    grid = find_grid(aligned)
+    grid_dims = [dim for dim, cuts in grid.items() if len(cuts) > 2]
+    is_module = isinstance(func, WasmFunction)
+    if is_module and (kwargs or not all(map(is_xarray, args))):
+        raise InvalidInputError("a WasmFunction takes only xarray arguments, and no kwargs")
+    function = functools.partial(func, **(kwargs or {}))
+    if template is None:
+        template = obj if is_module else infer_template(function, arguments)
+    result_grid = match_grid(grid, template)
+
+    def create_layout(dims: Sequence[Hashable], array: Any, cuts: Grid) -> Layout:
+        pairs = zip(dims, array.shape, strict=True)
+        boundaries = tuple(cuts.get(dim, np.array([0, length])) for dim, length in pairs)
+        axes = tuple(grid_dims.index(dim) if dim in grid_dims else None for dim in dims)
+        return Layout(array.dtype, boundaries, axes)
+
+    inputs: list[tuple[Any, Layout]] = []
+
+    def add_input(variable: xr.Variable, cuts: Grid = grid) -> None:
+        data = variable._data
+        operand = data.expression if isinstance(data, LazyArray) else copy_operand(variable.values)
+        inputs.append((operand, create_layout(variable.dims, operand, cuts)))
+
+    def add_argument(item: Any) -> tuple[str, Any]:
+        if not is_xarray(item):
+            return "value", item
+        groups = [get_data_variables(item), {} if is_module else item.coords.variables]
+        for variable in (variable for group in groups for variable in group.values()):
+            add_input(variable)
+        fields = [
+            [(key, value.dims, value.attrs) for key, value in group.items()] for group in groups
+        ]
+        if isinstance(item, xr.DataArray):
+            return "array", (item.name, {}, *fields)
+        return "dataset", (None, item.attrs, *fields)
+
+    encoded_arguments = list(map(add_argument, arguments))
+    variables = get_data_variables(template)
+    procedure: Procedure
+    if isinstance(func, WasmFunction):
+        procedure = func
+    else:
+        labeled_dims = [dim for dim in template.dims if dim in template.coords]
+        for dim in labeled_dims:
+            add_input(template[dim].variable, result_grid)
+        outputs = [(key, variable.dims) for key, variable in variables.items()]
+        adapter = functools.partial(
+            guest.call_with_objects, function, encoded_arguments, outputs, labeled_dims
+        )
+        procedure = PythonFunction(adapter, get_function_name(func))
+    layouts = [create_layout(item.dims, item, result_grid) for item in variables.values()]
+    call = Call(procedure, len(grid_dims), inputs, layouts)
+    arrays: Any = {key: LazyArray(CallResult(call, index)) for index, key in enumerate(variables)}
+    return template.copy(
+        deep=False, data=arrays[None] if isinstance(template, xr.DataArray) else arrays
+    )

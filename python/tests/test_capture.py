@@ -1,0 +1,155 @@
+"""A captured function is identified by exactly what it uses, and behaves like the original."""
+
+import functools
+import os
+import runpy
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import numpy as np
+import pytest
+from hashfold.functions.capture import write_script
+
+HELPERS = """
+FACTOR = 3
+UNUSED = 4
+def scale(x): return x * FACTOR
+"""
+PROGRAM = """
+import functools
+import numpy as np
+import helpers
+from scipy.special import erf
+from hashfold import _native
+from hashfold.functions.capture import write_script
+
+TABLE = np.array([1.5, 2.5])
+OPTIONS = {"names": {"a", "b", "c", "d"}, "limit": 7}
+OTHER = 5
+
+def add_one(function):
+    @functools.wraps(function)
+    def call(*arguments): return function(*arguments) + 1
+    return call
+
+@add_one
+def count_down(n): return 0 if n == 0 else count_down(n - 1)
+
+def create_function(offset):
+    pair = (lambda x: x + 10, lambda x: (lambda: x - 20)())
+    def compute(x: np.ndarray, power=2, *, shift=0.5):
+        # A comment.
+        terms = [helpers.scale(x), TABLE[1], len(OPTIONS["names"]), OPTIONS["limit"], erf(x)]
+        return sum(terms) ** power + shift + offset + count_down(3) + pair[1](pair[0](x))
+    return compute
+
+function = create_function(100)
+script = write_script(function, "function")
+scope = {}
+exec(script, scope)
+assert scope["root"](2) == function(2)
+print(_native.hash_blob(script.encode()))
+"""
+RELEVANT_EDITS = [
+    ("FACTOR = 3", "FACTOR = 3.0"),
+    ("x * FACTOR", "x / FACTOR"),
+    ("[1.5, 2.5]", "[1.25, 2.5]"),
+    ('"limit": 7', '"limit": 8'),
+    ('"d"}', '"e"}'),
+    ("import erf", "import erfc as erf"),
+    ("(*arguments) + 1", "(*arguments) + 2"),
+    ("x - 20", "x - 21"),
+    ("power=2", "power=3"),
+    ("shift=0.5", "shift=-0.5"),
+    ("create_function(100)", "create_function(101)"),
+]
+IRRELEVANT_EDITS = [
+    ("UNUSED = 4", "UNUSED = 5"),
+    ("OTHER = 5", "\n\nOTHER = 6"),
+    ("# A comment.", "# Another.\n"),
+]
+
+
+def write_program(directory: Path, edit: tuple[str, str] = ("", "")) -> Path:
+    directory.mkdir()
+    assert edit[0] in HELPERS + PROGRAM
+    (directory / "helpers.py").write_text(HELPERS.replace(*edit))
+    (directory / "program.py").write_text(PROGRAM.replace(*edit))
+    return directory / "program.py"
+
+
+def test_script_changes_with_exactly_what_the_function_uses(tmp_path: Path) -> None:
+    scripts = []
+    for index, edit in enumerate([*IRRELEVANT_EDITS, *RELEVANT_EDITS]):
+        path = write_program(tmp_path / str(index), edit)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.syspath_prepend(path.parent)
+            scripts.append(runpy.run_path(str(path))["script"])
+            del sys.modules["helpers"]
+    assert len(set(scripts[: len(IRRELEVANT_EDITS)])) == 1
+    assert len(set(scripts)) == 1 + len(RELEVANT_EDITS)
+
+
+def test_script_is_the_same_in_new_processes(tmp_path: Path) -> None:
+    path = write_program(tmp_path / "program")
+    hashes = {
+        subprocess.check_output(
+            [sys.executable, *arguments], cwd=path.parent, env=os.environ | {"PYTHONHASHSEED": seed}
+        )
+        for seed, arguments in [("1", [str(path)]), ("2", ["-c", PROGRAM])]
+    }
+    assert len(hashes) == 1
+
+
+def test_function_whose_file_was_edited_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "edited.py").write_text("def compute(x): return x + 1")
+    function = runpy.run_path(str(tmp_path / "edited.py"))["compute"]
+    (tmp_path / "edited.py").write_text("def compute(x): return x + 2")
+    with pytest.raises(hashfold.UnsupportedOperationError, match="edited after the import"):
+        write_script(function, "compute")
+
+
+LOCK = threading.Lock()
+GENERATOR = np.random.default_rng()
+CYCLE: list[Any] = []
+CYCLE.append(CYCLE)
+call_count = 0
+
+
+class Model:
+    def predict_value(self) -> None: ...
+
+
+def count_calls() -> None:
+    global call_count
+    call_count += 1
+
+
+def import_helpers() -> Any:
+    import support
+
+    return support
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda: LOCK, "function -> LOCK: it is of type lock"),
+        (lambda: GENERATOR.random(), "GENERATOR: it is of type Generator"),
+        (lambda: Model(), "Model: it is a class"),
+        (Model().predict_value, "of type method"),
+        (lambda: CYCLE, "contains itself"),
+        (lambda: globals()["LOCK"], "calls globals"),
+        (functools.partial(print, file=LOCK), "function -> file"),
+        (count_calls, "assigns to the global variable 'call_count'"),
+        (import_helpers, "imports 'support' in its body"),
+        (eval(compile("lambda: 1", "<stdin>", "eval")), "source is unavailable"),
+    ],
+)
+def test_what_cannot_be_captured_is_refused(function: Any, message: str) -> None:
+    with pytest.raises(hashfold.UnsupportedOperationError, match=message):
+        write_script(function, "function")

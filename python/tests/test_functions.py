@@ -1,0 +1,191 @@
+"""Users' own Python functions and WebAssembly modules run on blocks in the sandbox.
+
+The tests of Python functions are skipped until `python -m hashfold install-runtime` has run.
+"""
+
+import functools
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import hashfold
+import numpy as np
+import pytest
+import scipy.signal
+import xarray as xr
+from hashfold.arrays import lines
+from hashfold.arrays.array import LazyArray
+from hashfold.functions import runtime
+from scipy.stats import linregress
+from support import REPOSITORY, count_executions, create_dataset
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+needs_runtime = pytest.mark.skipif(not runtime.is_runtime_installed(), reason="no runtime")
+
+Arrays = tuple[xr.DataArray, xr.DataArray]
+TOOLBOX = REPOSITORY / "procedures/modules/toolbox.wasm"
+WEIGHTS = np.linspace(0, 1, 20)
+
+
+@pytest.fixture(scope="module")
+def arrays(tmp_path_factory: pytest.TempPathFactory) -> Arrays:
+    directory, eager = tmp_path_factory.mktemp("functions"), create_dataset(90).fillna(280)
+    for start in (0, 40, 80):
+        eager.isel(time=slice(start, start + 40)).to_netcdf(directory / f"{start}.nc")
+    return hashfold.open_dataset(directory / "*.nc", chunks={"lat": 4}).tas, eager.tas
+
+
+def apply_function(function: Any, *arguments: Any, **options: Any) -> Any:
+    return xr.apply_ufunc(function, *arguments, dask="parallelized", **options)
+
+
+def fit_slope(values: Any, times: Any) -> Any:
+    return linregress((times - times[0]) / np.timedelta64(1, "D"), values.astype("f8")).slope
+
+
+def split_extremes(values: Any, *, count: int) -> Any:
+    print("this goes to the log")
+    ordered = np.sort(values, axis=-1)
+    return ordered[..., :count], (values > 300).sum(axis=-1)
+
+
+def summarize_block(block: xr.DataArray, offset: xr.DataArray, *, name: str) -> xr.Dataset:
+    peak = block.mean("lon") + block.time.dt.day + offset
+    return xr.Dataset({name: peak, "is_hot": block > len(block.attrs["units"]) * 300})
+
+
+OPERATIONS: dict[str, Callable[[Any], Any]] = {
+    "elementwise": lambda array: apply_function(lambda x, y: np.cbrt(x) * y, array, 2),
+    "broadcast": lambda array: apply_function(np.copysign, array.max("time"), array.lat + array),
+    "global array": lambda array: apply_function(
+        lambda x: x @ WEIGHTS, array, input_core_dims=[["lon"]]
+    ),
+    "SciPy along files": lambda array: apply_function(
+        scipy.signal.detrend,
+        array.astype("f8"),
+        input_core_dims=[["time"]],
+        output_core_dims=[["time"]],
+    ),
+    "vectorized": lambda array: apply_function(
+        fit_slope,
+        array,
+        array.time,
+        input_core_dims=[["time"], ["time"]],
+        vectorize=True,
+        output_dtypes=[float],
+    ),
+    "two outputs": lambda array: functools.reduce(
+        np.add,
+        apply_function(
+            split_extremes,
+            array,
+            kwargs={"count": 3},
+            input_core_dims=[["time"]],
+            output_core_dims=[["rank"], []],
+            dask_gufunc_kwargs={"output_sizes": {"rank": 3}},
+        ),
+    ),
+    "chain": lambda array: apply_function(np.cbrt, apply_function(np.cbrt, array).mean()),
+    "blocks": lambda array: array.map_blocks(lambda block: block * block.lat),
+    "blocks to a dataset": lambda array: xr.map_blocks(
+        summarize_block, array, [array.lat * 2], {"name": "peak"}
+    ).to_dataarray(),
+    "blocks with a template": lambda array: (
+        array.chunk(time=-1).map_blocks(
+            lambda block: block.groupby("time.month").max(),
+            template=array.groupby("time.month").max(),
+        )
+        if array.chunks
+        else array.groupby("time.month").max()
+    ),
+}
+
+
+@needs_runtime
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_function_gives_its_local_result(arrays: Arrays, name: str) -> None:
+    result, expected = map(OPERATIONS[name], arrays)
+    assert isinstance(result.data, LazyArray)
+    assert result.dtype == expected.dtype
+    xr.testing.assert_allclose(result.compute(), expected, rtol=1e-6, atol=1e-9)
+
+
+@needs_runtime
+def test_core_dimension_is_rechunked_in_stages(
+    arrays: Arrays, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 1000)
+    result, expected = map(OPERATIONS["two outputs"], arrays)
+    assert max(result.chunksizes["lon"]) <= 1000 // 90
+    xr.testing.assert_equal(result.compute(), expected)
+
+
+@needs_runtime
+def test_function_runs_in_the_sandbox_and_is_memoized_by_content(
+    cluster: hashfold.Client, arrays: Arrays
+) -> None:
+    def mark_platform(offset: int) -> Any:
+        return apply_function(lambda x: x * 0 + (sys.platform == "wasi") + offset, arrays[0])
+
+    assert set(mark_platform(10).values.flat) == {11}
+    assert count_executions(cluster, mark_platform(10)) == 0
+    assert set(mark_platform(20).values.flat) == {21}
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda x: x[100], r"(?s)x\[100\].*IndexError"),
+        (lambda x: x[:1], r"a result has shape \(1, "),
+        (lambda x: x * 1j, "Cannot cast"),
+    ],
+)
+def test_failed_function_names_its_cause(arrays: Arrays, function: Any, message: str) -> None:
+    with pytest.raises(
+        hashfold.StepFailedError,
+        match=rf"(?s)lambda> \(from tas in .*{message.removeprefix('(?s)')}",
+    ):
+        apply_function(function, arrays[0], output_dtypes=["f4"]).compute()
+
+
+@needs_runtime
+def test_block_with_other_labels_than_the_template_fails(arrays: Arrays) -> None:
+    with pytest.raises(hashfold.StepFailedError, match="coordinate 'lon' differs"):
+        arrays[0].map_blocks(lambda block: block.isel(lon=slice(None, None, -1))).compute()
+
+
+def test_reducing_a_dimension_of_several_blocks_is_refused(arrays: Arrays) -> None:
+    with pytest.raises(hashfold.InvalidInputError, match="3 blocks along 'time'"):
+        arrays[0].map_blocks(lambda block: block.sum("time"))
+
+
+def test_missing_runtime_names_the_command(
+    arrays: Arrays, monkeypatch: pytest.MonkeyPatch, tmp_path: Any
+) -> None:
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
+    with pytest.raises(hashfold.HashfoldError, match="python -m hashfold install-runtime"):
+        hashfold.build_graph(apply_function(np.cbrt, arrays[0]))
+
+
+def test_module_reads_and_writes_raw_blocks(arrays: Arrays) -> None:
+    lazy, eager = arrays
+    module = hashfold.WasmFunction(TOOLBOX, ["concatenate"])
+    first, second = apply_function(
+        module,
+        lazy,
+        lazy > 290,
+        input_core_dims=[["time"], ["time"]],
+        output_core_dims=[["time"], ["time"]],
+        output_dtypes=["f4", bool],
+    )
+    xr.testing.assert_equal(first.transpose(*eager.dims).compute(), eager)
+    xr.testing.assert_equal(second.transpose(*eager.dims).compute(), eager > 290)
+    xr.testing.assert_identical(lazy.map_blocks(module).compute(), eager)
+
+
+@pytest.mark.parametrize("dtype", ["i2", "f8"])
+def test_module_output_of_another_size_fails(arrays: Arrays, dtype: str) -> None:
+    module = hashfold.WasmFunction(TOOLBOX, ["concatenate"])
+    with pytest.raises(hashfold.StepFailedError, match=r"the module wrote \d+ bytes"):
+        apply_function(module, arrays[0], output_dtypes=[dtype]).compute()
