@@ -56,9 +56,6 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
     install_panic_hook();
     PANICS.set(Some(Vec::new()));
     let checker = Checker::default();
-    if options.scenario.is_none() {
-        checker.skip_pending_promises();
-    }
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resources");
     let run = async {

@@ -41,7 +41,9 @@ pub enum Scenario {
 impl Scenario {
     pub(crate) fn draw(random: &mut Random) -> Self {
         match random.draw_count(0..20) {
-            0..18 => Self::Jobs,
+            0..11 => Self::Jobs,
+            11..16 => Self::Retention,
+            16..18 => Self::Runbook,
             _ => Self::EmptiedSeeds,
         }
     }
@@ -56,6 +58,7 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     let max_interval_ms = random.choose_value([50, 1000, 4000]);
     let length_factor = if random.draw_bool(0.05) { 4 } else { 1 };
     let load = Arc::new(draw_load(&cluster, max_interval_ms, length_factor, &mut random));
+    cluster.checker.define_trees(&load.datasets.concat());
     let clients = Tasks::simulated();
     for _ in 0..CLIENT_COUNT {
         let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);

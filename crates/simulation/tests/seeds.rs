@@ -26,21 +26,10 @@ fn promises_hold_under_random_faults() {
     assert!(sum(|report| report.reported_job_count) > 1000);
     assert!(sum(|report| report.returned_result_count) > 5000);
     assert!(sum(|report| report.reported_fault_count) > 0);
+    assert!(sum(|report| report.checked_read_count) > 10_000);
+    assert!(sum(|report| report.exact_bill_count) > 200);
     assert!(sum(|report| report.relocation_count) > 10);
     assert!(sum(|report| report.timeout_count) > 10);
-}
-
-/// `journal/simulation.md` describes what each one found. A seed keeps its graphs and settings
-/// across commits, but not its interleaving.
-#[test]
-fn seeds_that_once_failed_pass() {
-    let seeds = [
-        3010235, 3012338, 3040691, 3049912, 3054552, 3055275, 10158395, 10296338, 3028314, 2029779,
-        2010975, 2067678, 2085196, 1002205, 1008516, 1012055, 355, 2063, 100_061, 101_431, 103_418,
-        103_583, 103_985, 108_260, 115_471, 118_837, 126_425, 132_496, 213_496, 300_178, 310_152,
-        322_452, 331_743, 332_719,
-    ];
-    assert_no_violation(&seeds.map(|seed| run_seed(seed, &Options::default())));
 }
 
 #[test]

@@ -42,7 +42,7 @@ impl Audit {
                 let steps = Vec::from_iter(0..job.graph.step_count() as StepIndex);
                 let graph = job.workload.graph.clone().with_outputs(&steps);
                 let new_job = self.submit_workload(job.tenant, &job.workload, graph).await?;
-                let report = self.client.wait_for_report(&new_job).await;
+                let report = self.client.wait_for_outputs(&new_job).await;
                 report.map_err(|error| {
                     (Promise::Completion, format!("job {}: {error}", new_job.id))
                 })?;

@@ -61,13 +61,17 @@ impl Audit {
             let keys =
                 results.filter(|result| result.tenant == tenant).map(|result| result.computation);
             let lookup = self.client.lookup_results(tenant, keys.collect()).await;
-            lookup.map_err(|error| {
-                (Promise::Completion, format!("no node answers a lookup: {error}"))
-            })?;
+            // A doubted result stays unavailable if what its review needs is lost.
+            let may_stay_doubted = !self.keeps_replicas() && checker.has_suspect();
+            if let Some(error) =
+                lookup.err().filter(|error| !may_stay_doubted || !error.contains("reviewed"))
+            {
+                return Err((Promise::Completion, format!("no node answers a lookup: {error}")));
+            }
         }
         for job in checker.list_jobs() {
             let is_checked = if job.is_reported { !self.keeps_replicas() } else { job.is_accepted };
-            if is_checked {
+            if is_checked && !checker.may_be_released(job.tenant, job.id) {
                 self.check_completion(&job, false).await?;
             }
         }
@@ -81,7 +85,6 @@ impl Audit {
             self.check_reviews().await?;
             self.check_suspect_results().await?;
             self.check_bills().await?;
-            self.check_reclamation().await?;
         }
         let nodes = &self.loss.unresponsive_nodes;
         if !wait_until(RECOVERY_TIMEOUT, || self.is_detected(nodes)).await {
@@ -89,6 +92,9 @@ impl Audit {
         }
         if self.loss.is_replaced {
             self.injector.wait_for_members().await;
+        }
+        if self.keeps_replicas() {
+            self.check_reclamation().await?;
         }
         Ok(())
     }
@@ -144,19 +150,15 @@ impl Audit {
                 // Recovery starts once the lost nodes are marked down. A full disk may never be.
                 wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;
             }
-            for answer in self.client.wait_for_report(job).await.map_err(create_violation)?.outputs
-            {
-                let is_released = self
-                    .cluster
-                    .checker
-                    .update_retention(tenant, |oracle, time| oracle.may_be_released(id, time));
+            for answer in self.client.wait_for_outputs(job).await.map_err(create_violation)? {
+                let is_released = self.cluster.checker.may_be_released(tenant, id);
                 if let (AnswerStatus::Ok(handle), false) = (answer.status, is_released) {
                     self.check_download(tenant, handle).await?;
                 }
             }
         } else {
             self.client.retry_timeout = UNPROMISED_REPORT_TIMEOUT;
-            self.client.wait_for_report(job).await.ok();
+            self.client.wait_for_outputs(job).await.ok();
             self.client.retry_timeout = RECOVERY_TIMEOUT;
         }
         Ok(())

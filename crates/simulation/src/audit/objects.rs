@@ -2,14 +2,21 @@
 
 use super::{Audit, AuditResult};
 use crate::checker::Promise;
+use crate::client::{Result, describe_error};
+use crate::cluster::{StopKind, wait_until};
 use crate::dataset::Upload;
 use crate::engine::generate_blob;
 use crate::scenario::TENANTS;
-use hashfold_model::TenantId;
+use hashfold_control::Attachment;
+use hashfold_model::{Hash, TenantId};
 use hashfold_oracle::Expectation;
+use std::time::Duration;
 
 const DOWNLOADED_OBJECT_COUNT: usize = 10;
 const FOREIGN_OBJECT_COUNT: usize = 20;
+const MAX_JOB_COUNT: usize = 100_000;
+/// Longer than the grace period of repair.
+const RECLAMATION_TIMEOUT: Duration = Duration::from_secs(150);
 
 impl Audit {
     /// Data that was lost must not keep a tenant from storing and deleting other data.
@@ -70,7 +77,63 @@ impl Audit {
         Ok(())
     }
 
+    /// Releases every job, and deletes every upload. Returns the hashes of the jobs' descriptions.
+    async fn remove_everything(&mut self, tenant: TenantId) -> Result<Vec<Hash>> {
+        let entries = self.client.call(|node| async move {
+            node.control().wait_for_read_barrier().await.map_err(describe_error)?;
+            node.control().list_jobs(tenant, 0, MAX_JOB_COUNT).map_err(describe_error)
+        });
+        let mut descriptions = Vec::new();
+        for entry in self.random.shuffle_items(entries.await?) {
+            self.client.release_job(tenant, entry.id).await?;
+            if let Attachment::Stored(handle) = entry.spec.description {
+                descriptions.push(handle.hash);
+            }
+        }
+        let hashes = self.cluster.checker.list_sent_objects(tenant);
+        match self.client.delete_objects(tenant, hashes, true).await?.first() {
+            Some((hash, status)) => Err(format!("{hash} is kept: {status:?}")),
+            None => Ok(descriptions),
+        }
+    }
+
+    /// Once every tenant has removed all it has, no survivor may keep a confirmed upload, a returned
+    /// result or a description. The copies of an upload that never wrote its record do remain.
     pub(super) async fn check_reclamation(&mut self) -> AuditResult {
-        Ok(())
+        let checker = self.cluster.checker.clone();
+        // A node whose control log is stuck still repairs removed objects, and only the next scrub
+        // would collect those copies.
+        let mut running_nodes = self.loss.lost_nodes.clone();
+        running_nodes.retain(|index| self.cluster.find_node(*index).is_some());
+        self.cluster.destroy_machines(&running_nodes, StopKind::Kill).await;
+        let mut hashes =
+            Vec::from_iter(checker.list_returned_results().iter().map(|result| result.handle.hash));
+        hashes.extend(checker.list_uploaded_objects());
+        hashes.extend(checker.list_readable_objects().into_iter().map(|(_, hash)| hash));
+        for tenant in TENANTS {
+            self.wait_for_all_jobs().await?;
+            let removal = self.remove_everything(tenant).await;
+            hashes.extend(removal.map_err(|error| {
+                (Promise::Deletion, format!("{tenant:?} cannot remove everything: {error}"))
+            })?);
+        }
+        let survivors = self.list_survivors();
+        let find_copy = || {
+            let mut copies =
+                survivors.iter().flat_map(|node| hashes.iter().map(move |hash| (node, *hash)));
+            copies.find(|(node, hash)| node.control().is_ready() && node.store().is_durable(hash))
+        };
+        wait_until(RECLAMATION_TIMEOUT, || find_copy().is_none()).await;
+        let Some((node, hash)) = find_copy() else { return Ok(()) };
+        let mut owners = Vec::new();
+        for tenant in TENANTS {
+            let location = node.locate_current_objects(tenant, &[hash]).await.remove(0);
+            owners.extend(location.is_ok().then_some(tenant));
+        }
+        let index = node.transport().get_local_index();
+        Err((
+            Promise::Deletion,
+            format!("node {index} keeps {hash}, which nothing needs, and {owners:?} can read it"),
+        ))
     }
 }

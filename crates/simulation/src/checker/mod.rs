@@ -14,7 +14,7 @@ use hashfold_model::{Graph, Handle, Hash, JobId, Map, Set, StepIndex, TenantId};
 use hashfold_node::JobOptions;
 use hashfold_oracle::{BillingOracle, RequestId, RetentionOracle};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,9 +40,6 @@ pub enum Promise {
     /// No node panics.
     Invariant,
 }
-
-/// The nodes do not keep these promises yet, so they are checked only with `--scenario`.
-const PENDING_PROMISES: &[Promise] = &[Promise::Deletion];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
@@ -76,12 +73,13 @@ type RetainingJobs = (u64, Vec<JobId>);
 #[derive(Default)]
 struct History {
     time: u64,
-    unchecked_promises: &'static [Promise],
     violations: Vec<Violation>,
     tenants: [TenantHistory; TENANTS.len()],
     /// A workload that contains each computation.
     steps: Map<Hash, (Arc<Workload>, StepIndex)>,
     jobs: BTreeMap<JobId, Job>,
+    /// The objects of every confirmed upload.
+    uploaded_objects: BTreeSet<Hash>,
     first_results: Map<Hash, Handle>,
     returned_results: BTreeMap<(Hash, TenantId), ReturnedResult>,
     retaining_jobs: Map<(Hash, TenantId), Vec<RetainingJobs>>,
@@ -116,10 +114,6 @@ struct TenantHistory {
 }
 
 impl Checker {
-    pub fn skip_pending_promises(&self) {
-        self.0.lock().unchecked_promises = PENDING_PROMISES;
-    }
-
     pub fn advance_time(&self) -> u64 {
         self.0.lock().advance_time()
     }
@@ -230,9 +224,6 @@ impl History {
     }
 
     fn report_violation(&mut self, promise: Promise, description: String) {
-        if self.unchecked_promises.contains(&promise) {
-            return;
-        }
         tracing::error!(?promise, "{description}");
         self.violations.push(Violation { promise, description });
     }

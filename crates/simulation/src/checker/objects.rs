@@ -3,7 +3,7 @@
 use super::{Checker, History, Promise, TenantHistory};
 use crate::dataset::Upload;
 use crate::scenario::TENANTS;
-use hashfold_model::{Hash, Kind, TenantId, Tree};
+use hashfold_model::{Hash, JobId, Kind, TenantId, Tree};
 use hashfold_oracle::{Expectation, Interval, RequestId, RetentionOracle};
 use std::collections::BTreeSet;
 
@@ -19,17 +19,47 @@ impl Checker {
         update(&mut history.get_tenant(tenant).retention, time)
     }
 
-    /// Must precede the first attempt to store `uploads`.
-    pub fn record_uploads(&self, tenant: TenantId, uploads: &[Upload]) {
-        let history = &mut *self.0.lock();
-        for object in uploads.iter().flat_map(|upload| &upload.0) {
-            let (records, handle) = (history.get_tenant(tenant), object.handle());
-            if records.sent_objects.insert(handle.hash) && handle.kind == Kind::Tree {
-                let tree = Tree::decode(object.bytes()).expect("the tree is valid");
-                let entries = tree.entries().iter().map(|entry| entry.handle.hash);
-                records.retention.define_tree(handle.hash, entries.collect());
+    /// Must precede every request that names a tree of `uploads`.
+    pub fn define_trees(&self, uploads: &[Upload]) {
+        let objects = uploads.iter().flat_map(|upload| &upload.0);
+        for object in objects.filter(|object| object.handle().kind == Kind::Tree) {
+            let tree = Tree::decode(object.bytes()).expect("the tree is valid");
+            let entries = Vec::from_iter(tree.entries().iter().map(|entry| entry.handle.hash));
+            for records in &mut self.0.lock().tenants {
+                records.retention.define_tree(object.handle().hash, entries.clone());
             }
         }
+    }
+
+    /// Must precede the first attempt to store `uploads`.
+    pub fn record_uploads(&self, tenant: TenantId, uploads: &[Upload]) {
+        self.define_trees(uploads);
+        let objects = uploads.iter().flat_map(|upload| &upload.0);
+        self.0
+            .lock()
+            .get_tenant(tenant)
+            .sent_objects
+            .extend(objects.map(|object| object.handle().hash));
+    }
+
+    pub fn confirm_upload(&self, tenant: TenantId, roots: &[Hash], start: u64) {
+        let closure = self.update_retention(tenant, |oracle, end| {
+            oracle.confirm_upload(roots, Interval { start, end });
+            oracle.expand_closure(roots)
+        });
+        self.0.lock().uploaded_objects.extend(closure);
+    }
+
+    pub fn list_uploaded_objects(&self) -> BTreeSet<Hash> {
+        self.0.lock().uploaded_objects.clone()
+    }
+
+    pub fn may_be_released(&self, tenant: TenantId, job: JobId) -> bool {
+        self.update_retention(tenant, |oracle, time| oracle.may_be_released(job, time))
+    }
+
+    pub fn list_sent_objects(&self, tenant: TenantId) -> Vec<Hash> {
+        self.0.lock().get_tenant(tenant).sent_objects.iter().copied().collect()
     }
 
     pub fn end_request(&self, tenant: TenantId, request: RequestId) {
@@ -53,11 +83,7 @@ impl Checker {
         let is_predictable = history.is_predictable(hash);
         let promise = match (expectation, is_found) {
             (Expectation::NeverStored, true) if is_predictable => Promise::Isolation,
-            _ if history.exceeds_fault_limit
-                || history.unchecked_promises.contains(&Promise::Deletion) =>
-            {
-                return;
-            }
+            _ if history.exceeds_fault_limit => return,
             (Expectation::Readable, false) => Promise::Durability,
             (Expectation::Deleted, true) => Promise::Deletion,
             _ => return,
@@ -84,7 +110,7 @@ impl Checker {
     pub fn check_refusal(&self, request: &str, error: &str) {
         if !self.0.lock().has_faults {
             self.report_violation(
-                Promise::Deletion,
+                Promise::Completion,
                 format!("without any fault, {request} fails: {error}"),
             );
         }

@@ -5,8 +5,9 @@ use crate::checker::{Job, Query, QueryKind};
 use crate::workload::Workload;
 use bytes::Bytes;
 use hashfold_model::{Graph, Hash, JobId, TenantId};
-use hashfold_node::{Answer, JobError, JobOptions, JobReport};
+use hashfold_node::{Answer, AnswerStatus, JobError, JobOptions};
 use std::sync::Arc;
+use std::time::Duration;
 
 impl Client {
     /// Starts a job on `graph`, which has the steps of `workload`.
@@ -21,6 +22,13 @@ impl Client {
         let id = JobId(id.as_flattened().try_into().expect("16 bytes"));
         let (checker, description) = (self.cluster.checker.clone(), Bytes::from(graph.encode()));
         let job = checker.record_job((id, tenant), workload, graph, options);
+        if let Some(duration_ms) = job.options.expire_after_ms {
+            let checker = checker.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+                checker.update_retention(tenant, |oracle, time| oracle.start_release(id, time));
+            });
+        }
         tracing::info!(%id, ?tenant, step_count = job.workload.steps.len(), ?job.options, job.is_limited, "submitting");
         self.call(|node| {
             let (checker, description, job) = (checker.clone(), description.clone(), job.clone());
@@ -58,19 +66,27 @@ impl Client {
         Ok(())
     }
 
-    pub async fn wait_for_report(&mut self, &Job { id, tenant, .. }: &Job) -> Result<JobReport> {
+    /// Returns no outputs for a job that is released.
+    pub async fn wait_for_outputs(&mut self, &Job { id, tenant, .. }: &Job) -> Result<Vec<Answer>> {
         let checker = self.cluster.checker.clone();
         let (query, report) = self
             .call(|node| {
-                let query = checker.start_query(tenant, QueryKind::Run(id));
+                let (query, checker) =
+                    (checker.start_query(tenant, QueryKind::Run(id)), checker.clone());
                 async move {
-                    Ok((query, node.wait_for_report(tenant, id).await.map_err(describe_error)?))
+                    match node.wait_for_report(tenant, id).await {
+                        Err(JobError::Released(_)) if checker.may_be_released(tenant, id) => {
+                            Ok((query, None))
+                        }
+                        report => Ok((query, Some(report.map_err(describe_error)?))),
+                    }
                 }
             })
             .await?;
+        let Some(report) = report else { return Ok(Vec::new()) };
         tracing::info!(job = %id, state = ?report.status.state, totals = ?report.status.totals, "reported");
         checker.check_report(id, query, &report);
-        Ok(report)
+        Ok(report.outputs)
     }
 
     pub async fn cancel_job(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {
@@ -130,6 +146,9 @@ impl Client {
                             )
                         });
                         return Ok(Err(format!("objects {hashes:?} are unknown")));
+                    }
+                    Err(JobError::Released(_)) => {
+                        Answer { name: None, computation, status: AnswerStatus::NotFound }
                     }
                     answer => answer.map_err(describe_error)?,
                 };

@@ -60,7 +60,8 @@ impl Client {
         let (tenant, upload) = (self.draw_tenant(), self.draw_upload(dataset));
         let root = upload.get_handle().hash;
         let uploads = std::slice::from_ref(&upload);
-        match self.random.draw_count(0..10) {
+        match self.random.draw_count(0..11) {
+            10 => self.release_random_job().await,
             0..3 => self.upload_objects(tenant, uploads).await,
             3..5 => self.delete_and_read(tenant, dataset).await,
             5..7 => self.download_closure(tenant, root).await,
@@ -80,12 +81,25 @@ impl Client {
                 };
                 let deleting = async {
                     sleep(delays[1]).await;
+                    if other.random.draw_bool(0.25) {
+                        other.release_random_job().await.ok();
+                    }
                     other.delete_and_read(other_tenant, dataset).await
                 };
                 let results = futures::future::join(writing, deleting).await;
                 results.0.and(results.1)
             }
         }
+    }
+
+    async fn release_random_job(&mut self) -> Result<()> {
+        let checker = self.cluster.checker.clone();
+        let mut jobs = checker.list_jobs();
+        jobs.retain(|job| !checker.may_be_released(job.tenant, job.id));
+        let job = self.random.choose_item(&jobs).ok_or("no job is retained")?;
+        // Another tenant's request must have no effect.
+        let tenant = self.draw_reader(&job);
+        self.release_job(tenant, job.id).await
     }
 
     async fn delete_and_read(&mut self, tenant: TenantId, dataset: &[Upload]) -> Result<()> {
@@ -120,6 +134,9 @@ impl Client {
                 self.query_step(tenant, computation, QueryKind::Evaluate).await.map(drop)
             }
             (10, Some(job), _) => {
+                if self.random.draw_bool(0.5) {
+                    self.release_job(job.tenant, job.id).await?;
+                }
                 let hashes = job.workload.inputs.iter().map(|input| input.get_handle().hash);
                 self.delete_objects(job.tenant, hashes.collect(), true).await.map(drop)
             }
@@ -161,6 +178,7 @@ impl Client {
                 graph = workload.create_limited_graph(1_000_000 * self.random.draw_magnitude(100))
             }
             2..4 => options.budget = Some(self.random.draw_magnitude(1000)),
+            6 => options.expire_after_ms = Some(1000 * self.random.draw_magnitude(30)),
             4..6 => {
                 // An identical job at the same time, whose cancellation must not affect this one.
                 let other_tenant =
@@ -173,7 +191,7 @@ impl Client {
                 if let Some(other) = other.ok().filter(|_| self.random.draw_bool(0.5)) {
                     self.cancel_job(&other).await?;
                 }
-                return self.wait_for_report(&job).await.map(drop);
+                return self.wait_for_outputs(&job).await.map(drop);
             }
             _ => {}
         }
@@ -184,7 +202,7 @@ impl Client {
                 self.cancel_job(&job).await
             }
             2..10 => self.wait_until_accepted(&job).await,
-            _ => self.wait_for_report(&job).await.map(drop),
+            _ => self.wait_for_outputs(&job).await.map(drop),
         }
     }
 }

@@ -3,9 +3,10 @@
 mod jobs;
 mod load;
 mod objects;
+mod removals;
 
 pub use load::Load;
-pub use objects::attempt_deletion;
+pub use removals::Deletion;
 
 use crate::cluster::Cluster;
 use crate::random::Random;

@@ -1,13 +1,10 @@
 //! Uploads, deletions and reads, in the sequences of requests that the real client sends.
 
 use super::{Client, Result, describe_error};
-use crate::checker::Checker;
 use crate::dataset::Upload;
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, TenantId, Tree};
-use hashfold_node::DeletionStatus;
 use hashfold_node::Node;
-use hashfold_oracle::{Interval, RequestId};
 use hashfold_replication::{LocateError, StoreError, TransferMeter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,15 +17,6 @@ enum UploadMode {
     Stream,
     /// Sends everything in one request.
     Batch,
-}
-
-/// Ends a request when its task finishes, or when its node stops.
-struct RequestGuard(Checker, TenantId, RequestId);
-
-impl Drop for RequestGuard {
-    fn drop(&mut self) {
-        self.0.end_request(self.1, self.2);
-    }
 }
 
 impl Client {
@@ -141,24 +129,8 @@ impl Client {
         }
         self.send_batch(tenant, trees).await?;
         tracing::info!(?tenant, ?roots, "uploaded");
-        checker.update_retention(tenant, |oracle, end| {
-            oracle.confirm_upload(&roots, Interval { start, end })
-        });
+        checker.confirm_upload(tenant, &roots, start);
         Ok(())
-    }
-
-    /// Returns the objects that are kept.
-    pub async fn delete_objects(
-        &mut self,
-        tenant: TenantId,
-        hashes: Vec<Hash>,
-        is_recursive: bool,
-    ) -> Result<Vec<Hash>> {
-        let checker = self.cluster.checker.clone();
-        self.call(|node| {
-            attempt_deletion(checker.clone(), node, tenant, hashes.clone(), is_recursive)
-        })
-        .await
     }
 
     /// Returns `None` if the object is not found.
@@ -230,46 +202,6 @@ impl Client {
 
 fn list_hashes(objects: &[Object]) -> Vec<Hash> {
     objects.iter().map(|object| object.handle().hash).collect()
-}
-
-/// Returns the objects that are kept. The deletion may take effect until it returns or `node` stops.
-pub async fn attempt_deletion(
-    checker: Checker,
-    node: Node,
-    tenant: TenantId,
-    hashes: Vec<Hash>,
-    is_recursive: bool,
-) -> Result<Vec<Hash>> {
-    let tasks = node.tasks().clone();
-    let deletion = tasks.spawn_with_result(async move {
-        node.control().is_ready().then_some(()).ok_or("the node is not ready")?;
-        tracing::info!(?tenant, ?hashes, is_recursive, "deleting");
-        let (request, start) = checker.update_retention(tenant, |oracle, time| {
-            (oracle.start_deletion(&hashes, is_recursive, time), time)
-        });
-        let _guard = RequestGuard(checker.clone(), tenant, request);
-        let plan =
-            node.delete_uploads(tenant, hashes, is_recursive, None).await.map_err(describe_error);
-        let statuses = plan.inspect_err(|error| checker.check_refusal("a deletion", error))?;
-        tracing::info!(?tenant, ?statuses, "deleted");
-        let mut kept_hashes = Vec::new();
-        for (hash, status) in statuses {
-            let is_absent = matches!(status, DeletionStatus::Deleted | DeletionStatus::NotFound);
-            if is_absent {
-                checker.check_read("a deletion", tenant, hash, start, false);
-                checker.update_retention(tenant, |oracle, end| {
-                    oracle.confirm_deletion(hash, Interval { start, end })
-                });
-            } else {
-                kept_hashes.push(hash);
-            }
-            if status != DeletionStatus::NotFound {
-                checker.check_ownership("a deletion", tenant, hash);
-            }
-        }
-        Ok(kept_hashes)
-    });
-    deletion.await.unwrap_or_else(|| Err("the node stopped".into()))
 }
 
 async fn download_object(node: &Node, location: Location) -> Result<Bytes> {

@@ -10,7 +10,7 @@ mod runbook;
 pub use loss::Loss;
 
 use crate::checker::Promise;
-use crate::client::{Client, attempt_deletion};
+use crate::client::{Client, Deletion};
 use crate::cluster::{Cluster, StopKind, wait_until};
 use crate::dataset::Upload;
 use crate::random::Random;
@@ -239,9 +239,8 @@ impl FaultInjector {
         let (uploads, tenant) = (std::slice::from_ref(&upload), TenantId(0));
         self.operator.upload_objects(tenant, uploads).await.ok();
         let (hashes, is_recursive) = (vec![upload.get_handle().hash], self.random.draw_bool(0.7));
-        let deletion =
-            attempt_deletion(self.cluster.checker.clone(), node, tenant, hashes, is_recursive);
-        tokio::spawn(deletion);
+        let deletion = Deletion::new(self.cluster.checker.clone(), tenant, hashes, is_recursive);
+        tokio::spawn(deletion.attempt_on(node));
         sleep(self.random.draw_duration(64)).await;
         self.cluster.stop_nodes(&[index], kind).await;
         self.cluster.start_node(index).await;
