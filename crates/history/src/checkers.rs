@@ -1,5 +1,7 @@
 //! One checker for each promise. A checker knows only the history.
 
+mod tenants;
+
 use crate::facts::{Facts, FirstTimes};
 use crate::history::{
     AnswerStatus, Audit, Event, FaultClass, History, JobState, JobSummary, Reply, Request,
@@ -27,6 +29,14 @@ pub enum Promise {
     Memoization,
     /// A valid request is answered, or refused as safe to retry.
     ErrorCodes,
+    /// A deleted object is not found, and a tenant that releases and deletes everything stores nothing.
+    Deletion,
+    /// A tenant finds no object or result that only another has.
+    Isolation,
+    /// A returned step can be executed again until its job is released.
+    Reproducibility,
+    /// A tenant pays for each of its distinct steps exactly once.
+    Billing,
 }
 
 #[derive(Clone, Debug)]
@@ -43,7 +53,7 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, &Facts) -> Vec<String>;
 
-const CHECKERS: [(Promise, Checker); 8] = [
+const CHECKERS: [(Promise, Checker); 12] = [
     (Promise::Durability, check_durability),
     (Promise::SingleResult, check_single_result),
     (Promise::FaultReporting, check_fault_reporting),
@@ -52,20 +62,30 @@ const CHECKERS: [(Promise, Checker); 8] = [
     (Promise::JobConsistency, check_job_consistency),
     (Promise::Memoization, check_memoization),
     (Promise::ErrorCodes, check_error_codes),
+    (Promise::Deletion, tenants::check_deletion),
+    (Promise::Isolation, tenants::check_isolation),
+    (Promise::Reproducibility, tenants::check_reproducibility),
+    (Promise::Billing, tenants::check_billing),
 ];
 
 pub fn check_history(history: &History) -> Vec<Violation> {
-    let facts = Facts::collect(history);
-    let run_checker = |(promise, check): (Promise, Checker)| {
-        check(history, &facts).into_iter().map(move |message| Violation { promise, message })
-    };
-    CHECKERS.into_iter().flat_map(run_checker).collect()
+    let mut violations = Vec::new();
+    for history in history.split_by_tenant() {
+        let facts = Facts::collect(&history);
+        for (promise, check) in CHECKERS {
+            violations.extend(
+                check(&history, &facts).into_iter().map(|message| Violation { promise, message }),
+            );
+        }
+    }
+    violations.sort_by_key(|violation| violation.promise);
+    violations
 }
 
 fn describe_event(event: &Event) -> String {
-    let Event { node, start_us, end_us, request, reply } = event;
-    let request = format!("{request:?}");
-    format!("node {node}, {} to {} ms: {request:.100} -> {reply:?}", start_us / 1000, end_us / 1000)
+    let Event { node, tenant, start_us, end_us, request, reply } = event;
+    let (request, start_ms, end_ms) = (format!("{request:?}"), start_us / 1000, end_us / 1000);
+    format!("tenant {tenant}, node {node}, {start_ms} to {end_ms} ms: {request:.100} -> {reply:?}")
 }
 
 fn iterate_audit<'a>(history: &'a History, audit: &'a Audit) -> impl Iterator<Item = &'a Event> {
@@ -93,17 +113,27 @@ fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
                 std::slice::from_ref(hash)
             }
             (Request::Submit(job, _), Reply::Absent(_)) => &history.jobs[job].inputs,
+            (Request::Delete { .. }, Reply::Deleted(hashes)) => {
+                let mut hashes = hashes.iter().map(std::slice::from_ref);
+                let Some(hash) = hashes.find(|hash| facts.are_readable(hash, event.get_interval()))
+                else {
+                    continue;
+                };
+                hash
+            }
             _ => continue,
         };
-        if hashes.iter().all(|hash| facts.objects.is_before(hash, event.start_us)) {
+        if facts.are_readable(hashes, event.get_interval()) {
             messages.push(format!("an acknowledged object is absent: {}", describe_event(event)));
         }
     }
     for (event, answer) in history.iterate_answers() {
         let computation = answer.computation;
         // `eval` and `verify` also need the step's description, which three lost nodes may take.
+        // For a step whose job may be released, `check_reproducibility` decides.
         let is_exempt = !matches!(event.request, Request::Lookup(_))
-            && history.is_under(FaultClass::MinorityLoss, event.end_us);
+            && (history.is_under(FaultClass::MinorityLoss, event.end_us)
+                || history.steps.get(&computation).is_some_and(|step| step.price.is_some()));
         if answer.status == AnswerStatus::NotFound
             && facts.results.is_before(&computation, event.start_us)
             && !is_exempt
@@ -202,7 +232,7 @@ fn check_fault_reporting(history: &History, facts: &Facts) -> Vec<String> {
     messages
 }
 
-fn check_correctness(history: &History, _: &Facts) -> Vec<String> {
+fn check_correctness(history: &History, facts: &Facts) -> Vec<String> {
     let mut messages = Vec::new();
     for event in &history.events {
         if let (Request::Get(expected) | Request::GetRange { expected, .. }, Reply::Object(actual)) =
@@ -217,7 +247,10 @@ fn check_correctness(history: &History, _: &Facts) -> Vec<String> {
         let is_correct = match (answer.status, step) {
             (AnswerStatus::NotFound, _) | (AnswerStatus::DeterminismFault, Some(_)) => true,
             (_, None) => false,
-            (AnswerStatus::Failed, Some(step)) => step.result.is_none(),
+            (AnswerStatus::Failed, Some(step)) => {
+                step.result.is_none()
+                    || tenants::may_fail(history, facts, event, answer.computation)
+            }
             (AnswerStatus::Ok, Some(step)) => {
                 let may_be_corrupt = history.is_under(FaultClass::FaultyHardware, event.end_us)
                     && !step.is_executed_twice;

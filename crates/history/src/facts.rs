@@ -3,11 +3,14 @@
 use crate::history::{
     AnswerStatus, Audit, AuditScope, History, JobState, Milestone, Reply, Request,
 };
+use crate::retention::create_retention_oracle;
 use hashfold_model::{Hash, JobId};
+use hashfold_oracle::{Expectation, Interval, RetentionOracle};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The report of a job with up to this many outputs fits into the control log.
 const MAX_INLINE_OUTPUT_COUNT: usize = 20;
+const MAX_RERUN_COUNT: usize = 20;
 
 /// The time of the first reply about each key.
 pub struct FirstTimes<K>(BTreeMap<K, u64>);
@@ -31,8 +34,9 @@ impl<K: Ord + Copy> FirstTimes<K> {
 }
 
 pub struct Facts {
-    /// Uploads and returned results, with the entries of trees.
-    pub objects: FirstTimes<Hash>,
+    pub retention: RetentionOracle,
+    /// For each computation, when a job's report had its result, and that job.
+    reporting_jobs: BTreeMap<Hash, Vec<(u64, JobId)>>,
     /// Computations whose result or deterministic failure was returned.
     pub results: FirstTimes<Hash>,
     /// Computations that returned a result other than the expected one.
@@ -51,14 +55,19 @@ pub struct Obligations {
     pub jobs: BTreeSet<JobId>,
     pub lookups: BTreeSet<Hash>,
     pub evaluations: BTreeSet<Hash>,
+    /// Wrong results, which `verify` must report.
     pub verifications: BTreeSet<Hash>,
+    /// Retained results, which `verify` must execute again.
+    pub reruns: BTreeSet<Hash>,
     pub objects: BTreeSet<Hash>,
+    pub deleted_objects: BTreeSet<Hash>,
 }
 
 impl Facts {
     pub fn collect(history: &History) -> Self {
         let mut facts = Self {
-            objects: FirstTimes::new(),
+            retention: create_retention_oracle(history),
+            reporting_jobs: BTreeMap::new(),
             results: FirstTimes::new(),
             wrong_results: FirstTimes::new(),
             jobs: FirstTimes::new(),
@@ -69,34 +78,50 @@ impl Facts {
             if let Request::Cancel(job) = event.request {
                 facts.cancellations.insert(job, event.start_us);
             }
-            match (&event.request, &event.reply, event.get_job()) {
-                (Request::Put(hashes), Reply::Stored, _) => {
-                    hashes.iter().for_each(|hash| facts.objects.insert(*hash, event.end_us));
+            if let (Reply::Job(summary), Some(job)) = (&event.reply, event.get_job())
+                && summary.state != JobState::Pending
+            {
+                facts.jobs.insert(job, event.end_us);
+                let is_submit = event.request == Request::Submit(job, Milestone::Accepted);
+                if is_submit || summary.state == JobState::Running {
+                    facts.accepted_jobs.insert(job, event.end_us);
                 }
-                (_, Reply::Job(summary), Some(job)) if summary.state != JobState::Pending => {
-                    facts.jobs.insert(job, event.end_us);
-                    let is_submit = event.request == Request::Submit(job, Milestone::Accepted);
-                    if is_submit || summary.state == JobState::Running {
-                        facts.accepted_jobs.insert(job, event.end_us);
+            }
+        }
+        for (event, answer) in history.iterate_answers() {
+            let expected = history.steps.get(&answer.computation).and_then(|step| step.result);
+            match answer.status {
+                AnswerStatus::Ok => {
+                    facts.results.insert(answer.computation, event.end_us);
+                    let reports = facts.reporting_jobs.entry(answer.computation).or_default();
+                    reports.extend(event.get_job().map(|job| (event.end_us, job)));
+                    if answer.result != expected {
+                        facts.wrong_results.insert(answer.computation, event.end_us);
                     }
+                }
+                // Any other failure is of a budget or a missing input, and is not memoized.
+                AnswerStatus::Failed if expected.is_none() => {
+                    facts.results.insert(answer.computation, event.end_us);
                 }
                 _ => {}
             }
         }
-        for (event, answer) in history.iterate_answers() {
-            if matches!(answer.status, AnswerStatus::Ok | AnswerStatus::Failed) {
-                facts.results.insert(answer.computation, event.end_us);
-            }
-            let (AnswerStatus::Ok, Some(result)) = (answer.status, answer.result) else { continue };
-            facts.objects.insert(result, event.end_us);
-            match history.steps.get(&answer.computation) {
-                Some(step) if step.result == Some(result) => {
-                    step.entries.iter().for_each(|hash| facts.objects.insert(*hash, event.end_us));
-                }
-                _ => facts.wrong_results.insert(answer.computation, event.end_us),
-            }
-        }
         facts
+    }
+
+    /// Whether a job that nobody tries to release until the end of `interval` returned `computation`
+    /// before its start.
+    pub fn is_retained(&self, computation: &Hash, interval: Interval) -> bool {
+        let mut reports = self.reporting_jobs.get(computation).into_iter().flatten();
+        reports.any(|(time_us, job)| {
+            *time_us < interval.start && !self.retention.may_be_released(*job, interval.end)
+        })
+    }
+
+    pub fn are_readable(&self, hashes: &[Hash], interval: Interval) -> bool {
+        hashes
+            .iter()
+            .all(|hash| self.retention.get_expectation(*hash, interval) == Expectation::Readable)
     }
 
     pub fn list_obligations(&self, history: &History, audit: &Audit) -> Obligations {
@@ -106,7 +131,20 @@ impl Facts {
             ..Obligations::default()
         };
         if audit.scope == AuditScope::Everything {
-            obligations.objects = self.objects.list_before(audit.start_us);
+            let start = Interval { start: audit.start_us, end: audit.start_us };
+            for hash in self.retention.list_objects() {
+                match self.retention.get_expectation(hash, start) {
+                    Expectation::Readable => obligations.objects.insert(hash),
+                    Expectation::Deleted => obligations.deleted_objects.insert(hash),
+                    _ => false,
+                };
+            }
+            // The inputs of the steps with a price are deleted whenever nothing keeps them.
+            let is_rerun = |hash: &&Hash| {
+                history.steps[*hash].price.is_some() && self.is_retained(hash, start)
+            };
+            let reruns = self.reporting_jobs.keys().filter(is_rerun).take(MAX_RERUN_COUNT);
+            obligations.reruns = reruns.copied().collect();
             obligations.verifications = self.wrong_results.list_before(audit.start_us);
             return obligations;
         }
@@ -119,11 +157,15 @@ impl Facts {
                 continue;
             }
             let job = &history.jobs[&job];
+            // Such a job may have lost an input to a deletion, or be released.
+            if job.outputs.iter().any(|output| history.steps[output].price.is_some()) {
+                continue;
+            }
             obligations.objects.extend(&job.inputs);
             for output in &job.outputs {
                 let step = &history.steps[output];
                 obligations.evaluations.insert(*output);
-                obligations.objects.extend(step.result.iter().chain(&step.entries));
+                obligations.objects.extend(self.retention.expand_closure(step.result.as_slice()));
             }
         }
         obligations

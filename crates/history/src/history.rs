@@ -2,6 +2,7 @@
 
 pub use hashfold_client::api::JobState;
 use hashfold_model::{Hash, JobId};
+use hashfold_oracle::Interval;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -10,6 +11,10 @@ pub struct History {
     /// By computation hash.
     pub(crate) steps: BTreeMap<Hash, StepDefinition>,
     pub(crate) jobs: BTreeMap<JobId, JobDefinition>,
+    /// The entries of each tree that is uploaded or expected as a result.
+    pub(crate) trees: BTreeMap<Hash, Vec<Hash>>,
+    /// Each is a node, and a time by which its process had ended.
+    pub(crate) stops: Vec<(usize, u64)>,
     /// In order of their end.
     pub(crate) events: Vec<Event>,
     pub(crate) audits: Vec<Audit>,
@@ -26,21 +31,27 @@ pub enum FaultClass {
     MinorityLoss,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StepDefinition {
     /// `None` if the step fails.
     pub result: Option<Hash>,
-    /// The blobs of a result that is a tree.
-    pub entries: Vec<Hash>,
+    /// The step, and every step that it depends on.
+    pub ancestry: Vec<Hash>,
+    /// The uploads that `ancestry` names.
+    pub inputs: Vec<Hash>,
+    /// Known for the steps of the tenants whose bills are checked.
+    pub price: Option<u64>,
     /// Every job that contains the step sets `execute_twice`.
     pub is_executed_twice: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobDefinition {
     /// Every stored object that the graph reaches.
     pub inputs: Vec<Hash>,
+    pub steps: Vec<Hash>,
     pub outputs: Vec<Hash>,
+    pub budget: Option<u64>,
     /// A step that alone costs more than `MAX_BASE_PRICE`.
     pub expensive_step: Option<Hash>,
 }
@@ -57,6 +68,8 @@ pub enum AuditScope {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Audit {
     pub scope: AuditScope,
+    /// Such an audit omits the created tenants, whose clients still delete what it would read.
+    pub is_under_load: bool,
     pub start_us: u64,
     pub end_us: u64,
 }
@@ -65,6 +78,8 @@ pub struct Audit {
 pub struct Event {
     /// An index into the list of endpoints.
     pub node: usize,
+    /// 0 is the tenant of the given token. The recorder creates the others.
+    pub tenant: usize,
     pub start_us: u64,
     pub end_us: u64,
     pub request: Request,
@@ -98,11 +113,24 @@ pub enum Request {
     Evaluate(Hash),
     /// Covers the step's ancestry.
     Verify(Hash),
+    Delete {
+        hashes: Vec<Hash>,
+        is_recursive: bool,
+    },
+    Release(JobId),
+    ListJobs,
+    /// Follows the release of all jobs and the deletion of all uploads.
+    MeasureStorage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Stored,
+    Released,
+    /// The objects that a deletion reports as deleted or as not found.
+    Deleted(Vec<Hash>),
+    Jobs(Vec<JobBill>),
+    StoredBytes(u64),
     /// The hash that the client computed from the received blob or tree.
     Object(Hash),
     Job(JobSummary),
@@ -127,6 +155,14 @@ pub struct JobSummary {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobBill {
+    pub job: JobId,
+    pub state: JobState,
+    pub execution_count: u64,
+    pub price: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AnswerStatus {
     Ok,
@@ -144,6 +180,10 @@ pub struct Answer {
 }
 
 impl Event {
+    pub(crate) fn get_interval(&self) -> Interval {
+        Interval { start: self.start_us, end: self.end_us }
+    }
+
     pub fn get_answers(&self) -> &[Answer] {
         match &self.reply {
             Reply::Job(summary) => &summary.outputs,
@@ -175,6 +215,18 @@ impl Event {
 }
 
 impl History {
+    /// The history of each tenant, by its index.
+    pub(crate) fn split_by_tenant(&self) -> Vec<Self> {
+        let tenant_count = self.events.iter().map(|event| event.tenant + 1).max().unwrap_or(1);
+        let select_tenant = |tenant| {
+            let mut history = self.clone();
+            history.events.retain(|event| event.tenant == tenant);
+            history.audits.retain(|audit| tenant == 0 || !audit.is_under_load);
+            history
+        };
+        (0..tenant_count).map(select_tenant).collect()
+    }
+
     pub(crate) fn is_under(&self, class: FaultClass, time_us: u64) -> bool {
         self.fault_classes.get(&class).is_some_and(|start_us| *start_us <= time_us)
     }
@@ -201,6 +253,10 @@ impl History {
                 Request::Lookup(_) => "lookup",
                 Request::Evaluate(_) => "eval",
                 Request::Verify(_) => "verify",
+                Request::Delete { .. } => "delete",
+                Request::Release(_) => "release",
+                Request::ListJobs => "jobs",
+                Request::MeasureStorage => "storage",
             };
             match event.reply {
                 Reply::Indefinite(_) => add_count(&format!("{name}_indefinite")),

@@ -6,11 +6,14 @@
 
 mod audit;
 mod checkers;
+mod connection;
 mod facts;
 mod history;
 mod load;
 mod probes;
 mod recorder;
+mod retention;
+mod tenant_load;
 mod workload;
 
 pub use checkers::{Promise, Violation, check_history};

@@ -9,7 +9,7 @@ use rand::RngExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the load, and so the length of the history.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const POPULAR_KEY_COUNT: usize = 200;
@@ -26,12 +26,12 @@ struct Catalog {
 }
 
 /// An index below `count`, with a probability that is inversely proportional to its rank.
-fn draw_skewed_index(session: &mut Session<'_>, count: usize) -> usize {
+pub(crate) fn draw_skewed_index(session: &mut Session<'_>, count: usize) -> usize {
     (((count + 1) as f64).powf(session.random.random()) as usize - 1).min(count - 1)
 }
 
 /// Prefers recent items, which are the most likely to be on too few nodes.
-fn draw_item<T: Copy>(session: &mut Session<'_>, items: &[T]) -> Option<T> {
+pub(crate) fn draw_item<T: Copy>(session: &mut Session<'_>, items: &[T]) -> Option<T> {
     let last_index = items.len().checked_sub(1)?;
     Some(items[last_index - draw_skewed_index(session, items.len())])
 }
@@ -44,7 +44,8 @@ fn draw_range_request(session: &mut Session<'_>, blob: &[u8]) -> Request {
 }
 
 impl Recorder {
-    /// Runs `client_count` clients until `action` returns. Each call needs another `phase`.
+    /// Runs `client_count` clients of the first tenant until `action` returns, and half as many of
+    /// the created tenants. Each call needs another `phase`.
     pub fn run_under_load<T>(
         &self,
         client_count: u64,
@@ -54,19 +55,24 @@ impl Recorder {
         struct StopGuard<'a>(&'a AtomicBool);
         impl Drop for StopGuard<'_> {
             fn drop(&mut self) {
-                self.0.store(true, Ordering::Relaxed);
+                self.0.store(false, Ordering::Relaxed);
             }
         }
-        let (is_stopped, catalog) = (&AtomicBool::new(false), &Mutex::default());
+        let (is_under_load, catalog) = (&self.is_under_load, &Mutex::default());
+        is_under_load.store(true, Ordering::Relaxed);
         std::thread::scope(|scope| {
-            let _guard = StopGuard(is_stopped);
-            for index in 0..client_count {
+            let _guard = StopGuard(is_under_load);
+            let other_count = if self.count_tenants() > 1 { client_count.div_ceil(2) } else { 0 };
+            for index in 0..client_count + other_count {
                 let mut session = self.open_session((phase + 1) << 16 | index, RETRY_TIMEOUT);
                 session.avoids_silent_nodes = index % 2 == 1;
                 scope.spawn(move || {
-                    while !is_stopped.load(Ordering::Relaxed) {
+                    while is_under_load.load(Ordering::Relaxed) {
                         session.change_node();
-                        self.send_random_request(&mut session, catalog);
+                        match index < client_count {
+                            true => self.send_random_request(&mut session, catalog),
+                            false => self.send_tenant_request(&mut session),
+                        }
                         std::thread::sleep(REQUEST_INTERVAL);
                     }
                 });

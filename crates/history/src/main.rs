@@ -39,6 +39,10 @@ struct RecordArguments {
     seconds: u64,
     #[arg(long, default_value_t = 8)]
     clients: u64,
+    /// Further tenants to create, which also delete and release, and whose bills are checked. Any
+    /// number above 0 needs the operator's token
+    #[arg(long, default_value_t = 3)]
+    tenants: usize,
     /// Determines the data, which must be new to the cluster [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -58,6 +62,7 @@ fn record_history(arguments: RecordArguments) -> Result<History> {
     let options = ClientOptions::new(arguments.endpoint, arguments.token);
     let seed = arguments.seed.unwrap_or_else(rand::random);
     let recorder = Recorder::new(ClientOptions { ca_certificate_pem, ..options }, seed)?;
+    recorder.create_tenants(arguments.tenants).context("cannot create the tenants of --tenants")?;
     if arguments.faulty_hardware {
         recorder.declare_fault_class(FaultClass::FaultyHardware);
     }

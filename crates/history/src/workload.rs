@@ -3,9 +3,9 @@
 use crate::history::StepDefinition;
 use bytes::Bytes;
 use hashfold_client::graph_file::{GraphFile, Retention};
-use hashfold_model::{Hash, Object, Tree, TreeEntry};
+use hashfold_model::{Hash, Kind, Object, Tree, TreeEntry};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const TOOLBOX: &[u8] = include_bytes!("../../../procedures/modules/toolbox.wasm");
 const BRANCH: &[u8] = include_bytes!("../../../procedures/modules/branch.wasm");
@@ -17,6 +17,10 @@ pub(crate) const EXPENSIVE_SPIN_COUNT: u64 = 100_000_000;
 /// Every graph reads one of this many inputs, so that concurrent jobs share steps.
 const SHARED_INPUT_COUNT: u64 = 16;
 const PART_COUNT: usize = 3;
+/// About 10 ms. Its fuel is far from a multiple of a million, so the rest of a step adds no credit.
+const PRICED_SPIN_COUNT: u64 = 20_050_000;
+/// The fuel of four iterations of `spin`, which the compiler unrolls.
+const FUEL_PER_FOUR_SPINS: u64 = 29;
 
 /// Equal specifications give equal graphs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +38,8 @@ pub struct GraphSpecification {
 pub struct Workload {
     pub(crate) text: String,
     pub(crate) execute_twice: bool,
+    pub(crate) budget: Option<u64>,
+    pub(crate) trees: BTreeMap<Hash, Vec<Hash>>,
     /// Each is one upload: a blob, or the entries of a tree and then the tree.
     pub(crate) uploads: Vec<Vec<Object>>,
     pub(crate) steps: BTreeMap<Hash, StepDefinition>,
@@ -62,7 +68,7 @@ pub(crate) fn generate_input(seed: u64, key: u64, index: u64) -> Object {
 }
 
 /// The entries, named by index, and then their tree.
-fn create_tree(mut entries: Vec<Object>) -> Vec<Object> {
+pub(crate) fn create_tree(mut entries: Vec<Object>) -> Vec<Object> {
     let create_entry = |(index, entry): (usize, &Object)| TreeEntry {
         name: index.to_string(),
         handle: entry.handle(),
@@ -70,6 +76,21 @@ fn create_tree(mut entries: Vec<Object>) -> Vec<Object> {
     let tree = Tree::new(entries.iter().enumerate().map(create_entry).collect());
     entries.push(Object::from_tree(&tree.expect("the names are distinct")));
     entries
+}
+
+/// The entries of each tree among `objects`.
+pub(crate) fn list_trees<'a>(
+    objects: impl IntoIterator<Item = &'a Object>,
+) -> BTreeMap<Hash, Vec<Hash>> {
+    let list_entries = |object: &Object| {
+        let tree = Tree::decode(object.bytes()).expect("the tree is valid");
+        (object.handle().hash, tree.entries().iter().map(|entry| entry.handle.hash).collect())
+    };
+    objects
+        .into_iter()
+        .filter(|object| object.handle().kind == Kind::Tree)
+        .map(list_entries)
+        .collect()
 }
 
 fn compute_checksum(bytes: &[u8]) -> Vec<u8> {
@@ -85,6 +106,8 @@ struct Builder {
     /// By line: a blob, or the entries of a tree and then the tree. Empty for a failed step.
     values: BTreeMap<String, Vec<Object>>,
     salt: String,
+    /// By line, if the workload's bills are checked.
+    prices: BTreeMap<String, u64>,
 }
 
 impl Builder {
@@ -205,6 +228,34 @@ impl Workload {
         Self::from_builder(builder, specification)
     }
 
+    /// A graph over `input`, a blob or a tree of blobs of under 200 KB in all, whose price follows
+    /// from the formula in `docs/cli.md`. No two steps run one procedure on equal values. No output
+    /// demands the step `spare`, unless `demands_all` is set.
+    pub(crate) fn create_priced(seed: u64, key: u64, input: &[Object], demands_all: bool) -> Self {
+        let mut builder = Builder { salt: format!("{seed}-priced"), ..Builder::default() };
+        builder.add_input("toolbox", vec![Object::from_blob(TOOLBOX)]);
+        builder.add_input("input", input.to_vec());
+        let spin_count = if key.is_multiple_of(2) { PRICED_SPIN_COUNT } else { 0 };
+        let text = format!(
+            "{key}-{}",
+            builder.uploads[1].last().expect("an input has an object").handle().hash
+        );
+        builder.add_step("gate", &format!("spin {spin_count} echo {text}"), &[], |_| {
+            vec![Object::from_blob(text.clone())]
+        });
+        builder.add_concatenation("shared", &["input"]);
+        builder.add_concatenation("spare", &["gate", "shared"]);
+        if demands_all {
+            builder.mark_output();
+        }
+        builder.add_concatenation("copy", &["gate", "input"]);
+        builder.add_concatenation("main", &["copy", "shared"]);
+        builder.mark_output();
+        builder.prices = builder.values.keys().map(|name| (name.clone(), 1)).collect();
+        builder.prices.insert("gate".into(), 1 + spin_count / 4 * FUEL_PER_FOUR_SPINS / 1_000_000);
+        Self::from_builder(builder, GraphSpecification::default())
+    }
+
     fn from_builder(builder: Builder, specification: GraphSpecification) -> Self {
         let GraphSpecification { spin_count, execute_twice, .. } = specification;
         let text: String = builder.lines.iter().map(|line| format!("{line}\n")).collect();
@@ -212,13 +263,32 @@ impl Workload {
             .and_then(|file| file.into_graph(Retention::Outputs))
             .expect("the graph is valid");
         let hashes = graph.compute_hashes();
+        // For each step: its ancestry, and the objects that the ancestry names.
+        let mut closures: Vec<(BTreeSet<Hash>, BTreeSet<Hash>)> = Vec::new();
+        for (step, hash) in (0..).zip(&hashes) {
+            let (mut ancestry, mut inputs) = (BTreeSet::from([*hash]), BTreeSet::new());
+            for edge in graph.get_edges(step) {
+                let target = edge.get_target() as usize;
+                if edge.is_thunk() {
+                    ancestry.extend(&closures[target].0);
+                    inputs.extend(&closures[target].1);
+                } else {
+                    inputs.insert(graph.objects()[target]);
+                }
+            }
+            closures.push((ancestry, inputs));
+        }
         let (mut steps, mut outputs, mut expensive_step) = (BTreeMap::new(), Vec::new(), None);
         for label in graph.labels() {
             let computation = hashes[label.step as usize];
-            let objects = builder.values[&label.name].iter();
-            let mut entries: Vec<_> = objects.map(|object| object.handle().hash).collect();
-            let result = entries.pop();
-            let step = StepDefinition { result, entries, is_executed_twice: execute_twice };
+            let (ancestry, inputs) = closures[label.step as usize].clone();
+            let step = StepDefinition {
+                result: builder.values[&label.name].last().map(|object| object.handle().hash),
+                ancestry: Vec::from_iter(ancestry),
+                inputs: Vec::from_iter(inputs),
+                price: builder.prices.get(&label.name).copied(),
+                is_executed_twice: execute_twice,
+            };
             steps.insert(computation, step);
             outputs.extend(label.is_output.then_some(computation));
             if label.name == "gate" && spin_count >= EXPENSIVE_SPIN_COUNT {
@@ -226,8 +296,19 @@ impl Workload {
             }
         }
         let main_result = builder.read_lines(&["main"]).into();
+        let trees = list_trees(builder.values.values().flatten());
         let uploads = builder.uploads;
-        Self { text, execute_twice, uploads, steps, outputs, expensive_step, main_result }
+        Self {
+            text,
+            execute_twice,
+            budget: None,
+            trees,
+            uploads,
+            steps,
+            outputs,
+            expensive_step,
+            main_result,
+        }
     }
 
     /// Bytes that occur only in a stored report: the first output's name and computation hash.

@@ -1,6 +1,6 @@
 //! Node processes behind proxies, with a recorder.
 
-use crate::common::{Workspace, run_command, send_request, wait_for, wait_until};
+use crate::common::{CommandOutput, Workspace, run_command, send_request, wait_for, wait_until};
 use crate::network::{API_PORT, Network, PEER_PORT};
 use hashfold_client::{ClientOptions, CredentialsDirectory};
 use hashfold_history::{AuditScope, Recorder, check_history};
@@ -22,6 +22,9 @@ pub struct Fixture {
     pub recorder: Recorder,
     pub network: Network,
     pub node_count: usize,
+    /// Every node is configured to contact the first so many.
+    pub seed_count: usize,
+    pub memory_cache: &'static str,
     pub workspace: Workspace,
     /// For the nodes that start from now on.
     pub slot_count: AtomicUsize,
@@ -47,6 +50,8 @@ impl Fixture {
             slot_count: 2.into(),
             network,
             node_count,
+            seed_count: node_count,
+            memory_cache: "64MiB",
             workspace,
             options,
         }
@@ -74,13 +79,15 @@ impl Fixture {
     pub fn start_node(&self, node: usize, variables: &[(&str, &str)]) {
         let format_seed =
             |node| format!("{}:{PEER_PORT}", self.network.get_advertised_address(node));
-        let seeds: Vec<_> = (0..self.node_count).map(format_seed).collect();
+        let seeds: Vec<_> = (0..self.seed_count).map(format_seed).collect();
         let arguments = format!(
-            "node --index {node} --seeds {} --listen {} --api-port {API_PORT} --slots {} \
-             --credentials credentials --data-directory node-{node} --memory-cache 64MiB",
+            "node --index {node} --seeds {} --host {} --listen {} --api-port {API_PORT} --slots {} \
+             --credentials credentials --data-directory node-{node} --memory-cache {}",
             seeds.join(","),
+            self.network.get_advertised_address(node),
             self.network.get_listen_address(node),
             self.slot_count.load(Ordering::Relaxed),
+            self.memory_cache,
         );
         let log = File::options().create(true).append(true).open(self.get_log_path(node)).unwrap();
         let mut command = self.workspace.create_command(&arguments.split(' ').collect::<Vec<_>>());
@@ -113,10 +120,20 @@ impl Fixture {
     /// Runs `hashfold cluster remove`, which returns once `node` has left.
     pub fn remove_node(&self, node: usize) {
         self.log_action(&format!("removing {node}"));
-        let mut command = self.workspace.create_command(&["cluster", "remove", &node.to_string()]);
-        command.env("HASHFOLD_ENDPOINT", self.options.endpoints.join(","));
+        self.run_operator_command(
+            &self.list_other_nodes(&[]),
+            &["cluster", "remove", &node.to_string()],
+        )
+        .expect_status(0);
+    }
+
+    /// Runs a command that knows only the endpoints of `nodes`.
+    pub fn run_operator_command(&self, nodes: &[usize], arguments: &[&str]) -> CommandOutput {
+        let endpoints = Vec::from_iter(nodes.iter().map(|node| &*self.options.endpoints[*node]));
+        let mut command = self.workspace.create_command(arguments);
+        command.env("HASHFOLD_ENDPOINT", endpoints.join(","));
         command.env("HASHFOLD_TOKEN", &self.options.token);
-        run_command(&mut command, b"").expect_status(0);
+        run_command(&mut command, b"")
     }
 
     /// Requests the removal of `node`, and returns as soon as one other node has applied it.
@@ -204,6 +221,7 @@ impl Fixture {
         self.signal_nodes(nodes, signal);
         for node in nodes {
             self.processes.lock()[*node].take().unwrap().wait().unwrap();
+            self.recorder.declare_stop(*node);
         }
     }
 

@@ -9,12 +9,14 @@ mod common;
 mod elections;
 mod fixture;
 mod network;
+mod operations;
 mod packs;
+mod retention;
 mod scenario;
 mod socket_owners;
 
 use common::file_system::SmallFileSystem;
-use common::{disk, wait_for, wait_until};
+use common::{disk, wait_until};
 use fixture::{Fixture, RETRY_TIMEOUT};
 use hashfold_history::{AuditScope, FaultClass, GraphSpecification, Milestone};
 use nix::sys::signal::Signal;
@@ -73,19 +75,16 @@ fn promises_hold_during_partitions() {
     });
 }
 
-/// A minority acknowledges uploads until its leases expire, on nodes that the majority cannot ask.
+/// A minority takes uploads before and after it is cut off, on nodes that the majority cannot ask.
 fn check_uploads_through_a_minority(node_count: usize, minority_size: usize) {
     check_scenario(node_count, |fixture| {
         let first_node = get_seed() as usize % node_count;
         let minority = Vec::from_iter((first_node..).take(minority_size).map(|n| n % node_count));
         let majority = fixture.list_other_nodes(&minority);
-        let hashes = wait_for("the minority to acknowledge uploads", || {
-            fixture.network.heal_links();
-            fixture.restart_nodes();
-            submit_long_job(fixture);
-            partition_nodes(fixture, &minority);
-            Some(fixture.recorder.upload_new_blobs(&minority, 200)).filter(|h| h.len() >= 20)
-        });
+        submit_long_job(fixture);
+        let mut hashes = upload_blobs(fixture, &minority, 200);
+        partition_nodes(fixture, &minority);
+        hashes.extend(fixture.recorder.upload_new_blobs(&minority, 200));
         fixture.log_action(&format!("the minority acknowledged {} uploads", hashes.len()));
         fixture.recorder.read_objects(&majority, &hashes);
         let majority_hashes = fixture.recorder.upload_new_blobs(&majority, 50);

@@ -10,6 +10,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 pub const CLIENT_COUNT: u64 = 6;
+/// Besides the first.
+const TENANT_COUNT: usize = 2;
 /// Longer than an election and than a lease.
 pub const FAULT_DURATION: Duration = Duration::from_secs(6);
 /// About a second, so that the job is unfinished when its nodes fail.
@@ -111,6 +113,7 @@ pub fn check_scenario(node_count: usize, inject_faults: impl FnOnce(&Fixture)) -
 /// As [`check_scenario`], with a `fixture` whose nodes have not started.
 pub fn run_scenario(fixture: Fixture, inject_faults: impl FnOnce(&Fixture)) -> Fixture {
     fixture.restart_nodes();
+    fixture.recorder.create_tenants(TENANT_COUNT).unwrap();
     fixture.recorder.run_under_load(CLIENT_COUNT, 0, || {
         wait_for_progress(&fixture);
         inject_faults(&fixture);

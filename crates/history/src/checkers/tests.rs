@@ -1,7 +1,7 @@
 //! Each checker accepts a correct history, and rejects it after one wrong reply.
 
 use super::*;
-use crate::history::{Answer, AuditScope, JobDefinition, Milestone, StepDefinition};
+use crate::history::{Answer, AuditScope, JobBill, JobDefinition, Milestone, StepDefinition};
 
 const INPUT: Hash = Hash([1; 32]);
 const STEP: Hash = Hash([2; 32]);
@@ -25,17 +25,38 @@ fn create_summary(state: JobState, price: u64, result: Option<Hash>) -> Reply {
 
 fn add_event(history: &mut History, request: Request, reply: Reply) {
     let start_us = 10 * history.events.len() as u64;
-    history.events.push(Event { node: 0, start_us, end_us: start_us + 5, request, reply });
+    history.events.push(Event {
+        node: 0,
+        tenant: 0,
+        start_us,
+        end_us: start_us + 5,
+        request,
+        reply,
+    });
 }
 
 /// An upload, a job with `result`, and an audit that consists of the last four events.
 fn create_history(result: Hash) -> History {
     let mut history = History::default();
-    let step = StepDefinition { result: Some(RESULT), entries: vec![], is_executed_twice: false };
+    let step = StepDefinition {
+        result: Some(RESULT),
+        ancestry: vec![STEP],
+        inputs: vec![INPUT],
+        ..StepDefinition::default()
+    };
     history.steps.insert(STEP, step);
     for job in [JOB, REPEATED_JOB] {
         let (inputs, outputs) = (vec![INPUT], vec![STEP]);
-        history.jobs.insert(job, JobDefinition { inputs, outputs, expensive_step: Some(STEP) });
+        history.jobs.insert(
+            job,
+            JobDefinition {
+                inputs,
+                steps: outputs.clone(),
+                outputs,
+                budget: None,
+                expensive_step: Some(STEP),
+            },
+        );
     }
     let report = create_summary(JobState::Succeeded, 9, Some(result));
     for (request, reply) in [
@@ -49,7 +70,12 @@ fn create_history(result: Hash) -> History {
     ] {
         add_event(&mut history, request, reply);
     }
-    history.audits.push(Audit { scope: AuditScope::Everything, start_us: 30, end_us: 1000 });
+    history.audits.push(Audit {
+        scope: AuditScope::Everything,
+        is_under_load: false,
+        start_us: 30,
+        end_us: 1000,
+    });
     history
 }
 
@@ -98,8 +124,14 @@ fn one_wrong_reply_violates_its_promise() {
 #[test]
 fn a_returned_failure_stays_in_the_memo_table() {
     let mut history = History::default();
-    let step = StepDefinition { result: None, entries: vec![], is_executed_twice: false };
+    let step = StepDefinition::default();
     history.steps.insert(STEP, step);
+    history.jobs = create_history(RESULT).jobs;
+    add_event(
+        &mut history,
+        Request::Submit(JOB, Milestone::Finished),
+        Reply::Indefinite(String::new()),
+    );
     for status in [AnswerStatus::Failed, AnswerStatus::NotFound] {
         add_event(&mut history, Request::Lookup(vec![STEP]), create_answers(status, None));
     }
@@ -184,4 +216,83 @@ fn the_loss_of_a_minority_excuses_only_the_bytes_of_a_job_that_was_not_submitted
     // Nodes that are down may still return, so nothing is absent.
     history.events[6].reply = Reply::Absent(String::new());
     assert_eq!(list_violated(&history), [Promise::Durability]);
+}
+
+fn create_deletion() -> Request {
+    Request::Delete { hashes: vec![INPUT], is_recursive: true }
+}
+
+#[test]
+fn an_input_may_be_deleted_only_after_the_release_of_its_job() {
+    use Promise::{Deletion, Durability, Reproducibility};
+    let (deleted, absent) = (Reply::Deleted(vec![INPUT]), Reply::Absent(String::new()));
+    let cases: [(bool, Request, Reply, &[Promise]); _] = [
+        (false, Request::Get(INPUT), absent.clone(), &[Durability]),
+        (false, Request::Verify(STEP), absent.clone(), &[Durability, Reproducibility]),
+        (true, Request::Get(INPUT), absent.clone(), &[]),
+        (true, Request::Verify(STEP), absent, &[]),
+        (true, Request::Get(INPUT), Reply::Object(INPUT), &[Deletion]),
+    ];
+    for (is_released, request, reply, expected) in cases {
+        let mut history = create_history(RESULT);
+        if is_released {
+            add_event(&mut history, Request::Release(JOB), Reply::Released);
+        }
+        add_event(&mut history, create_deletion(), deleted.clone());
+        add_event(&mut history, request, reply);
+        assert_eq!(list_violated(&history), expected, "{:?}", history.events.last());
+    }
+}
+
+#[test]
+fn a_deletion_whose_node_stopped_does_not_cover_a_later_upload() {
+    let mut history = History::default();
+    add_event(&mut history, create_deletion(), Reply::Indefinite(String::new()));
+    add_event(&mut history, Request::Put(vec![INPUT]), Reply::Stored);
+    add_event(&mut history, Request::Get(INPUT), Reply::Absent(String::new()));
+    assert_eq!(list_violated(&history), []);
+
+    history.stops.push((0, 7));
+    assert_eq!(list_violated(&history), [Promise::Durability]);
+}
+
+#[test]
+fn another_tenant_finds_no_object_and_no_result() {
+    let answers = create_answers(AnswerStatus::Ok, Some(RESULT));
+    let cases =
+        [(Request::Get(INPUT), Reply::Object(INPUT)), (Request::Lookup(vec![STEP]), answers)];
+    for (request, reply) in cases {
+        let mut history = History { audits: Vec::new(), ..create_history(RESULT) };
+        add_event(&mut history, request, reply);
+        assert_eq!(list_violated(&history), []);
+
+        history.events.last_mut().unwrap().tenant = 1;
+        assert_eq!(list_violated(&history), [Promise::Isolation]);
+    }
+}
+
+#[test]
+fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
+    use Promise::{Billing, Deletion};
+    let cases: [(u64, u64, u64, &[Promise]); _] = [
+        (1, 9, 0, &[]),
+        (1, 8, 0, &[Billing]),
+        (1, 10, 0, &[Billing]),
+        (0, 9, 0, &[Billing]),
+        (1, 9, 1, &[Deletion]),
+    ];
+    for (execution_count, price, stored_bytes, expected) in cases {
+        let mut history = create_history(RESULT);
+        history.steps.get_mut(&STEP).unwrap().price = Some(9);
+        add_event(
+            &mut history,
+            Request::Verify(STEP),
+            create_answers(AnswerStatus::Ok, Some(RESULT)),
+        );
+        let bill = JobBill { job: JOB, state: JobState::Succeeded, execution_count, price };
+        add_event(&mut history, Request::ListJobs, Reply::Jobs(vec![bill]));
+        add_event(&mut history, Request::MeasureStorage, Reply::StoredBytes(stored_bytes));
+        history.events.iter_mut().for_each(|event| event.tenant = 1);
+        assert_eq!(list_violated(&history), expected, "{bill:?}");
+    }
 }

@@ -1,0 +1,203 @@
+//! The checkers for deletion, isolation and bills. Each receives the history of one tenant.
+
+use super::{describe_event, describe_omission, iterate_audit};
+use crate::facts::{Facts, FirstTimes};
+use crate::history::{AnswerStatus, Audit, AuditScope, Event, FaultClass, History, Reply, Request};
+use hashfold_model::Hash;
+use hashfold_oracle::{Bill, BillingOracle, Charge, Expectation, Interval};
+use std::collections::BTreeSet;
+
+/// Whether a budget or a deleted input may keep `computation` from its result in `event`.
+pub fn may_fail(history: &History, facts: &Facts, event: &Event, computation: Hash) -> bool {
+    let mut interval = event.get_interval();
+    match (&event.request, event.get_job()) {
+        (Request::Lookup(_), _) => false,
+        (_, Some(id)) => {
+            let mut submissions = history.events.iter().filter(|other| other.get_job() == Some(id));
+            interval.start = submissions.next().map_or(0, |first| first.start_us);
+            let job = &history.jobs[&id];
+            job.budget.is_some() || !facts.are_readable(&job.inputs, interval)
+        }
+        _ => {
+            !facts.is_retained(&computation, interval)
+                && !facts.are_readable(&history.steps[&computation].inputs, interval)
+        }
+    }
+}
+
+/// The reads that found an object with `expectation`.
+fn list_forbidden_reads<'a>(
+    history: &'a History,
+    facts: &Facts,
+    expectation: Expectation,
+) -> Vec<&'a Event> {
+    let is_forbidden = |event: &&Event| match (&event.request, &event.reply) {
+        (Request::Get(hash) | Request::GetRange { hash, .. }, Reply::Object(_)) => {
+            facts.retention.get_expectation(*hash, event.get_interval()) == expectation
+        }
+        _ => false,
+    };
+    history.events.iter().filter(is_forbidden).collect()
+}
+
+/// The audits in which a created tenant has completed its bills and removed everything.
+fn list_final_audits(history: &History) -> impl Iterator<Item = &Audit> {
+    let is_created = history.events.first().is_some_and(|event| event.tenant > 0);
+    history.audits.iter().filter(move |audit| is_created && audit.scope == AuditScope::Everything)
+}
+
+pub fn check_deletion(history: &History, facts: &Facts) -> Vec<String> {
+    let mut reads = list_forbidden_reads(history, facts, Expectation::Deleted);
+    reads.retain(|event| !history.is_under(FaultClass::MinorityLoss, event.end_us));
+    let describe_read = |event| format!("a deleted object is found: {}", describe_event(event));
+    let mut messages: Vec<_> = reads.into_iter().map(describe_read).collect();
+    for audit in list_final_audits(history) {
+        if !iterate_audit(history, audit).any(|event| event.reply == Reply::StoredBytes(0)) {
+            let subject = "the tenant still stored bytes after it removed everything".into();
+            messages.push(describe_omission(history, audit, subject, |r| {
+                *r == Request::MeasureStorage
+            }));
+        }
+    }
+    messages
+}
+
+pub fn check_isolation(history: &History, facts: &Facts) -> Vec<String> {
+    let reads = list_forbidden_reads(history, facts, Expectation::NeverStored).into_iter();
+    let describe_read =
+        |event| format!("another tenant's object is found: {}", describe_event(event));
+    let mut messages: Vec<_> = reads.map(describe_read).collect();
+    let (mut submitted_steps, mut sent_objects) = (FirstTimes::new(), FirstTimes::new());
+    for event in &history.events {
+        match &event.request {
+            Request::Submit(job, _) => history.jobs[job]
+                .steps
+                .iter()
+                .for_each(|step| submitted_steps.insert(*step, event.start_us)),
+            Request::Put(hashes) => {
+                hashes.iter().for_each(|hash| sent_objects.insert(*hash, event.start_us))
+            }
+            _ => {}
+        }
+    }
+    for (event, answer) in
+        history.iterate_answers().filter(|(_, answer)| answer.status == AnswerStatus::Ok)
+    {
+        let mut inputs =
+            history.steps.get(&answer.computation).into_iter().flat_map(|step| &step.inputs);
+        if !submitted_steps.is_before(&answer.computation, event.end_us)
+            || !inputs.all(|input| sent_objects.is_before(input, event.end_us))
+        {
+            messages.push(format!(
+                "the step or an input is another tenant's: {}",
+                describe_event(event)
+            ));
+        }
+    }
+    messages
+}
+
+pub fn check_reproducibility(history: &History, facts: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    for event in &history.events {
+        let (Request::Evaluate(step) | Request::Verify(step)) = &event.request else { continue };
+        let is_absent = matches!(event.reply, Reply::Absent(_))
+            || event.get_answers().iter().any(|answer| answer.status == AnswerStatus::NotFound);
+        if is_absent
+            && facts.is_retained(step, event.get_interval())
+            && !history.is_under(FaultClass::MinorityLoss, event.end_us)
+        {
+            messages
+                .push(format!("a retained step or its input is absent: {}", describe_event(event)));
+        }
+    }
+    for audit in &history.audits {
+        for step in facts.list_obligations(history, audit).reruns {
+            let is_attempt = |request: &Request| *request == Request::Verify(step);
+            if !iterate_audit(history, audit)
+                .any(|event| is_attempt(&event.request) && !event.get_answers().is_empty())
+            {
+                messages.push(describe_omission(
+                    history,
+                    audit,
+                    "verify failed".into(),
+                    is_attempt,
+                ));
+            }
+        }
+    }
+    messages
+}
+
+/// The executions under `steps`.
+fn list_charges(history: &History, steps: &[Hash]) -> Vec<Charge> {
+    let ancestry =
+        steps.iter().filter_map(|step| history.steps.get(step)).flat_map(|step| &step.ancestry);
+    ancestry
+        .filter_map(|key| Some(Charge { key: *key, price: history.steps[key].price? }))
+        .collect()
+}
+
+/// What the tenant had been answered when `interval` started, and had requested when it ended.
+fn create_billing_oracle(history: &History, interval: Interval) -> BillingOracle {
+    let mut oracle = BillingOracle::default();
+    let jobs = history.events.iter().filter_map(Event::get_job);
+    let own_steps: BTreeSet<_> = jobs.flat_map(|job| &history.jobs[&job].steps).collect();
+    for event in history.events.iter().filter(|event| event.start_us <= interval.end) {
+        match &event.request {
+            Request::Submit(job, _) => {
+                oracle.record_request(list_charges(history, &history.jobs[job].outputs))
+            }
+            Request::Evaluate(step) | Request::Verify(step) if own_steps.contains(step) => {
+                oracle.record_request(list_charges(history, &[*step]));
+            }
+            _ => {}
+        }
+    }
+    for (event, answer) in history.iterate_answers() {
+        if answer.status == AnswerStatus::Ok && event.end_us < interval.start {
+            oracle.record_answer(list_charges(history, &[answer.computation]));
+        }
+    }
+    oracle
+}
+
+pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
+    let mut messages = Vec::new();
+    for event in &history.events {
+        if let (Some(job), Reply::Job(summary)) = (event.get_job(), &event.reply)
+            && history.jobs[&job]
+                .budget
+                .is_some_and(|budget| summary.state.is_finished() && summary.price > budget)
+        {
+            messages.push(format!("a price exceeds its budget: {}", describe_event(event)));
+        }
+    }
+    // A corrupt value changes the executions of its descendants, and P1 does not cover a minority.
+    for audit in list_final_audits(history).filter(|_| history.fault_classes.is_empty()) {
+        let mut is_exact = false;
+        for event in iterate_audit(history, audit) {
+            let Reply::Jobs(bills) = &event.reply else { continue };
+            if bills.iter().all(|bill| bill.state.is_finished()) {
+                let execution_count = bills.iter().map(|bill| bill.execution_count).sum();
+                let total =
+                    Bill { execution_count, price: bills.iter().map(|bill| bill.price).sum() };
+                let oracle = create_billing_oracle(history, event.get_interval());
+                is_exact = oracle.is_exact();
+                messages.extend(
+                    oracle
+                        .check_total(total)
+                        .err()
+                        .map(|reason| format!("tenant {}: {reason}", event.tenant)),
+                );
+            }
+        }
+        if !is_exact {
+            let subject = "not every step was answered, so no exact bill was compared".into();
+            messages.push(describe_omission(history, audit, subject, |r| {
+                matches!(r, Request::Submit(..))
+            }));
+        }
+    }
+    messages
+}
