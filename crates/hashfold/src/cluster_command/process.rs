@@ -12,9 +12,10 @@ use hashfold_client::{ClusterDirectory, LocalNode};
 use hashfold_model::NodeIndex;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{File, TryLockError};
-use std::io::Write;
+use std::io::{Cursor, Write};
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
@@ -69,7 +70,7 @@ fn open_for_append(path: &Path) -> Result<File> {
 
 /// Starts `node` in its own session, with this process's environment. `None` if it is running.
 pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Option<Child>> {
-    let mut pid_file = open_for_append(&directory.get_pid_path(node.index))?;
+    let pid_file = open_for_append(&directory.get_pid_path(node.index))?;
     match pid_file.try_lock() {
         Err(TryLockError::WouldBlock) => return Ok(None),
         result => result?,
@@ -91,12 +92,24 @@ pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Opti
         command.args(["--memory-cache", &share_bytes.to_string()]);
     }
     command.args(["--seeds", &seeds.join(",")]);
-    command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-    // SAFETY: setsid is async-signal-safe, and the closure allocates nothing.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
-    let child = command.spawn().with_context(|| format!("cannot start node {}", node.index))?;
-    writeln!(pid_file, "{}", child.id())?;
-    Ok(Some(child))
+    command.stdout(log.try_clone()?).stderr(log);
+    detach_process(&mut command, pid_file);
+    command.spawn().map(Some).with_context(|| format!("cannot start node {}", node.index))
+}
+
+/// Gives the process its own session, and has it write its ID to `pid_file`. If this process wrote
+/// it and were killed first, no later command could find or stop the node.
+fn detach_process(command: &mut Command, pid_file: File) {
+    let prepare = || {
+        rustix::process::setsid()?;
+        let mut line = Cursor::new([0; 16]);
+        writeln!(line, "{}", std::process::id())?;
+        // SAFETY: standard input is open for as long as the process exists.
+        let input = unsafe { BorrowedFd::borrow_raw(0) };
+        Ok(rustix::io::write(input, &line.get_ref()[..line.position() as usize]).map(drop)?)
+    };
+    // SAFETY: the system calls are async-signal-safe, and the closure allocates nothing.
+    unsafe { command.stdin(pid_file).pre_exec(prepare) };
 }
 
 /// Returns once the nodes `indexes` have exited. Kills those that ignore SIGTERM.
@@ -117,4 +130,20 @@ pub fn stop_nodes(directory: &ClusterDirectory, indexes: &[NodeIndex]) -> Result
         }
     }
     bail!("cannot stop the processes {:?}", list_processes().collect::<Vec<_>>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_writes_its_own_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.pid");
+        let mut command = Command::new("true");
+        detach_process(&mut command, open_for_append(&path).unwrap());
+        let mut child = command.spawn().unwrap();
+        child.wait().unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), format!("{}\n", child.id()));
+    }
 }
