@@ -34,7 +34,26 @@ Taking back settled outcomes inside the scheduler would have been a second recov
 The sweep keeps no cursor. A new leader starts again, and each job's reviewer remembers its answer.
 
 A result that could not be executed again was first reported as `failed`. That was wrong: an input on a
-node that is down says nothing about the step. It now stays unavailable.
+node that is down says nothing about the step. It is now `unconfirmed`.
+
+## Results that no review reaches
+
+The first design assumed a result right once the sweep had ended. The simulation found two faults in that. A wrong
+result whose jobs were released stayed `ok`, since the sweep skips a job without a description. And one job whose
+inputs were unreachable kept the sweep from ending, so whole lookups were unavailable for ever (3 of 2,000 seeds).
+
+| option | verdict |
+| --- | --- |
+| Keep the descriptions of released jobs | Their inputs may be deleted, so a suspect's results still could not be executed again. |
+| List the outputs of jobs that cannot be reviewed, and withhold those | A lost report or a cancelled job has no such list, and another job may have the same step. |
+| Check the origin's job at each lookup | A record read for every key, for ever after the first fault. |
+| Return only what the log confirms for the current faults and suspects | Chosen. Whatever goes wrong in a review withholds a result. It costs one row for each publication of a cluster that has had a fault, written again after each later one. |
+
+`not_found` would have needed no new status, but it reads as a lost result. `determinism_fault` is final, and most
+of these results are right.
+
+I first let requests wait until each job's review had been attempted once. A test with a step that no node could execute
+then hung, because an attempt need not end. Requests now wait only while the sweep makes progress.
 
 ## Checks and blame
 

@@ -222,7 +222,7 @@ class Client:
             return Result(answer["computation"], answer["result"], answer["size"], *sources)
         if answer["status"] == "not_found":
             raise InvalidInputError(f"computation {answer['computation']} was not found")
-        is_fault = answer["status"] == "determinism_fault"
+        is_fault = answer["status"] in ("determinism_fault", "unconfirmed")
         error_type = DeterminismFaultError if is_fault else StepFailedError
         raise error_type(answer.get("name"), answer["computation"], answer["error"])
 
@@ -291,10 +291,10 @@ class Client:
         return Job(self, id)
 
     def lookup_results(self, computations: Iterable[str]) -> list[Result | None]:
-        """Finds results that were returned before, with `None` for the unknown. Runs nothing."""
+        """Finds earlier results, with `None` for the unknown and the unconfirmed. Runs nothing."""
         answers = json.loads(self._connection.lookup_results(list(computations)))
         return [
-            None if item["status"] == "not_found" else self._convert_answer(item)
+            None if item["status"] in ("not_found", "unconfirmed") else self._convert_answer(item)
             for item in answers
         ]
 

@@ -26,7 +26,8 @@ pub enum Command {
         coverage: Coverage,
     },
     /// The first outcome of a key is final, an equal one adds `tenant`, and a different one is a
-    /// fault. Rejected unless `last_fault_count` equals [`crate::Faults::count`].
+    /// fault. Rejected unless `last_fault_count` equals [`crate::Faults::count`], so it also
+    /// confirms the keys for the current doubts.
     Publish {
         tenant: TenantId,
         last_fault_count: u64,

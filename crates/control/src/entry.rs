@@ -6,7 +6,9 @@ use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// It has the same layout, but its `Publish` writes no confirmations.
+const PREVIOUS_FORMAT_VERSION: u8 = 2;
 
 /// Names a log entry. The order is Raft's "at least as up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,7 +81,12 @@ impl Entry {
         if self.data.is_empty() {
             return Ok(Payload::Commands(Vec::new()));
         }
-        wire::decode_versioned(FORMAT_VERSION, &self.data)
+        let version = if self.has_previous_format() { self.data[0] } else { FORMAT_VERSION };
+        wire::decode_versioned(version, &self.data)
+    }
+
+    pub fn has_previous_format(&self) -> bool {
+        self.data.first() == Some(&PREVIOUS_FORMAT_VERSION)
     }
 
     /// The memory that the entry occupies, including bookkeeping.

@@ -2,8 +2,8 @@
 
 use crate::consensus::BarrierProgress;
 use crate::options::REQUEST_TIMEOUT;
-use crate::record::{Publication, Record, Records, Value};
-use crate::{Control, ControlError};
+use crate::record::{Publication, Record, Records, Value, derive_confirmation_key};
+use crate::{Control, ControlError, Doubts};
 use hashfold_model::{Hash, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
@@ -147,6 +147,24 @@ impl Control {
             }
         }
         Ok(lookups)
+    }
+
+    /// The doubts for which each of the tenant's publications was checked, by this node's table.
+    pub fn read_confirmations(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<Vec<Doubts>, ControlError> {
+        let keys: Vec<Hash> = keys.iter().map(|key| derive_confirmation_key(tenant, key)).collect();
+        self.shared.table.read_table(|table| {
+            let mut confirmations = vec![Doubts::default(); keys.len()];
+            table.read_records(&keys, |index, record| {
+                if let Value::Confirmation(doubts) = record.value {
+                    confirmations[index] = doubts;
+                }
+            })?;
+            Ok(confirmations)
+        })
     }
 
     /// The first `limit` publications of all tenants from key `start` on, faulted ones included.

@@ -1,11 +1,11 @@
 //! The part of the replicated state that grows without bound, kept in a `Table`.
 //!
 //! The table is synced only at checkpoints, and a snapshot copies it while it changes. So it can
-//! be ahead of the entry being applied. Two rules keep replay deterministic: a publication only
-//! grows, and the record of a job or a statement is invisible to the entry that wrote it and to
+//! be ahead of the entry being applied. Two rules keep replay deterministic: a publication or a
+//! confirmation only grows, and the record of a job or a statement is invisible to the entry that wrote it and to
 //! earlier ones.
 
-use crate::{JobEntry, Payment, RootSet, StatementState, TreeRoot};
+use crate::{Doubts, JobEntry, Payment, RootSet, StatementState, TreeRoot};
 use hashfold_model::{Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
 use hashfold_store::{Error, Result, Table, Update};
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub enum Value {
     Release,
     TreeRoot(TreeRoot),
     PinRoots(RootSet),
+    /// The doubts for which a tenant's publication was checked. Without a record, there are none.
+    Confirmation(Doubts),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -79,6 +81,10 @@ pub fn derive_marker_key() -> Hash {
 
 pub fn derive_disk_ledger_key() -> Hash {
     derive_key(&32u8)
+}
+
+pub fn derive_confirmation_key(tenant: TenantId, computation: &Hash) -> Hash {
+    derive_key(&(48u8, tenant, computation))
 }
 
 pub fn derive_job_key(job: JobId) -> Hash {

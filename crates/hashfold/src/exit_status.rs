@@ -31,7 +31,7 @@ impl ExitStatus {
         let statuses = answers.iter().map(|answer| match answer.status {
             AnswerStatus::Ok(_) | AnswerStatus::NotFound => Self::Success,
             AnswerStatus::Failed(_) => Self::StepFailed,
-            AnswerStatus::DeterminismFault(_) => Self::DeterminismFault,
+            AnswerStatus::DeterminismFault(_) | AnswerStatus::Unconfirmed => Self::DeterminismFault,
         });
         statuses.max().unwrap_or(Self::Success)
     }

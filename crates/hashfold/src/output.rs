@@ -98,6 +98,9 @@ fn format_answer(Answer { name, computation, status }: &Answer) -> String {
         AnswerStatus::DeterminismFault(error) => {
             format!("{label}  determinism fault: {}", indent(error))
         }
+        AnswerStatus::Unconfirmed => {
+            format!("{label}  unconfirmed: {}", hashfold_model::UNCONFIRMED_MESSAGE)
+        }
         AnswerStatus::NotFound => format!("{label}  not found"),
     }
 }

@@ -9,7 +9,13 @@ pub enum AnswerStatus {
     Failed(String),
     DeterminismFault(String),
     NotFound,
+    /// An outcome was returned before a determinism fault, and nothing has confirmed it since.
+    Unconfirmed,
 }
+
+/// The explanation of [`AnswerStatus::Unconfirmed`].
+pub const UNCONFIRMED_MESSAGE: &str = "the result precedes a determinism fault, and no job has \
+    confirmed it since; run its graph again";
 
 /// The result of one output or query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

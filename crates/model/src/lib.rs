@@ -24,7 +24,7 @@ mod view;
 pub mod wire;
 mod witness;
 
-pub use answer::{Answer, AnswerStatus};
+pub use answer::{Answer, AnswerStatus, UNCONFIRMED_MESSAGE};
 pub use canonical::EncodingError;
 pub use cost::{Claim, Cost, PricedExecution, StatementId};
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};

@@ -191,10 +191,10 @@ pub struct LoadModules {
 }
 define_rpc!(LoadModules, 423, ());
 
-/// The reply lists the job's published steps that rely on a suspect and could not be executed again.
+/// Succeeds once the job has confirmed or faulted every publication that it ever can.
 #[derive(Serialize, Deserialize)]
 pub struct ReviewJob {
     pub job: JobId,
     pub doubts: Doubts,
 }
-define_rpc!(ReviewJob, 440, Result<Vec<Hash>, JobError>);
+define_rpc!(ReviewJob, 440, Result<(), JobError>);

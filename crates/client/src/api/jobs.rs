@@ -101,7 +101,7 @@ pub struct AnswerRecord<'a> {
     pub name: Option<&'a str>,
     #[schema(value_type = String)]
     pub computation: Hash,
-    /// `ok`, `failed`, `determinism_fault` or `not_found`.
+    /// `ok`, `failed`, `determinism_fault`, `unconfirmed` or `not_found`.
     pub status: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -123,6 +123,7 @@ impl<'a> From<&'a Answer> for AnswerRecord<'a> {
             AnswerStatus::Ok(_) => ("ok", None),
             AnswerStatus::Failed(error) => ("failed", Some(&**error)),
             AnswerStatus::DeterminismFault(error) => ("determinism_fault", Some(&**error)),
+            AnswerStatus::Unconfirmed => ("unconfirmed", Some(hashfold_model::UNCONFIRMED_MESSAGE)),
             AnswerStatus::NotFound => {
                 ("not_found", Some("no result of this computation was returned to the tenant"))
             }

@@ -83,6 +83,7 @@ struct Transaction<'a, R> {
     state: &'a mut State,
     records: &'a R,
     log_index: u64,
+    has_previous_format: bool,
     /// The jobs that this entry finished, whose records it cannot see.
     finished_jobs: BTreeMap<JobId, JobEntry>,
     /// The same for statements and payments.
@@ -119,6 +120,7 @@ impl State {
                     state: self,
                     records,
                     log_index,
+                    has_previous_format: entry.has_previous_format(),
                     finished_jobs,
                     settlement_records,
                 };
@@ -178,7 +180,7 @@ impl<R: Records> Transaction<'_, R> {
                 return self.publish_outcomes(tenant, last_fault_count, &entries, proposer);
             }
             Command::Fault(fault) => self.state.record_fault(fault),
-            Command::Review(command) => self.state.apply_review_command(command)?,
+            Command::Review(command) => self.apply_review_command(command)?,
             Command::Start { job, spec, coordinator, coverage } => {
                 self.start_job(job, spec, coordinator, coverage)?;
             }

@@ -20,6 +20,7 @@ pub struct Faults {
     pub(super) suspects: Vec<DiskId>,
     /// The keys in `indexes` that reviews added.
     pub(super) descendant_count: u64,
+    pub(super) swept: Doubts,
     pub(super) reviewed: Doubts,
 }
 
@@ -39,18 +40,14 @@ impl Faults {
         Doubts { key_count, suspect_count: self.suspects.len() as u32 }
     }
 
-    /// Whether a publication may descend from a faulted key or a suspect without being faulted.
+    /// Whether some job's review is unfinished, or has failed and will be repeated.
     pub fn needs_review(&self) -> bool {
-        !self.is_reviewed_for(&self.get_doubts())
+        !self.reviewed.includes(&self.get_doubts())
     }
 
-    pub fn is_reviewed_for(&self, doubts: &Doubts) -> bool {
-        self.reviewed.includes(doubts)
-    }
-
-    /// Whether a publication may still rely on a suspect alone.
-    pub fn has_unreviewed_suspects(&self) -> bool {
-        (self.reviewed.suspect_count as usize) < self.suspects.len()
+    /// Whether the review of all jobs for `doubts` has ended or stalled.
+    pub fn is_sweep_over(&self, doubts: &Doubts) -> bool {
+        self.swept.includes(doubts)
     }
 
     pub fn contains(&self, key: &Hash) -> bool {
@@ -115,7 +112,7 @@ impl<R: Records> Transaction<'_, R> {
         publisher: NodeIndex,
     ) -> Result<Applied, CommandError> {
         let (state, log_index) = (&mut *self.state, self.log_index);
-        let expected = state.faults.count();
+        let (expected, doubts) = (state.faults.count(), state.faults.get_doubts());
         if last_fault_count != expected {
             return Err(Rejection::StaleFaultCount { expected, found: last_fault_count }.into());
         }
@@ -153,7 +150,11 @@ impl<R: Records> Transaction<'_, R> {
             };
             Some(Record { log_index, value: Value::Publication(publication) })
         })?;
-        let faulted_keys = keys.into_iter().filter(|key| state.faults.contains(key)).collect();
+        let (faulted_keys, keys): (Vec<Hash>, Vec<Hash>) =
+            keys.into_iter().partition(|key| state.faults.contains(key));
+        if expected > 0 && !self.has_previous_format {
+            self.confirm_publications(tenant, doubts, &keys)?;
+        }
         Ok(Applied { faulted_keys })
     }
 }

@@ -1,8 +1,9 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
-use super::State;
-use crate::{Fault, Rejection};
-use hashfold_model::{DiskId, JobId};
+use super::{CommandError, Transaction};
+use crate::Fault;
+use crate::record::{Record, Records, Value, derive_confirmation_key};
+use hashfold_model::{DiskId, Hash, JobId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -18,6 +19,13 @@ impl Doubts {
     pub fn includes(&self, other: &Self) -> bool {
         self.key_count >= other.key_count && self.suspect_count >= other.suspect_count
     }
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            key_count: self.key_count.max(other.key_count),
+            suspect_count: self.suspect_count.max(other.suspect_count),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,38 +39,76 @@ pub enum ReviewCommand {
     /// Notes that the job's sampled checks are due, in the batch of its `Finish`.
     BeginSample(JobId),
     EndSample(JobId),
+    /// States that none of `doubts` affects the tenant's publications of `keys`.
+    Confirm {
+        tenant: TenantId,
+        doubts: Doubts,
+        keys: Vec<Hash>,
+    },
+    /// States that the review of the remaining jobs makes no progress, so no request waits for it.
+    StallSweep(Doubts),
 }
 
-impl State {
-    pub(super) fn apply_review_command(&mut self, command: ReviewCommand) -> Result<(), Rejection> {
+impl<R: Records> Transaction<'_, R> {
+    pub(super) fn apply_review_command(
+        &mut self,
+        command: ReviewCommand,
+    ) -> Result<(), CommandError> {
+        let state = &mut *self.state;
         match command {
             ReviewCommand::AddSuspect(suspect @ (node, incarnation)) => {
-                let member = self.edit_member(node)?;
+                let member = state.edit_member(node)?;
                 member.is_suspect |= member.incarnation == incarnation;
-                if !self.faults.suspects.contains(&suspect) {
-                    let faults = Arc::make_mut(&mut self.faults);
+                if !state.faults.suspects.contains(&suspect) {
+                    let faults = Arc::make_mut(&mut state.faults);
                     faults.suspects.push(suspect);
-                    faults.log_index = self.position.index;
+                    faults.log_index = state.position.index;
                 }
             }
             ReviewCommand::AddDescendants(fault) => {
-                let previous_count = self.faults.count();
-                self.record_fault(fault);
-                let faults = Arc::make_mut(&mut self.faults);
+                let previous_count = state.faults.count();
+                state.record_fault(fault);
+                let faults = Arc::make_mut(&mut state.faults);
                 faults.descendant_count += faults.count() - previous_count;
             }
+            ReviewCommand::Confirm { tenant, doubts, keys } => {
+                self.confirm_publications(tenant, doubts, &keys)?;
+            }
+            ReviewCommand::StallSweep(doubts) => {
+                let faults = Arc::make_mut(&mut state.faults);
+                faults.swept = faults.swept.merge(doubts);
+            }
             ReviewCommand::EndReview(doubts) => {
-                if doubts.includes(&self.faults.reviewed) {
-                    Arc::make_mut(&mut self.faults).reviewed = doubts;
-                }
+                let faults = Arc::make_mut(&mut state.faults);
+                faults.swept = faults.swept.merge(doubts);
+                faults.reviewed = faults.reviewed.merge(doubts);
             }
             ReviewCommand::BeginSample(job) => {
-                Arc::make_mut(&mut self.sampled_jobs).insert(job);
+                Arc::make_mut(&mut state.sampled_jobs).insert(job);
             }
             ReviewCommand::EndSample(job) => {
-                Arc::make_mut(&mut self.sampled_jobs).remove(&job);
+                Arc::make_mut(&mut state.sampled_jobs).remove(&job);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn confirm_publications(
+        &mut self,
+        tenant: TenantId,
+        doubts: Doubts,
+        keys: &[Hash],
+    ) -> Result<(), CommandError> {
+        let log_index = self.log_index;
+        self.state.table_index = log_index;
+        let keys: Vec<Hash> = keys.iter().map(|key| derive_confirmation_key(tenant, key)).collect();
+        Ok(self.records.update_records(&keys, |_, record| {
+            let merged = match record.map(|record| record.value) {
+                Some(Value::Confirmation(known)) if known.includes(&doubts) => return None,
+                Some(Value::Confirmation(known)) => known.merge(doubts),
+                _ => doubts,
+            };
+            Some(Record { log_index, value: Value::Confirmation(merged) })
+        })?)
     }
 }

@@ -80,6 +80,9 @@ async fn create_receipt(
             }
             AnswerStatus::Failed(reason) => (ErrorCode::InvalidInput, reason),
             AnswerStatus::DeterminismFault(reason) => (ErrorCode::DeterminismFault, reason),
+            AnswerStatus::Unconfirmed => {
+                (ErrorCode::DeterminismFault, hashfold_model::UNCONFIRMED_MESSAGE.into())
+            }
             AnswerStatus::NotFound => (ErrorCode::InvalidInput, "it is not found".into()),
         };
         let message = format!("step {} has no result: {reason}", answer.computation);

@@ -1,5 +1,5 @@
 //! Reviews one job after a fault or a suspicion: executes again what its published steps owe to a
-//! suspect, and faults the descendants of faulted steps.
+//! suspect, faults the descendants of faulted steps, and confirms the other publications.
 //!
 //! Static edges exist only in descriptions, so a job is the unit. One node reviews each job, and
 //! remembers that until the whole cluster is reviewed. Repeating a review is harmless.
@@ -12,7 +12,7 @@ use hashfold_control::{
     Command, ControlError, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand,
 };
 use hashfold_model::{
-    Edge, Evidence, Graph, Hash, JobId, Map, Member, Outcome, StepIndex, StepRecord, TenantId,
+    Edge, Evidence, Graph, Hash, JobId, Map, Member, Outcome, Set, StepIndex, StepRecord, TenantId,
 };
 use hashfold_replication::LocateError;
 use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
@@ -41,21 +41,15 @@ pub(super) type Descendants = BTreeMap<Hash, Vec<Hash>>;
 
 struct Review {
     doubts: Doubts,
-    /// Published steps that rely on a suspect, and that could not be executed again.
-    unconfirmed_keys: Vec<Hash>,
-    /// Another job published steps whose inputs this job names but no longer has.
-    is_partial: bool,
+    /// A published step that relies on a suspect, and that could not be executed again for now.
+    unconfirmed_key: Option<Hash>,
     finished_at: Instant,
 }
 
 impl Review {
-    /// A partial review is all that the job can give, yet it vouches for no key, as if the job were gone.
-    fn create_reply(&self) -> Result<Vec<Hash>, JobError> {
-        match (self.is_partial, self.unconfirmed_keys.first()) {
-            (false, _) => Ok(self.unconfirmed_keys.clone()),
-            (true, None) => Err(JobError::NotFound),
-            (true, Some(key)) => Err(JobError::Unavailable(format!("{key} is not confirmed"))),
-        }
+    fn create_reply(&self) -> Result<(), JobError> {
+        let create_error = |key| Err(JobError::Unavailable(format!("{key} is not confirmed")));
+        self.unconfirmed_key.map_or(Ok(()), create_error)
     }
 }
 
@@ -76,18 +70,14 @@ impl Reviews {
         }
     }
 
-    pub(super) fn clear(&self) {
-        *self.jobs.lock() = Map::default();
+    pub(super) fn remove_idle_jobs(&self) {
+        self.jobs.lock().retain(|_, slot| Arc::strong_count(slot) > 1);
     }
 }
 
 impl Node {
-    /// Returns the job's unconfirmed keys, once it is reviewed for at least `doubts`.
-    pub(super) async fn request_review(
-        &self,
-        job: JobId,
-        doubts: Doubts,
-    ) -> Result<Vec<Hash>, JobError> {
+    /// Returns once the job is reviewed for at least `doubts`.
+    pub(super) async fn request_review(&self, job: JobId, doubts: Doubts) -> Result<(), JobError> {
         let view = self.get_view();
         let is_reviewer = |member: &Member| {
             member.can_hold_replicas()
@@ -101,19 +91,19 @@ impl Node {
     }
 
     /// The review continues if the caller stops waiting.
-    pub(crate) async fn serve_review(self, request: ReviewJob) -> Result<Vec<Hash>, JobError> {
+    pub(crate) async fn serve_review(self, request: ReviewJob) -> Result<(), JobError> {
         let (node, ReviewJob { job, doubts }) = (self.clone(), request);
         let reviewing = self.tasks.spawn_with_result(async move {
             let slot = node.reviews.jobs.lock().entry(job).or_default().clone();
             let mut latest = slot.lock().await;
             let usable = latest.as_ref().filter(|review| {
-                review.unconfirmed_keys.is_empty()
+                review.unconfirmed_key.is_none()
                     || review.finished_at.elapsed() < REPETITION_INTERVAL
             });
             if let Some(review) = usable.filter(|review| review.doubts.includes(&doubts)) {
                 return review.create_reply();
             }
-            let review = node.review_job(job, usable).await?;
+            let review = node.review_job(job).await?;
             latest.insert(review).create_reply()
         });
         reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
@@ -127,43 +117,58 @@ impl Node {
         let _permit = self.reviews.loading_permits.acquire().await;
         let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
         match self.load_job_description(&entry).await {
-            Err(JobError::Released(_)) => Err(JobError::NotFound),
+            Err(JobError::Released(_) | JobError::Lost(_)) => Err(JobError::NotFound),
             result => Ok((entry, result?)),
         }
     }
 
-    async fn review_job(&self, job: JobId, previous: Option<&Review>) -> Result<Review, JobError> {
+    async fn review_job(&self, job: JobId) -> Result<Review, JobError> {
         self.control.wait_for_read_barrier().await?;
         let (entry, description) = self.load_reviewed_job(job).await?;
-        let tenant = entry.spec.tenant;
-        // A later publication was checked against these faults and suspects.
-        let mut faults = self.get_faults();
-        let read = || self.control.read_local_publications(tenant, &description.hashes);
-        let mut publications = self.run_in_place(description.hashes.len(), read)?;
-        let suspect_count = faults.get_doubts().suspect_count;
-        let (mut unconfirmed_keys, is_partial) = match previous {
-            Some(review) if review.doubts.suspect_count == suspect_count => {
-                (review.unconfirmed_keys.clone(), review.is_partial)
-            }
-            _ if faults.has_unreviewed_suspects() => {
-                let is_partial = self
-                    .omit_steps_without_inputs(tenant, &description.graph, &mut publications)
-                    .await;
-                (self.confirm_publications(&entry, &description, &publications).await, is_partial)
-            }
-            _ => (Vec::new(), false),
+        let (tenant, hashes) = (entry.spec.tenant, &description.hashes);
+        // A later publication is confirmed for these doubts when it is made.
+        let doubts @ Doubts { suspect_count, .. } = self.get_faults().get_doubts();
+        let read = || self.control.read_local_publications(tenant, hashes);
+        let publications = self.run_in_place(hashes.len(), read)?;
+        let find_outcome = |(step, lookup): (StepIndex, &Lookup)| match lookup {
+            Lookup::Found(outcome) => Some((step, *outcome)),
+            Lookup::Faulted | Lookup::NotFound => None,
         };
-        if faults.has_unreviewed_suspects() {
+        let published: Vec<(StepIndex, Outcome)> =
+            (0..).zip(&publications).filter_map(find_outcome).collect();
+        let keys: Vec<Hash> = published.iter().map(|(step, _)| hashes[*step as usize]).collect();
+        let read = || self.control.read_confirmations(tenant, &keys);
+        let confirmations = self.run_in_place(keys.len(), read)?;
+
+        let doubted: Vec<(StepIndex, Outcome)> = (published.into_iter().zip(&confirmations))
+            .filter_map(|(item, known)| (known.suspect_count < suspect_count).then_some(item))
+            .collect();
+        let mut unsettled_steps = Vec::new();
+        if !doubted.is_empty() {
+            unsettled_steps = self.evaluate_publications(&entry, &description, doubted).await;
             self.control.wait_for_read_barrier().await?;
-            faults = self.get_faults();
-            publications = self.run_in_place(description.hashes.len(), read)?;
         }
+        let faults = self.get_faults();
         let find = || find_descendants(&description, &publications, &faults);
-        self.fault_descendants(tenant, self.run_in_place(description.hashes.len(), find)).await?;
-        let latest_faults = self.get_faults();
-        unconfirmed_keys.retain(|key| !latest_faults.contains(key));
-        let doubts = Doubts { suspect_count, ..faults.get_doubts() };
-        Ok(Review { doubts, unconfirmed_keys, is_partial, finished_at: Instant::now() })
+        self.fault_descendants(tenant, self.run_in_place(hashes.len(), find)).await?;
+
+        let confirmed = Doubts { suspect_count, ..faults.get_doubts() };
+        let faults = self.get_faults();
+        unsettled_steps.retain(|step| !faults.contains(&hashes[*step as usize]));
+        let unsettled_keys: Set<Hash> =
+            unsettled_steps.iter().map(|s| hashes[*s as usize]).collect();
+        let is_new = |(key, known): &(Hash, Doubts)| {
+            !known.includes(&confirmed) && !unsettled_keys.contains(key) && !faults.contains(key)
+        };
+        let keys: Vec<Hash> =
+            keys.into_iter().zip(confirmations).filter(is_new).map(|(key, _)| key).collect();
+        for keys in keys.chunks(MAX_KEYS_PER_COMMAND) {
+            let command = ReviewCommand::Confirm { tenant, doubts: confirmed, keys: keys.to_vec() };
+            self.control.propose(Command::Review(command)).await?;
+        }
+        let step = self.find_step_with_inputs(tenant, &description.graph, unsettled_steps).await;
+        let unconfirmed_key = step.map(|step| hashes[step as usize]);
+        Ok(Review { doubts, unconfirmed_key, finished_at: Instant::now() })
     }
 
     pub(super) async fn fault_descendants(
@@ -181,53 +186,45 @@ impl Node {
         Ok(())
     }
 
-    /// Clears the publications of steps that depend on a deleted object. Returns whether there were any.
-    async fn omit_steps_without_inputs(
+    /// One of `steps` that depends on no deleted or lost object, so that a later review may settle it.
+    async fn find_step_with_inputs(
         &self,
         tenant: TenantId,
         graph: &Graph,
-        publications: &mut [Lookup],
-    ) -> bool {
-        let mut is_needed: Vec<bool> =
-            publications.iter().map(|p| matches!(p, Lookup::Found(_))).collect();
+        steps: Vec<StepIndex>,
+    ) -> Option<StepIndex> {
+        steps.first()?;
+        let mut is_needed = vec![false; graph.step_count()];
+        steps.iter().for_each(|step| is_needed[*step as usize] = true);
         mark_ancestors(graph, &mut is_needed);
         let (indexes, hashes): (Vec<u32>, Vec<Hash>) =
             list_needed_objects(graph, &is_needed).into_iter().unzip();
-        let mut is_deleted = vec![false; graph.objects().len()];
-        for (index, location) in
-            indexes.into_iter().zip(self.locate_or_restore_objects(tenant, &hashes).await)
-        {
-            is_deleted[index as usize] = location == Err(LocateError::NotFound);
+        let locations = self.locate_or_restore_objects(tenant, &hashes).await;
+        let lost_hashes = self.find_lost_objects(&hashes).await;
+        let mut is_gone = vec![false; graph.objects().len()];
+        for ((index, hash), location) in indexes.into_iter().zip(hashes).zip(locations) {
+            is_gone[index as usize] =
+                location == Err(LocateError::NotFound) || lost_hashes.contains(&hash);
         }
         let mut lacks_input: Vec<bool> = Vec::with_capacity(graph.step_count());
-        for (step, publication) in (0..).zip(publications) {
+        for step in 0..graph.step_count() as StepIndex {
             let is_missing = |edge: &Edge| match edge.is_thunk() {
                 true => lacks_input[edge.get_target() as usize],
-                false => is_deleted[edge.get_target() as usize],
+                false => is_gone[edge.get_target() as usize],
             };
-            let is_omitted = graph.get_edges(step).iter().any(is_missing);
-            if is_omitted {
-                *publication = Lookup::NotFound;
-            }
-            lacks_input.push(is_omitted);
+            lacks_input.push(graph.get_edges(step).iter().any(is_missing));
         }
-        is_deleted.contains(&true)
+        steps.into_iter().find(|step| !lacks_input[*step as usize])
     }
 
-    /// Evaluates the published steps without their publications, so that whatever only a suspect
-    /// produced is executed again and compared. Returns the keys that remain without an outcome.
-    async fn confirm_publications(
+    /// Evaluates the `published` steps without their publications, so that whatever only a suspect
+    /// produced is executed again and compared. Returns those that did not give their outcome.
+    async fn evaluate_publications(
         &self,
         entry: &JobEntry,
         Description { graph, hashes }: &Description,
-        publications: &[Lookup],
-    ) -> Vec<Hash> {
-        let find_outcome = |(step, lookup): (StepIndex, &Lookup)| match lookup {
-            Lookup::Found(outcome) => Some((step, *outcome)),
-            Lookup::Faulted | Lookup::NotFound => None,
-        };
-        let published: Vec<(StepIndex, Outcome)> =
-            (0..).zip(publications).filter_map(find_outcome).collect();
+        published: Vec<(StepIndex, Outcome)>,
+    ) -> Vec<StepIndex> {
         let outputs: Vec<StepIndex> = published.iter().map(|(step, _)| *step).collect();
         let mut is_needed = vec![false; graph.step_count()];
         outputs.iter().for_each(|step| is_needed[*step as usize] = true);
@@ -242,7 +239,7 @@ impl Node {
         let is_stalled = |progress: &mut Progress| {
             let previous_count =
                 std::mem::replace(&mut settled_count, progress.count_finished_steps());
-            if previous_count != settled_count || progress.unlocated_objects().is_empty() {
+            if previous_count != settled_count || !progress.is_waiting_for_objects() {
                 changed_at = Instant::now();
             }
             changed_at.elapsed() >= STALL_TIMEOUT
@@ -252,11 +249,11 @@ impl Node {
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
 
-        let (mut unconfirmed_keys, mut conflicts) = (Vec::new(), Vec::new());
+        let (mut unsettled_steps, mut conflicts) = (Vec::new(), Vec::new());
         for (step, expected) in published {
             let key = hashes[step as usize];
             match driver.progress.get_resolution(step) {
-                StepResolution::Settled(outcome) if outcome == expected => {}
+                StepResolution::Settled(outcome) if outcome == expected => continue,
                 // The record of the published outcome was lost.
                 StepResolution::Settled(outcome) => {
                     let evidence = smallvec![
@@ -265,13 +262,12 @@ impl Node {
                     ];
                     conflicts.push((key, StepRecord { evidence, ..StepRecord::default() }));
                 }
-                StepResolution::Error { .. } | StepResolution::Pending => {
-                    unconfirmed_keys.push(key)
-                }
+                StepResolution::Error { .. } | StepResolution::Pending => {}
             }
+            unsettled_steps.push(step);
         }
         self.write_records(|| conflicts.clone()).await;
-        unconfirmed_keys
+        unsettled_steps
     }
 }
 

@@ -136,7 +136,7 @@ impl Node {
             stored = self.recover_report(&entry, stored).await;
         }
         let StoredReport { usage, timeline, mut outputs } = stored?;
-        self.apply_doubts(tenant, Some(job), &mut outputs).await;
+        self.apply_doubts(tenant, Some(job), &mut outputs).await?;
         Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
     }
 
@@ -204,7 +204,7 @@ impl Node {
         let reviewing = self.apply_doubts(tenant, None, &mut answers);
         tokio::time::timeout(REVIEW_TIMEOUT, reviewing).await.map_err(|_| {
             JobError::Unavailable("the results are being reviewed after a determinism fault".into())
-        })?;
+        })??;
         Ok(answers)
     }
 }

@@ -75,8 +75,10 @@ impl Node {
         }
         // Every poll of every client joins the same job, until more nodes fail.
         let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
-        let recomputing =
-            timeout(RECOMPUTATION_TIMEOUT, self.run_free_job(tenant, entry.id, &graph, &seed));
+        let recomputing = timeout(
+            RECOMPUTATION_TIMEOUT,
+            self.run_evaluation_job(tenant, entry.id, &graph, &seed),
+        );
         let message = format!("the lost outputs of job {} are being recomputed", entry.id);
         let mut answers = match recomputing.await.map_err(|_| JobError::Unavailable(message))? {
             Err(JobError::UnknownObjects(_)) => return Ok(report),

@@ -37,7 +37,7 @@ impl Node {
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
         let (mut answers, job) =
-            self.run_free_job(tenant, parent, &ancestry, &self.create_job_seed()).await?;
+            self.run_evaluation_job(tenant, parent, &ancestry, &self.create_job_seed()).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
@@ -46,7 +46,7 @@ impl Node {
     }
 
     /// `graph` has at least one output, and so has the result. Calls with equal `seed` are one job.
-    pub(super) async fn run_free_job(
+    pub(super) async fn run_evaluation_job(
         &self,
         tenant: TenantId,
         parent: JobId,
@@ -54,7 +54,8 @@ impl Node {
         seed: &[u8],
     ) -> Result<(Vec<Answer>, JobId), JobError> {
         let job = JobId(*Kind::Blob.hash_bytes(seed).0.first_chunk().expect("32 bytes"));
-        let options = JobOptions { is_free: true, parent: Some(parent), ..JobOptions::default() };
+        let options =
+            JobOptions { is_evaluation: true, parent: Some(parent), ..JobOptions::default() };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
         let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
         match self.load_stored_report(&entry).await?.outputs {
@@ -76,12 +77,15 @@ impl Node {
     ) -> Result<Vec<Answer>, JobError> {
         let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
         let answers = self.lookup_results(tenant, &keys).await?;
-        if answers.iter().all(|answer| answer.status != AnswerStatus::NotFound) {
+        let is_missing = |answer: &Answer| {
+            matches!(answer.status, AnswerStatus::NotFound | AnswerStatus::Unconfirmed)
+        };
+        if !answers.iter().any(is_missing) {
             return Ok(answers);
         }
         let parent = self.locate_step(tenant, keys[0]).await?.job;
         Ok(self
-            .run_free_job(tenant, parent, &graph.with_outputs(steps), &self.create_job_seed())
+            .run_evaluation_job(tenant, parent, &graph.with_outputs(steps), &self.create_job_seed())
             .await?
             .0)
     }

@@ -76,7 +76,8 @@ impl Node {
         let guard = RemovalGuard::for_inputs(self, tenant);
         let options = JobOptions { removal_epoch: guard.epoch, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
-        let quota = quota.filter(|_| !options.is_free && description.len() > MAX_INLINE_BYTES);
+        let quota =
+            quota.filter(|_| !options.is_evaluation && description.len() > MAX_INLINE_BYTES);
         let store_description = || {
             let (node, bytes) = (self.clone(), description.clone());
             let storing = self

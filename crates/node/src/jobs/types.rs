@@ -68,8 +68,8 @@ pub struct JobOptions {
     pub execute_twice: bool,
     /// The job stops once its price exceeds this, and is charged no more.
     pub budget: Option<u64>,
-    /// Set only by the node, for the evaluation of an earlier step.
-    pub is_free: bool,
+    /// Set only by the node, for the evaluation of an earlier step. No storage quota refuses it.
+    pub is_evaluation: bool,
     /// The job is accepted before it finishes, so that its results outlast a minority too.
     pub requires_acceptance: bool,
     /// The job is released no sooner than this long after it finishes.
@@ -96,11 +96,11 @@ impl JobSettings {
 
     pub fn from_entry(entry: &JobEntry) -> Self {
         let convert_version_2 =
-            |(execute_twice, budget, is_free, requires_acceptance, step_count)| {
+            |(execute_twice, budget, is_evaluation, requires_acceptance, step_count)| {
                 let options = JobOptions {
                     execute_twice,
                     budget,
-                    is_free,
+                    is_evaluation,
                     requires_acceptance,
                     ..JobOptions::default()
                 };

@@ -144,17 +144,59 @@ async fn first_lookup_after_an_upgrade_doubts_the_marked_suspect() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn released_job_does_not_block_a_review_and_its_results_are_checked_when_run_again() {
+async fn results_of_a_released_job_are_unconfirmed_until_they_are_run_again() {
+    for cause in ["suspect", "fault"] {
+        let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+        let lines = create_chains(&mut cluster).await;
+        // The second job keeps the first chain, whose records name the released job.
+        let retained_lines = lines[..4].to_vec();
+        let source_lines = [&lines[..1], &lines[4..5]].concat();
+        match cause {
+            "suspect" => set_corruption(&engines[4..], |r| r.application.args[0] == "square"),
+            _ => set_corruption(&engines, |r| r.application.args == ["sum", "1000001"]),
+        }
+        let report = cluster.run_lines(&lines).await;
+        let retained_answers = cluster.run_checked(&retained_lines).await.outputs;
+        let source = cluster.run_lines(&source_lines).await.outputs[0].computation;
+        cluster.get_gateway().release_job(TENANT, report.status.job).await.unwrap();
+        match cause {
+            "suspect" => add_suspect(&cluster, FAULTY_NODE).await,
+            _ => {
+                set_corruption(&engines, |_| false);
+                let answer = cluster.get_gateway().verify_step(TENANT, source, false).await;
+                assert!(is_faulted(&answer.unwrap()));
+            }
+        }
+        let waited = cluster.wait_for_report(report.status.job).await.outputs;
+        for answers in [waited, look_up_again(&cluster, TENANT, &report.outputs).await] {
+            assert_eq!(answers[0], retained_answers[0], "cause = {cause}");
+            let is_withheld = |answer: &Answer| answer.status == AnswerStatus::Unconfirmed;
+            assert!(answers[1..].iter().all(is_withheld), "cause = {cause}");
+        }
+        wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+        assert_wrong_answers_are_faulted(&report.outputs, &cluster.run_lines(&lines).await.outputs);
+        let answers = look_up_again(&cluster, TENANT, &report.outputs).await;
+        assert_wrong_answers_are_faulted(&report.outputs, &answers);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn review_that_cannot_end_withholds_only_its_own_results() {
     let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
-    set_corruption(&engines[4..], |_| true);
     let lines = create_chains(&mut cluster).await;
-    let report = cluster.run_lines(&lines).await;
-    cluster.get_gateway().release_job(TENANT, report.status.job).await.unwrap();
+    let mut expected = cluster.run_checked(&lines[..20]).await.outputs;
+    let awaiting_lines = [lines[1].clone(), create_step("1", "recursion", "await-all 2", &[])];
+    expected.extend(cluster.run_checked(&awaiting_lines).await.outputs);
+    set_refusal(&engines, |request| request.application.args[0] == "await-all");
     add_suspect(&cluster, FAULTY_NODE).await;
+    wait_for_faults(&cluster, |faults| faults.is_sweep_over(&faults.get_doubts())).await;
+    let mut answers = look_up_again(&cluster, TENANT, &expected).await;
+    assert_eq!(answers.pop().unwrap().status, AnswerStatus::Unconfirmed);
+    assert_eq!(answers, expected[..answers.len()]);
+
+    set_refusal(&engines, |_| false);
     wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
-    assert_wrong_answers_are_faulted(&report.outputs, &cluster.run_lines(&lines).await.outputs);
-    let answers = look_up_again(&cluster, TENANT, &report.outputs).await;
-    assert_wrong_answers_are_faulted(&report.outputs, &answers);
+    assert_eq!(look_up_again(&cluster, TENANT, &expected).await, expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,12 +12,15 @@ const MAX_NESTED_MISS_COUNT: u8 = 2 * MAX_EXPLAINED_MISS_COUNT;
 /// An object may stay unreachable for long, and each attempt asks every node for it.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A step that keeps missing an object reports it at least this often.
+const MAX_MISS_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Misses {
     counts: Map<(StepIndex, Hash), u8>,
     retry_times: BTreeMap<StepIndex, Duration>,
     irreplaceable_object: Option<Hash>,
+    latest_time: Option<Duration>,
 }
 
 impl Progress {
@@ -84,6 +87,7 @@ impl Progress {
 
     /// Only misses of the same object count: a step may find the lost entries of a tree one at a time.
     fn count_miss(&mut self, step: StepIndex, object: Hash) {
+        self.misses.latest_time = Some(self.dispatcher.now);
         let count = self.misses.counts.entry((step, object)).or_default();
         *count = count.saturating_add(1);
         if let Some(exponent) = count.checked_sub(MAX_EXPLAINED_MISS_COUNT + 1) {
@@ -137,6 +141,12 @@ impl Progress {
     /// An object that this nested run needs, and that only an enclosing run can restore or recompute.
     pub fn find_irreplaceable_object(&self) -> Option<Hash> {
         self.misses.irreplaceable_object
+    }
+
+    /// Whether a step lacks a stored object, or has recently failed to fetch any object.
+    pub fn is_waiting_for_objects(&self) -> bool {
+        let is_recent = |time| self.dispatcher.now < time + MAX_MISS_INTERVAL;
+        !self.unlocated_objects.is_empty() || self.misses.latest_time.is_some_and(is_recent)
     }
 
     /// Whether `step` must not be assigned yet, because it keeps missing an object.

@@ -51,25 +51,35 @@ impl Audit {
         review.await.map_err(|error| (Promise::Doubt, format!("checks never end: {error}")))
     }
 
-    /// Once the corrupting node is suspect, each wrong result must come to be reported as a fault.
+    /// After the review, no retained result is unconfirmed. Once the corrupting node is suspect, each
+    /// wrong one is a fault. The checker of answers rejects an `ok` for any other wrong result.
     pub(super) async fn check_suspect_results(&mut self) -> AuditResult {
         let checker = self.cluster.checker.clone();
         let mut results = checker.list_retained_results();
-        results.retain(|result| checker.has_suspect() && !checker.is_result_correct(result));
+        results.retain(|_| !checker.is_hardware_sound());
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Some(result) = results.last() {
             let answers = self.client.lookup_results(result.tenant, vec![result.computation]).await;
             match answers.map(|mut answers| answers.remove(0).status) {
                 Ok(AnswerStatus::DeterminismFault(_)) => _ = results.pop(),
+                Ok(AnswerStatus::Ok(_))
+                    if !checker.has_suspect() || checker.is_result_correct(result) =>
+                {
+                    results.pop();
+                }
                 _ if Instant::now() < deadline => sleep(RETRY_DELAY).await,
                 reply => {
                     let description = format!(
-                        "wrong result of {} is never faulted: {reply:?}",
+                        "result of {} is never confirmed or faulted: {reply:?}",
                         result.computation
                     );
                     return Err((Promise::Doubt, description));
                 }
             }
+        }
+        for result in checker.list_returned_results().iter().filter(|_| checker.has_suspect()) {
+            let answers = self.client.lookup_results(result.tenant, vec![result.computation]).await;
+            answers.map_err(|error| (Promise::Completion, format!("a lookup fails: {error}")))?;
         }
         Ok(())
     }

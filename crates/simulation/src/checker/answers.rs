@@ -289,6 +289,9 @@ impl History {
             AnswerStatus::DeterminismFault(_) if !has_corrupt_ancestor() => {
                 (Promise::Consistency, "no execution of the step or an ancestor was corrupt")
             }
+            AnswerStatus::Unconfirmed if self.corrupt_outputs.is_empty() => {
+                (Promise::Doubt, "no execution was corrupt")
+            }
             AnswerStatus::NotFound if matches!(query.kind, QueryKind::Run(_)) => {
                 (Promise::Completion, "an output has no answer")
             }

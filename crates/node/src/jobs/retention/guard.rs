@@ -209,7 +209,7 @@ impl Node {
         for command in commands {
             if let Command::Publish { tenant, entries, .. } = command {
                 let keys: Vec<Hash> = entries.iter().map(|(key, _)| *key).collect();
-                let mut lookups = self.control.read_local_publications(*tenant, &keys)?.into_iter();
+                let mut lookups = self.read_trusted_publications(*tenant, &keys)?.into_iter();
                 entries.retain(|(_, outcome): &(Hash, Outcome)| {
                     lookups.next() != Some(Lookup::Found(*outcome))
                 });
