@@ -141,6 +141,7 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
         registry,
         &[
             ("executions", "Steps run, repetitions included", load.execution_count),
+            ("preemptions", "Executions cancelled to free a slot or memory", load.preemption_count),
             ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
             ("relocations", "Steps moved from here to their awaited values", load.relocation_count),
         ],

@@ -1,5 +1,6 @@
 //! The `hashfold` command as a library, so that the Python package can ship it too.
 
+mod allocator;
 mod arguments;
 mod client_commands;
 mod cluster_command;
@@ -14,6 +15,7 @@ mod output;
 mod progress;
 mod replay_command;
 
+pub use allocator::Allocator;
 use arguments::{Arguments, Command};
 use clap::Parser;
 pub use exit_status::ExitStatus;

@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: hashfold::Allocator = hashfold::Allocator;
 
 fn main() -> ExitCode {
     hashfold::run_cli(std::env::args_os()).into()

@@ -5,9 +5,11 @@ mod configuration;
 mod fault_injection;
 mod identity;
 mod listener;
+mod memory;
 
-pub use configuration::{MAX_SLOT_COUNT, NodeArguments, get_core_count, get_memory_bytes};
+pub use configuration::{MAX_SLOT_COUNT, NodeArguments, get_core_count};
 pub use listener::bind_listener;
+pub use memory::get_memory_bytes;
 
 use crate::ExitStatus;
 use crate::arguments::read_variable;
@@ -19,7 +21,9 @@ use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
 use hashfold_model::Engine;
 use hashfold_node::{Node, NodeOptions, PlacementPolicy};
-use hashfold_sandbox::{Backend, CompilerProcess, NanCanonicalization, Sandbox, SandboxOptions};
+use hashfold_sandbox::{
+    Backend, CompilerProcess, NanCanonicalization, Sandbox, SandboxOptions, SpillOptions,
+};
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
@@ -38,6 +42,7 @@ use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::Subscriber
 pub const MIN_PRODUCTION_NODE_COUNT: usize = 5;
 pub const DEVELOPMENT_NOTICE: &str = "a cluster of fewer than 5 nodes is for development: \
     it does not stay available and durable through two failures";
+const MIN_SPILLED_RESULT_BYTES: u64 = 64 << 20;
 const FIRST_TENANT_NAME: &str = "default";
 /// How long requests in progress may continue after a signal. Clients retry the rest elsewhere.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,7 +51,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     let configuration = arguments.resolve()?;
     start_logging(configuration.log_format)?;
     raise_file_limit();
-    if configuration.slot_count <= 1 || configuration.memory_cache_bytes < 256 << 20 {
+    if configuration.slot_count <= 1 || configuration.memory.cache_bytes < 256 << 20 {
         #[cfg(target_os = "linux")]
         disable_huge_pages();
     } else {
@@ -135,6 +140,12 @@ fn get_file_system_bytes(path: &Path) -> u64 {
     size.ok().filter(|size| *size > 0).unwrap_or(u64::MAX)
 }
 
+/// Whether `path` is on a tmpfs, where a file saves no memory.
+fn is_in_memory(path: &Path) -> bool {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    rustix::fs::statfs(path).is_ok_and(|status| i128::from(status.f_type) == TMPFS_MAGIC)
+}
+
 fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<Arc<dyn Engine>> {
     let (backend, nan_canonicalization) = match configuration.compiler {
         Compiler::Cranelift => (Backend::Cranelift, NanCanonicalization::Deferred),
@@ -151,6 +162,11 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         cache_directory: Some(configuration.data_directory.join("compiled")),
         compiler_thread_count: configuration.slot_count.max(4).min(get_core_count()) as usize,
         disk_cache_bytes: defaults.disk_cache_bytes.min(file_system_bytes / 16),
+        module_cache_bytes: configuration.memory.code_cache_bytes,
+        spill: (!is_in_memory(&configuration.data_directory)).then(|| SpillOptions {
+            directory: configuration.data_directory.clone(),
+            threshold_bytes: configuration.memory.cache_bytes.max(MIN_SPILLED_RESULT_BYTES),
+        }),
         ..defaults
     })?;
     hashfold_sandbox::run_self_test(&sandbox)
@@ -184,17 +200,18 @@ fn create_node_options(
         defaults.disk_cache_bytes.min(get_file_system_bytes(&configuration.data_directory) / 4)
     });
     tracing::info!(
-        memory_cache_bytes = configuration.memory_cache_bytes,
+        memory_cache_bytes = configuration.memory.cache_bytes,
+        step_memory_bytes = configuration.memory.step_bytes,
         disk_cache_bytes,
         "cache sizes"
     );
     let mut options = NodeOptions {
-        memory_cache_bytes: configuration.memory_cache_bytes,
+        memory_cache_bytes: configuration.memory.cache_bytes,
         disk_cache_bytes,
         prefetch_budget_bytes: (configuration.prefetch_budget_bytes)
             .unwrap_or(defaults.prefetch_budget_bytes),
-        max_step_bytes: (get_memory_bytes() / 2)
-            .max(hashfold_model::Limits::default().output_bytes),
+        step_memory_bytes: configuration.memory.step_bytes,
+        release_freed_memory: crate::allocator::release_freed_memory,
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
         clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,

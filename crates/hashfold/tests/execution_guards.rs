@@ -1,6 +1,8 @@
-//! The wall-time timeout, the budget and the limits on compilation, on node processes.
+//! Timeouts, budgets, limits on compilation and the isolation of tenants, on node processes.
 
 mod common;
+#[path = "execution_guards/tenants.rs"]
+mod tenants;
 
 use common::graph::{GraphText, get_module_path};
 use common::{Cluster, get_text, wait_until};

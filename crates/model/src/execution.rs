@@ -30,7 +30,7 @@ impl Limits {
     pub const UNBOUNDED: Self =
         Self { memory_bytes: u64::MAX, fuel: u64::MAX, output_bytes: u64::MAX };
 
-    /// Only fuel shows it, because a node lowers the other limits to what its machine has.
+    /// Only fuel shows it, because a graph may set the other limits to any value.
     pub fn is_unbounded(&self) -> bool {
         self.fuel == Self::UNBOUNDED.fuel
     }
@@ -122,6 +122,9 @@ pub enum Value {
     Thunk(Hash),
 }
 
+/// An execution uses this much memory without [`Host::reserve_memory`].
+pub const UNRESERVED_MEMORY_BYTES: u64 = 8 << 20;
+
 /// The source of everything that an execution reads. All bytes that it returns are verified.
 ///
 /// A method may block the calling thread.
@@ -134,6 +137,12 @@ pub trait Host {
 
     /// Takes an object that the execution built. Entries and arguments precede their parents.
     fn store_object(&mut self, object: Object) -> Result<(), Abort>;
+
+    /// Precedes the growth of the execution's memory to `size_bytes` in all, and returns the size up
+    /// to which it need not be called again.
+    fn reserve_memory(&mut self, _size_bytes: u64) -> Result<u64, Abort> {
+        Ok(u64::MAX)
+    }
 
     /// Evaluates thunks that are lazy arguments or were passed to `store_object`, and returns
     /// their outcomes in the same order. `references` lists every blob and tree that the

@@ -30,7 +30,7 @@ pub use cost::{Claim, Cost, PricedExecution, StatementId};
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
 pub use execution::{
     Abort, CodeCache, CodeVariant, CompilationPriority, Completion, Engine, Execution, Host, Limit,
-    Limits, MODULE_HEADER, Request, Value,
+    Limits, MODULE_HEADER, Request, UNRESERVED_MEMORY_BYTES, Value,
 };
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;

@@ -138,6 +138,9 @@ fn select_range(
     if length > limits.output_bytes {
         return Err(Abort::Limit(Limit::OutputBytes(limits.output_bytes)).into());
     }
+    if length > crate::UNRESERVED_MEMORY_BYTES {
+        host.reserve_memory(length)?;
+    }
     let bytes = read_range(&blob, offset, length, host)?;
     store_object(Object::from_blob(bytes), host)
 }

@@ -9,14 +9,16 @@ use std::time::Duration;
 pub struct NodeOptions {
     pub control: ControlOptions,
     pub replication: ReplicationOptions,
-    /// The number of steps that execute at once.
+    /// The number of steps of one tenant that execute at once.
     pub slot_count: u32,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// Bounds the inputs that are fetched for steps that have not started.
     pub prefetch_budget_bytes: u64,
-    /// Caps each step's `memory_bytes` and `output_bytes`, since both are held in memory.
-    pub max_step_bytes: u64,
+    /// The memory that all running executions share.
+    pub step_memory_bytes: u64,
+    /// Makes the global allocator return its free memory to the kernel.
+    pub release_freed_memory: fn(),
     /// The wall time after which a step's first execution is aborted and retried, at the default
     /// fuel limit. Each retry gets longer, so no value can fail a job.
     pub execution_timeout: Duration,
@@ -45,7 +47,8 @@ impl NodeOptions {
             memory_cache_bytes: 512 << 20,
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
-            max_step_bytes: 16 << 30,
+            step_memory_bytes: 16 << 30,
+            release_freed_memory: || {},
             execution_timeout: Duration::from_secs(3600),
             relocation_threshold_bytes: 1 << 20,
             check_rate: 0.01,
@@ -56,9 +59,18 @@ impl NodeOptions {
         }
     }
 
-    /// Executions that wait for data or for awaited thunks keep their thread and instance, but not
-    /// their slot. The engine must be able to hold this many instances.
+    /// While long steps run, tenants execute beside each other on this many threads.
+    pub(crate) fn count_running_threads(&self) -> u32 {
+        (4 * self.slot_count + 12).min(self.slot_count + 1024)
+    }
+
+    /// Executions that wait for data or for awaited thunks keep a thread, but not their slot.
+    pub(crate) fn count_spare_threads(&self) -> u32 {
+        self.slot_count + 2
+    }
+
+    /// The engine must be able to hold this many instances.
     pub fn count_execution_threads(&self) -> u32 {
-        2 * self.slot_count + 2
+        self.count_running_threads() + self.count_spare_threads()
     }
 }

@@ -8,6 +8,7 @@ use crate::meter::{Account, OPERATION_FUEL};
 use crate::process::{Process, Termination};
 use crate::runtime::{Runtime, RuntimeKind};
 use crate::slots::SlotGuard;
+use crate::standard_output::SpillOptions;
 use hashfold_instrument::{CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, START_EXPORT};
 use hashfold_model::{
     Abort, Completion, Execution, Failure, Host, Limit, Outcome, Request, TrapKind, Usage,
@@ -35,6 +36,8 @@ pub fn enter_host_call<'a>(
         None => (Default::default(), caller.data_mut()),
     };
     state.process.resources.meter.charge_fuel(OPERATION_FUEL).map_err(Error::new)?;
+    // One call adds little metadata, so the next one reserves it.
+    state.process.resources.reserve_memory().map_err(Error::new)?;
     Ok((GuestMemory(bytes), &mut state.process))
 }
 
@@ -72,18 +75,19 @@ impl Command {
         &self,
         runtime: &Runtime,
         slot: &SlotGuard<'_>,
+        spill_options: Option<&SpillOptions>,
         request: &Request<'_>,
         host: &mut dyn Host,
     ) -> Execution {
         let _float_mode = FloatModeGuard::new();
-        let process = Process::new(request, host);
+        let process = Process::new(request, spill_options, host);
         // SAFETY: only the lifetime changes. The store that owns the process is dropped in this
         // function, and host calls keep no reference outside it.
         let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };
         let limiter = Limiter::new(request.limits.memory_bytes);
         let state = State { process, limiter, memory: None, fuel_counter: None };
         let mut store = Store::new(&runtime.engine, state);
-        store.limiter(|state| &mut state.limiter);
+        store.limiter(|state| state);
 
         let termination = match store.data_mut().process.mount_arguments(request.arguments) {
             Ok(()) => {

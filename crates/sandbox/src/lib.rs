@@ -25,12 +25,17 @@ mod process;
 mod runtime;
 mod sandbox;
 mod slots;
+mod standard_output;
 mod wasi;
 
 pub use compiler_process::{CompilationLimits, CompilerProcess, serve_compilation};
 pub use golden::{SelfTestError, run_self_test};
 pub use options::{Backend, MemoryAllocator, NanCanonicalization, SandboxOptions};
 pub use sandbox::{Sandbox, SandboxError};
+pub use standard_output::SpillOptions;
+
+/// Memory reservations assume that the global allocator copies no larger buffer when it grows.
+pub const HUGE_BUFFER_BYTES: u64 = 128 << 20;
 
 /// The native stack that a procedure may use. Deeper recursion is `Limit::StackBytes`.
 const GUEST_STACK_BYTES: usize = 16 << 20;

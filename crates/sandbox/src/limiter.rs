@@ -3,6 +3,7 @@
 //! `memory.grow` and `table.grow` return -1 only for reasons that the module itself determines.
 //! Every other refusal ends the execution, so that a procedure cannot observe a limit.
 
+use crate::execution::State;
 use hashfold_model::{Abort, Limit};
 use wasmtime::{Error, ResourceLimiter, Result};
 
@@ -15,32 +16,50 @@ pub struct Limiter {
     /// The largest memory so far. Wasmtime's heap for exception objects is one too.
     pub linear_memory_bytes: u64,
     pub table_bytes: u64,
+    /// Why the host refused to reserve memory.
+    refusal: Option<Abort>,
 }
 
 impl Limiter {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, linear_memory_bytes: 0, table_bytes: 0 }
+        Self { limit_bytes, linear_memory_bytes: 0, table_bytes: 0, refusal: None }
     }
 
     /// Wasmtime discards the limiter's error when it grows the heap for exception objects, so the
     /// caller asks again after the execution.
     pub fn find_violation(&self) -> Option<Abort> {
         let is_exceeded = self.linear_memory_bytes + self.table_bytes > self.limit_bytes;
-        is_exceeded.then_some(Abort::Limit(Limit::MemoryBytes(self.limit_bytes)))
-    }
-
-    fn check_limit(&self) -> Result<bool> {
-        self.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
+        let violation = is_exceeded.then_some(Abort::Limit(Limit::MemoryBytes(self.limit_bytes)));
+        violation.or_else(|| self.refusal.clone())
     }
 }
 
-impl ResourceLimiter for Limiter {
-    fn memory_growing(&mut self, _: usize, desired: usize, maximum: Option<usize>) -> Result<bool> {
+impl State {
+    fn admit_growth(&mut self, growth_bytes: u64) -> Result<bool> {
+        let Self { limiter, process, .. } = self;
+        process.resources.instance_bytes += growth_bytes;
+        if limiter.find_violation().is_none() {
+            limiter.refusal = process.resources.reserve_memory().err();
+        }
+        limiter.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
+    }
+}
+
+// SAFETY: Wasmtime requires this of a limiter, but a store never leaves the call that created it.
+unsafe impl Send for State {}
+
+impl ResourceLimiter for State {
+    fn memory_growing(
+        &mut self,
+        current: usize,
+        desired: usize,
+        maximum: Option<usize>,
+    ) -> Result<bool> {
         if maximum.is_some_and(|maximum| desired > maximum) {
             return Ok(false);
         }
-        self.linear_memory_bytes = self.linear_memory_bytes.max(desired as u64);
-        self.check_limit()
+        self.limiter.linear_memory_bytes = self.limiter.linear_memory_bytes.max(desired as u64);
+        self.admit_growth(desired.saturating_sub(current) as u64)
     }
 
     fn memory_grow_failed(&mut self, error: Error) -> Result<()> {
@@ -56,8 +75,9 @@ impl ResourceLimiter for Limiter {
         if desired > maximum.unwrap_or(usize::MAX).min(MAX_TABLE_ELEMENT_COUNT) {
             return Ok(false);
         }
-        self.table_bytes += (desired - current) as u64 * TABLE_ELEMENT_BYTES;
-        self.check_limit()
+        let growth_bytes = (desired - current) as u64 * TABLE_ELEMENT_BYTES;
+        self.limiter.table_bytes += growth_bytes;
+        self.admit_growth(growth_bytes)
     }
 
     fn table_grow_failed(&mut self, error: Error) -> Result<()> {

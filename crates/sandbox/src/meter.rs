@@ -78,6 +78,10 @@ impl Meter {
         Ok(())
     }
 
+    pub fn get_current_bytes(&self, account: Account) -> u64 {
+        self.balances[account as usize].current_bytes
+    }
+
     pub fn get_peak_bytes(&self, account: Account) -> u64 {
         self.balances[account as usize].peak_bytes
     }

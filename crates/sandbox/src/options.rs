@@ -1,5 +1,6 @@
 //! The engine's configuration. No option changes an outcome or a usage figure.
 
+use crate::SpillOptions;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
@@ -57,6 +58,8 @@ pub struct SandboxOptions {
     pub backend: Backend,
     pub nan_canonicalization: NanCanonicalization,
     pub memory_allocator: MemoryAllocator,
+    /// Without it, every result is in memory.
+    pub spill: Option<SpillOptions>,
 }
 
 impl Default for SandboxOptions {
@@ -70,6 +73,7 @@ impl Default for SandboxOptions {
             backend: Backend::default(),
             nan_canonicalization: NanCanonicalization::default(),
             memory_allocator: MemoryAllocator::default(),
+            spill: None,
         }
     }
 }

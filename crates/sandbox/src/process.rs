@@ -1,14 +1,16 @@
 //! The host-side state of one execution, which the WASI calls and the handle ABI share.
 
+use crate::HUGE_BUFFER_BYTES;
 use crate::file_system::FileSystem;
 use crate::guest_memory::{GuestMemory, copy_prefix};
 use crate::handles::HandleTable;
-use crate::meter::{Account, Meter, reserve_buffer};
+use crate::meter::{Account, Meter};
+use crate::standard_output::{SpillOptions, StandardOutput};
 use crate::wasi::{DescriptorTable, Errno};
 use bytes::Bytes;
 use hashfold_model::{
     Abort, Application, Completion, Failure, Handle, Host, Object, Outcome, Request, ResultMode,
-    Value,
+    UNRESERVED_MEMORY_BYTES, Value,
 };
 
 /// The end of the log that a failed execution reports.
@@ -74,9 +76,35 @@ pub struct ReadAhead {
 pub struct Resources<'a> {
     pub host: &'a mut dyn Host,
     pub meter: Meter,
+    /// Linear memories and tables.
+    pub instance_bytes: u64,
+    /// The part of the result that is in a file.
+    spilled_bytes: u64,
+    reserved_bytes: u64,
 }
 
 impl Resources<'_> {
+    /// Asks the host for the memory that has been metered. It may block, and changes no usage figure.
+    pub fn reserve_memory(&mut self) -> Result<(), Abort> {
+        let [result_bytes, temporary_bytes, metadata_bytes] =
+            [Account::Result, Account::Temporary, Account::Metadata]
+                .map(|account| self.meter.get_current_bytes(account));
+        let buffer_bytes = (result_bytes - self.spilled_bytes).saturating_add(temporary_bytes);
+        // A buffer that grows is copied.
+        let other_bytes =
+            buffer_bytes.min(HUGE_BUFFER_BYTES) + metadata_bytes + self.instance_bytes;
+        let size_bytes = buffer_bytes.saturating_add(other_bytes);
+        if size_bytes > self.reserved_bytes {
+            self.reserved_bytes = self.host.reserve_memory(size_bytes)?;
+        }
+        Ok(())
+    }
+
+    pub fn allocate_bytes(&mut self, account: Account, byte_count: u64) -> Result<(), Abort> {
+        self.meter.allocate_bytes(account, byte_count)?;
+        self.reserve_memory()
+    }
+
     /// Fills `buffer` up to the end of `blob`, so that the host's chunking is unobservable.
     pub fn read_blob(
         &mut self,
@@ -131,21 +159,31 @@ pub struct Process<'a> {
     pub elapsed_ns: u64,
     /// The number of random bytes delivered so far.
     pub random_offset: u64,
-    standard_output: Vec<u8>,
+    standard_output: StandardOutput<'a>,
     log: Vec<u8>,
 }
 
 impl<'a> Process<'a> {
-    pub fn new(request: &Request<'a>, host: &'a mut dyn Host) -> Self {
+    pub fn new(
+        request: &Request<'a>,
+        spill_options: Option<&'a SpillOptions>,
+        host: &'a mut dyn Host,
+    ) -> Self {
         Self {
             application: request.application,
-            resources: Resources { host, meter: Meter::new(request.limits) },
+            resources: Resources {
+                host,
+                meter: Meter::new(request.limits),
+                instance_bytes: 0,
+                spilled_bytes: 0,
+                reserved_bytes: UNRESERVED_MEMORY_BYTES,
+            },
             file_system: FileSystem::new(),
             descriptors: DescriptorTable::new(),
             handles: HandleTable::new(request.arguments),
             elapsed_ns: 0,
             random_offset: 0,
-            standard_output: Vec::new(),
+            standard_output: StandardOutput::new(spill_options),
             log: Vec::new(),
         }
     }
@@ -178,10 +216,9 @@ impl<'a> Process<'a> {
             return Ok(());
         }
         self.resources.meter.allocate_bytes(Account::Result, bytes.len() as u64)?;
-        let length = self.standard_output.len() + bytes.len();
-        reserve_buffer(&mut self.standard_output, length as u64)?;
-        self.standard_output.extend_from_slice(bytes);
-        Ok(())
+        self.resources.spilled_bytes = self.standard_output.spill_if_large(bytes.len() as u64)?;
+        self.resources.reserve_memory()?;
+        self.standard_output.append_bytes(bytes)
     }
 
     pub fn write_log(&mut self, bytes: &[u8]) {
@@ -202,7 +239,7 @@ impl<'a> Process<'a> {
         }
         let handle = match self.application.result {
             ResultMode::Stdout => {
-                self.resources.store_buffer(std::mem::take(&mut self.standard_output))?
+                self.resources.store_object(self.standard_output.take_object()?)?
             }
             ResultMode::Directory => self.file_system.store_output(&mut self.resources)?,
         };

@@ -212,7 +212,8 @@ impl Sandbox {
         let slot = self.slots.acquire_slot(request.cancellation_group)?;
         match &*self.prepare_module(&get_module(request), key, Foreground, host)? {
             Ok((command, _)) => {
-                Ok(command.execute(self.get_runtime(command.runtime_kind)?, &slot, request, host))
+                let runtime = self.get_runtime(command.runtime_kind)?;
+                Ok(command.execute(runtime, &slot, self.options.spill.as_ref(), request, host))
             }
             Err(Rejection::Invalid(reason)) => {
                 Err(Termination::Failure(Failure::InvalidModule, reason.clone()))

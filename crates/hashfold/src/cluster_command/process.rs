@@ -87,7 +87,13 @@ pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Opti
     command.arg("--data-directory").arg(directory.get_data_directory(node.index));
     command.arg("--credentials").arg(directory.get_credentials().0);
     command.args(["--api-port", &node.api_port.to_string(), "--slots", &slot_count.to_string()]);
-    if read_variable("HASHFOLD_MEMORY_CACHE").is_none() {
+    if read_variable("HASHFOLD_MEMORY").is_none() {
+        // A smaller share would refuse steps that are within the default limits.
+        let total_bytes = get_memory_bytes();
+        let share_bytes = (total_bytes / u64::from(node_count)).max(total_bytes.min(8 << 30));
+        command.args(["--memory", &share_bytes.to_string()]);
+    }
+    if ["HASHFOLD_MEMORY", "HASHFOLD_MEMORY_CACHE"].map(read_variable) == [None, None] {
         let share_bytes = (get_memory_bytes() / 8 / u64::from(node_count)).min(1 << 30);
         command.args(["--memory-cache", &share_bytes.to_string()]);
     }

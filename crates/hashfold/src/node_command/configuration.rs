@@ -1,5 +1,6 @@
 //! A node's settings, from flags, the environment and a TOML file, in that order of precedence.
 
+use super::memory::{MemoryBudget, get_memory_bytes};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
@@ -78,7 +79,11 @@ pub struct NodeArguments {
     /// Nodes with the same name, such as a rack's, hold different replicas where possible
     #[arg(long, value_name = "NAME")]
     failure_domain: Option<String>,
-    /// Memory for cached objects, such as 512MiB [default: an eighth of the memory]
+    /// All memory that the node may use, such as 8GiB [default: the machine's, or its cgroup's limit]
+    #[arg(long, env = "HASHFOLD_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// The part of the memory for cached objects, such as 512MiB [default: 1/4, or down to 1/8
+    /// below 6GiB]
     #[arg(long, env = "HASHFOLD_MEMORY_CACHE", value_name = "SIZE")]
     memory_cache: Option<ByteSize>,
     /// Disk space for cached objects [default: 1/4 of the file system, at most 16GiB]
@@ -125,7 +130,7 @@ pub struct Configuration {
     pub api_hosts: Vec<String>,
     pub slot_count: u32,
     pub failure_domain: String,
-    pub memory_cache_bytes: u64,
+    pub memory: MemoryBudget,
     /// `None` selects the default, here and below.
     pub disk_cache_bytes: Option<u64>,
     pub prefetch_budget_bytes: Option<u64>,
@@ -178,15 +183,6 @@ pub fn format_address(host: &str, port: u16) -> String {
 
 pub fn get_core_count() -> u32 {
     std::thread::available_parallelism().map_or(1, |count| count.get() as u32)
-}
-
-/// The machine's memory, or the container's limit if that is lower.
-pub fn get_memory_bytes() -> u64 {
-    // SAFETY: sysconf takes no pointers and has no preconditions.
-    let (page_count, page_bytes) =
-        unsafe { (libc::sysconf(libc::_SC_PHYS_PAGES), libc::sysconf(libc::_SC_PAGESIZE)) };
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    (page_count.max(0) as u64 * page_bytes as u64).min(limit.trim().parse().unwrap_or(u64::MAX))
 }
 
 fn select_listen_address(host: &str) -> IpAddr {
@@ -248,7 +244,8 @@ impl NodeArguments {
         );
         let format_seed =
             |seed: &Seed| (seed.index, format_address(&seed.host, seed.port.unwrap_or(peer_port)));
-        let memory_cache = self.memory_cache.or(file.memory_cache);
+        let memory_bytes = self.memory.or(file.memory).map_or_else(get_memory_bytes, |size| size.0);
+        let cache_bytes = self.memory_cache.or(file.memory_cache).map(|size| size.0);
         Ok(Configuration {
             index,
             data_directory: (self.data_directory.or(file.data_directory))
@@ -263,7 +260,7 @@ impl NodeArguments {
             api_hosts: self.api_hosts.or(file.api_hosts).unwrap_or_default(),
             slot_count,
             failure_domain: self.failure_domain.or(file.failure_domain).unwrap_or_default(),
-            memory_cache_bytes: memory_cache.map_or(get_memory_bytes() / 8, |size| size.0),
+            memory: MemoryBudget::new(memory_bytes, cache_bytes)?,
             disk_cache_bytes: self.disk_cache.or(file.disk_cache).map(|size| size.0),
             prefetch_budget_bytes: self.prefetch_budget.or(file.prefetch_budget).map(|size| size.0),
             execution_timeout,
@@ -297,7 +294,7 @@ mod tests {
         assert_eq!(configuration.seeds, expected.map(|(index, address)| (index, address.into())));
         assert_eq!((&*configuration.host, configuration.peer_port), ("b", 9000));
         assert!(configuration.listen_address.is_unspecified());
-        assert_eq!(configuration.memory_cache_bytes, 2 << 20);
+        assert_eq!(configuration.memory.cache_bytes, 2 << 20);
     }
 
     #[test]

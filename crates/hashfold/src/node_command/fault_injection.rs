@@ -114,6 +114,10 @@ impl Host for RecordingHost<'_> {
         self.host.store_object(object)
     }
 
+    fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
+        self.host.reserve_memory(size_bytes)
+    }
+
     fn await_thunks(
         &mut self,
         thunks: &[Hash],

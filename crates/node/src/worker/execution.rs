@@ -4,7 +4,7 @@ use super::continuation::Suspension;
 use super::holds::Hold;
 use super::host::NodeHost;
 use super::recording::CompletedStep;
-use super::running::Interruption;
+use super::running::{History, Interruption};
 use super::{State, Task};
 use crate::Node;
 use crate::jobs::{append_diagnostic, describe_budget_stop};
@@ -62,6 +62,7 @@ pub(crate) struct Continuation {
     compiled_module: Option<Hash>,
     /// The current reduction moves only for more remote bytes than this.
     pub(super) min_relocation_bytes: u64,
+    pub(super) history: History,
 }
 
 pub(super) enum Ending {
@@ -111,6 +112,7 @@ impl Continuation {
             fetch_count: 0,
             compiled_module: None,
             min_relocation_bytes: task.run.context.relocated_bytes.saturating_mul(2),
+            history: History::default(),
         }
     }
 
@@ -236,6 +238,10 @@ impl Node {
             }
             _ => false,
         };
+        // The next execution may get this memory from the kernel, and not from the allocator.
+        if host.reserved_bytes > self.options.step_memory_bytes / 8 {
+            (self.options.release_freed_memory)();
+        }
         let (blocked, waiting) = (host.blocked_time, host.data_wait_time);
         let executing = start_time.elapsed().saturating_sub(blocked);
         Attempt { continuation, ending, is_local, executing, waiting }
@@ -258,12 +264,10 @@ impl Node {
         let is_speculative = host.continuation.is_speculative;
         let fuel = task.limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
         let affordable_fuel = host.continuation.compute_affordable_fuel(task);
-        let [memory_bytes, output_bytes] = [task.limits.memory_bytes, task.limits.output_bytes]
-            .map(|limit| limit.min(self.options.max_step_bytes));
         let reduction = rules::Reduction {
             operation: &operation,
             values: &values,
-            limits: Limits { memory_bytes, fuel: fuel.min(affordable_fuel), output_bytes },
+            limits: Limits { fuel: fuel.min(affordable_fuel), ..task.limits },
             cancellation_group: host.cancellation_group,
             code,
         };
@@ -413,7 +417,14 @@ impl Node {
                 Some(Interruption::Hit(hit)) => {
                     state.complete_hit((&task, self.index), Continuation::new(&task), hit)
                 }
-                Some(Interruption::Preempted) => state.queue.requeue_step(task.ticket),
+                Some(Interruption::Preempted) => {
+                    state.preemption_count += 1;
+                    // A sampled check without a continuation may be preempted again at once.
+                    match task.mode.is_background() && continuation.awaited.is_empty() {
+                        true => state.queue.requeue_step(task.ticket),
+                        false => state.queue.resume_step(task.ticket, Box::new(continuation)),
+                    }
+                }
                 Some(Interruption::TimedOut) => {
                     state.stop_step(&task, continuation, Stop::TimedOut)
                 }

@@ -36,6 +36,7 @@ pub(super) struct NodeHost<'a> {
     /// Why the host aborted the execution, if the `Abort` does not say.
     pub interruption: Option<Ending>,
     pub last_stored: Option<Hash>,
+    pub reserved_bytes: u64,
     pub blocked_time: Duration,
     pub data_wait_time: Duration,
     replay: ReplayEstimate,
@@ -86,6 +87,7 @@ impl<'a> NodeHost<'a> {
             cancellation_group,
             interruption: None,
             last_stored: None,
+            reserved_bytes: 0,
             blocked_time: Duration::ZERO,
             data_wait_time: Duration::ZERO,
             replay: ReplayEstimate::default(),
@@ -277,6 +279,16 @@ impl Host for NodeHost<'_> {
         Ok(())
     }
 
+    fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
+        let start_time = Instant::now();
+        let result = self.node.reserve_memory(self.cancellation_group, size_bytes);
+        self.blocked_time += start_time.elapsed();
+        result.inspect(|size_bytes| self.reserved_bytes = *size_bytes).map_err(|stop| {
+            self.interruption = Some(Ending::Stopped(stop));
+            Abort::Cancelled
+        })
+    }
+
     fn await_thunks(
         &mut self,
         thunks: &[Hash],
@@ -295,15 +307,16 @@ impl Host for NodeHost<'_> {
                 self.node.start_evaluation(self.task, self.continuation, unknown, None);
             let retained = evaluation.clone();
             let (ticket, start_time) = (self.task.ticket, Instant::now());
-            self.node.update_worker(|state| {
+            let preemption = self.node.update_worker(|state| {
                 state.queue.set_awaiting(ticket, true);
-                state.executions.record_await(self.cancellation_group);
+                state.executions.begin_await(self.cancellation_group)
             });
-            let result = self
-                .block_on(true, async { tokio::time::timeout(INSTANCE_RETENTION, retained).await });
+            let retention = async { tokio::time::timeout(INSTANCE_RETENTION, retained).await };
+            let result =
+                self.block_on(true, preemption.run_until_cancelled_owned(retention)).flatten();
             self.node.update_worker(|state| {
                 state.queue.set_awaiting(ticket, false);
-                state.executions.extend_timeout(self.cancellation_group, start_time.elapsed());
+                state.executions.end_await(self.cancellation_group, start_time.elapsed());
             });
             let result = match result {
                 Some(Ok(evaluated)) => {

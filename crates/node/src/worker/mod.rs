@@ -12,12 +12,14 @@ mod handover;
 mod holds;
 mod host;
 mod lookups;
+mod memory;
 mod precompilation;
 mod read_ahead;
 mod recording;
 mod relocation;
 mod running;
 mod runs;
+mod sharing;
 mod single_flight;
 mod slots;
 mod tree_cache;
@@ -77,15 +79,14 @@ struct State {
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
     executions: running::RunningExecutions,
     slot_count: u32,
-    busy_slot_count: u32,
-    /// Threads whose execution has given up its slot.
-    blocked_count: u32,
-    /// Blocked threads that can continue. They take slots before new steps do.
-    resuming_count: u32,
+    /// The most executions of all tenants that run at once.
+    max_running_count: u32,
+    thread_count: usize,
     is_closed: bool,
     execution_count: u64,
     executing_time: Duration,
     timeout_count: u64,
+    preemption_count: u64,
     relocation_count: u64,
 }
 
@@ -98,6 +99,8 @@ pub struct WorkerLoad {
     pub execution_count: u64,
     pub executing_time: Duration,
     pub timeout_count: u64,
+    /// Executions that were cancelled to free their slot, thread or memory.
+    pub preemption_count: u64,
     /// Steps that left this node for the values that they awaited.
     pub relocation_count: u64,
 }
@@ -106,6 +109,7 @@ pub(crate) struct Worker {
     state: Mutex<State>,
     step_available: Condvar,
     slot_available: Condvar,
+    memory_available: Condvar,
     /// Replaces `step_available` in the simulation, which has no threads.
     simulated_step_available: Notify,
     simulated_interruption: Notify,
@@ -143,17 +147,18 @@ impl Worker {
                 jobs: Map::default(),
                 slot_count: options.slot_count,
                 executions: Default::default(),
-                busy_slot_count: 0,
-                blocked_count: 0,
-                resuming_count: 0,
+                max_running_count: options.count_running_threads(),
+                thread_count: 0,
                 is_closed: false,
                 execution_count: 0,
                 executing_time: Duration::ZERO,
                 timeout_count: 0,
+                preemption_count: 0,
                 relocation_count: 0,
             }),
             step_available: Condvar::new(),
             slot_available: Condvar::new(),
+            memory_available: Condvar::new(),
             simulated_step_available: Notify::new(),
             simulated_interruption: Notify::new(),
             completed_available: Notify::new(),
@@ -170,8 +175,10 @@ impl Worker {
 }
 
 impl State {
-    fn count_free_slots(&self) -> u32 {
-        self.slot_count.saturating_sub(self.busy_slot_count)
+    /// `None` while the passing of time alone causes no effect.
+    fn get_poll_interval(&self) -> Option<Duration> {
+        let tenant_interval = self.has_waiting_tenant().then_some(sharing::QUANTUM / 2);
+        self.queue.get_poll_interval().into_iter().chain(tenant_interval).min()
     }
 }
 
@@ -180,11 +187,12 @@ impl Node {
         let state = self.worker.state.lock();
         WorkerLoad {
             slot_count: self.options.slot_count,
-            busy_slot_count: state.busy_slot_count,
+            busy_slot_count: state.slot_count - state.count_free_slots(),
             runnable_step_count: state.queue.count_runnable_steps() as u64,
             execution_count: state.execution_count,
             executing_time: state.executing_time,
             timeout_count: state.timeout_count,
+            preemption_count: state.preemption_count,
             relocation_count: state.relocation_count,
         }
     }
@@ -233,35 +241,17 @@ impl Node {
 
     /// Wakes whoever has work after a change.
     fn poll_worker(&self, state: &mut State) -> Effects {
-        let free_slot_count = state.count_free_slots().saturating_sub(state.resuming_count);
-        if free_slot_count == 0
-            && state.executions.has_checks()
-            && state.queue.has_foreground_step()
-        {
-            state.executions.preempt_check();
-        }
-        let queue = state.queue.poll_effects(free_slot_count);
+        state.preempt_for_waiting_step();
+        let queue = state.queue.poll_effects(state.count_free_slots());
         self.wake_slot(state);
         if std::mem::take(&mut state.wakes_recorder) {
             self.worker.completed_available.notify_one();
         }
-        if !state.is_timer_set && state.queue.get_poll_interval().is_some() {
+        if !state.is_timer_set && state.get_poll_interval().is_some() {
             state.is_timer_set = true;
             self.worker.timer_needed.notify_one();
         }
         Effects { queue, cancellation_groups: state.executions.take_cancellations() }
-    }
-
-    fn wake_slot(&self, state: &State) {
-        if state.count_free_slots() == 0 {
-            return;
-        }
-        if state.resuming_count > 0 {
-            self.worker.slot_available.notify_one();
-        } else if state.queue.count_runnable_steps() > 0 {
-            self.worker.step_available.notify_one();
-            self.worker.simulated_step_available.notify_one();
-        }
     }
 
     fn perform_effects(&self, Effects { queue: effects, cancellation_groups }: Effects) {
@@ -286,11 +276,12 @@ impl Node {
         }
     }
 
-    /// Lets the queue notice the steps that wait or run for long.
+    /// Notices the steps that wait or run for long.
     async fn poll_periodically(self) {
         loop {
             let interval = self.update_worker(|state| {
-                let interval = state.queue.get_poll_interval();
+                state.executions.interrupt_due_executions();
+                let interval = state.get_poll_interval();
                 state.is_timer_set = interval.is_some();
                 interval
             });

@@ -1,19 +1,21 @@
-//! Interrupts executions: those whose run has ended, that a lookup has answered, that keep a sampled
-//! check in a slot that another step needs, or that outlast their wall-time timeout.
+//! The executions that have a thread. It interrupts those whose run has ended, that a lookup has
+//! answered, that are preempted, or that outlast their wall-time timeout.
 //!
 //! Fuel bounds a correct execution, so the timeout only guards against a faulty engine or machine.
 //! It cannot tell those from a slow or paused node, so it never fails a step (I2, P4): the step is
 //! retried with a longer timeout, and finishes once that exceeds the time that it needs.
 
 use super::lookups::Hit;
+use super::sharing::MIN_PROTECTED_TIME;
 use super::{Task, WorkerRun};
 use crate::Node;
-use hashfold_model::Limits;
+use hashfold_model::{Limits, Map, TenantId};
 use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
-/// Timed-out attempts then take at most 4/3 of the time that the step needs.
+/// Timed-out or preempted attempts then take at most 4/3 of the time that the step needs.
 const GROWTH_FACTOR: u32 = 4;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,26 +27,77 @@ pub(super) enum Interruption {
     Hit(Hit),
 }
 
-struct RunningExecution {
-    cancellation_group: u64,
+/// An execution occupies a slot in every phase but `Blocked`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Running,
+    /// It waits for data or for awaited thunks.
+    Blocked,
+    /// It can continue, and does so before a new step of its tenant starts.
+    Resuming,
+    AwaitingMemory {
+        demand_bytes: u64,
+        has_preempted: bool,
+    },
+}
+
+/// What a step's preempted attempts have shown.
+#[derive(Clone, Copy, Default)]
+pub(super) struct History {
+    /// It grows with each preemption, so that every finite step finishes.
+    protected_time: Duration,
+    pub memory_bytes: u64,
+}
+
+pub(super) struct RunningExecution {
+    /// A later execution has a higher one.
+    pub cancellation_group: u64,
     ticket: Ticket,
     binding: Binding,
     run: Arc<WorkerRun>,
     /// A sampled check that has awaited nothing. Repeating awaits would create steps that preempt
     /// other checks in turn, without end.
-    is_preemptible: bool,
-    start_time: Instant,
-    /// The time for which the execution has waited for data or thunks, apart from a current wait.
+    pub is_expendable: bool,
+    /// Moved later by each wait for memory.
+    pub start_time: Instant,
+    /// The time for which it has waited for data or thunks, apart from a current wait of any kind.
     blocked_time: Duration,
     blocked_since: Option<Instant>,
     timeout: Duration,
+    pub phase: Phase,
+    pub reserved_bytes: u64,
+    pub history: History,
     interruption: Option<Interruption>,
+    /// Ends the current wait for thunks.
+    await_cancellation: Option<CancellationToken>,
+}
+
+impl RunningExecution {
+    pub fn get_tenant(&self) -> TenantId {
+        self.run.context.tenant
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interruption.is_some() || self.run.cancellation.is_cancelled()
+    }
+
+    pub fn is_preempted(&self) -> bool {
+        matches!(self.interruption, Some(Interruption::Preempted))
+    }
+
+    pub fn is_protected(&self) -> bool {
+        self.start_time.elapsed() < self.history.protected_time.max(MIN_PROTECTED_TIME)
+    }
 }
 
 /// At most one entry for each execution thread.
 #[derive(Default)]
 pub(super) struct RunningExecutions {
     entries: Vec<RunningExecution>,
+    blocked_count: u32,
+    resuming_count: u32,
+    /// The slots of each tenant that occupies any.
+    slot_counts: Map<TenantId, u32>,
     next_cancellation_group: u64,
     /// The groups that the engine has yet to be told to cancel.
     cancellations: Vec<u64>,
@@ -59,14 +112,46 @@ impl RunningExecutions {
             ticket: task.ticket,
             binding: task.binding,
             run: task.run.clone(),
-            is_preemptible: task.mode.is_background() && task.continuation.is_none(),
+            is_expendable: task.mode.is_background() && task.continuation.is_none(),
             start_time: Instant::now(),
             blocked_time: Duration::ZERO,
             blocked_since: None,
             timeout,
+            phase: Phase::Running,
+            reserved_bytes: 0,
+            history: task.continuation.as_ref().map(|known| known.history).unwrap_or_default(),
             interruption: None,
+            await_cancellation: None,
         });
+        self.count_phase(task.run.context.tenant, Phase::Running, 1);
         self.next_cancellation_group
+    }
+
+    pub fn remove(&mut self, cancellation_group: u64) -> (Option<Interruption>, History) {
+        let entry = self.entries.swap_remove(self.find_index(cancellation_group));
+        self.count_phase(entry.get_tenant(), entry.phase, -1);
+        (entry.interruption, entry.history)
+    }
+
+    pub fn set_phase(&mut self, cancellation_group: u64, phase: Phase) {
+        let entry = self.get_mut(cancellation_group);
+        let (tenant, previous) = (entry.get_tenant(), std::mem::replace(&mut entry.phase, phase));
+        self.count_phase(tenant, phase, 1);
+        self.count_phase(tenant, previous, -1);
+    }
+
+    fn count_phase(&mut self, tenant: TenantId, phase: Phase, change: i32) {
+        let add = |count: &mut u32| *count = count.strict_add_signed(change);
+        match phase {
+            Phase::Blocked => return add(&mut self.blocked_count),
+            Phase::Resuming => add(&mut self.resuming_count),
+            Phase::Running | Phase::AwaitingMemory { .. } => {}
+        }
+        let slot_count = self.slot_counts.entry(tenant).or_default();
+        add(slot_count);
+        if *slot_count == 0 {
+            self.slot_counts.remove(&tenant);
+        }
     }
 
     fn find_index(&self, cancellation_group: u64) -> usize {
@@ -74,20 +159,37 @@ impl RunningExecutions {
         index.expect("the execution is running")
     }
 
-    /// Excludes `duration`, in which other steps ran on the execution's behalf.
-    pub fn extend_timeout(&mut self, cancellation_group: u64, duration: Duration) {
-        let index = self.find_index(cancellation_group);
-        self.entries[index].timeout = self.entries[index].timeout.saturating_add(duration);
+    pub fn get(&self, cancellation_group: u64) -> &RunningExecution {
+        &self.entries[self.find_index(cancellation_group)]
     }
 
-    pub fn record_await(&mut self, cancellation_group: u64) {
+    pub fn get_mut(&mut self, cancellation_group: u64) -> &mut RunningExecution {
         let index = self.find_index(cancellation_group);
-        self.entries[index].is_preemptible = false;
+        &mut self.entries[index]
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, RunningExecution> {
+        self.entries.iter()
+    }
+
+    pub fn blocked_count(&self) -> u32 {
+        self.blocked_count
+    }
+
+    pub fn resuming_count(&self) -> u32 {
+        self.resuming_count
+    }
+
+    pub fn count_occupied_slots(&self) -> u32 {
+        self.entries.len() as u32 - self.blocked_count
+    }
+
+    pub fn count_tenant_slots(&self, tenant: TenantId) -> u32 {
+        self.slot_counts.get(&tenant).copied().unwrap_or(0)
     }
 
     pub fn set_blocked(&mut self, cancellation_group: u64, is_blocked: bool) {
-        let (index, now) = (self.find_index(cancellation_group), Instant::now());
-        let entry = &mut self.entries[index];
+        let (entry, now) = (self.get_mut(cancellation_group), Instant::now());
         if let Some(start_time) =
             std::mem::replace(&mut entry.blocked_since, is_blocked.then_some(now))
         {
@@ -104,21 +206,28 @@ impl RunningExecutions {
         }
     }
 
-    pub fn remove(&mut self, cancellation_group: u64) -> Option<Interruption> {
-        self.entries.swap_remove(self.find_index(cancellation_group)).interruption
+    pub fn grant_memory(&mut self, cancellation_group: u64, size_bytes: u64, wait: Duration) {
+        let entry = self.get_mut(cancellation_group);
+        entry.reserved_bytes = size_bytes;
+        (entry.start_time, entry.blocked_since) = (entry.start_time + wait, None);
     }
 
-    pub fn is_interrupted(&self, cancellation_group: u64) -> bool {
-        self.entries[self.find_index(cancellation_group)].interruption.is_some()
+    /// The returned token is cancelled if the execution is preempted.
+    pub fn begin_await(&mut self, cancellation_group: u64) -> CancellationToken {
+        let entry = self.get_mut(cancellation_group);
+        entry.is_expendable = false;
+        entry.await_cancellation.insert(CancellationToken::new()).clone()
     }
 
-    fn interrupt_first(
-        &mut self,
-        is_chosen: impl Fn(&RunningExecution) -> bool,
-        interruption: Interruption,
-    ) {
-        let mut entries = self.entries.iter_mut().filter(|entry| entry.interruption.is_none());
-        if let Some(entry) = entries.find(|entry| is_chosen(entry)) {
+    /// Excludes `duration`, in which other steps ran on the execution's behalf, from its timeout.
+    pub fn end_await(&mut self, cancellation_group: u64, duration: Duration) {
+        let entry = self.get_mut(cancellation_group);
+        (entry.timeout, entry.await_cancellation) = (entry.timeout.saturating_add(duration), None);
+    }
+
+    fn interrupt(&mut self, index: usize, interruption: Interruption) {
+        let entry = &mut self.entries[index];
+        if entry.interruption.is_none() {
             entry.interruption = Some(interruption);
             self.cancellations.push(entry.cancellation_group);
         }
@@ -127,30 +236,29 @@ impl RunningExecutions {
     /// Does nothing if `task` is not executing.
     pub fn interrupt_step(&mut self, task: &Task, interruption: Interruption) {
         let is_task = |e: &RunningExecution| e.ticket == task.ticket && e.binding == task.binding;
-        self.interrupt_first(is_task, interruption);
-    }
-
-    /// Frees one slot of a sampled check, unless one is being freed.
-    pub fn preempt_check(&mut self) {
-        let is_preempted =
-            |e: &RunningExecution| matches!(e.interruption, Some(Interruption::Preempted));
-        if !self.entries.iter().any(is_preempted) {
-            self.interrupt_first(|entry| entry.is_preemptible, Interruption::Preempted);
+        if let Some(index) = self.entries.iter().position(is_task) {
+            self.interrupt(index, interruption);
         }
     }
 
-    pub fn has_checks(&self) -> bool {
-        self.entries.iter().any(|entry| entry.is_preemptible)
+    pub fn preempt(&mut self, cancellation_group: u64) {
+        let index = self.find_index(cancellation_group);
+        let RunningExecution { history, start_time, await_cancellation, .. } =
+            &mut self.entries[index];
+        history.protected_time = history.protected_time.max(GROWTH_FACTOR * start_time.elapsed());
+        await_cancellation.iter().for_each(CancellationToken::cancel);
+        self.interrupt(index, Interruption::Preempted);
     }
 
     /// Repeats every cancellation, because the engine misses one that precedes its execution.
     pub fn interrupt_due_executions(&mut self) {
         let now = Instant::now();
         for entry in &mut self.entries {
-            if now.saturating_duration_since(entry.start_time) > entry.timeout {
+            let is_waiting = matches!(entry.phase, Phase::AwaitingMemory { .. });
+            if now.saturating_duration_since(entry.start_time) > entry.timeout && !is_waiting {
                 entry.interruption.get_or_insert(Interruption::TimedOut);
             }
-            if entry.interruption.is_some() || entry.run.cancellation.is_cancelled() {
+            if entry.is_interrupted() {
                 self.cancellations.push(entry.cancellation_group);
             }
         }

@@ -1,6 +1,8 @@
-//! The threads that execute steps. At most `slot_count` of them run at once.
+//! The threads that execute steps. At most `slot_count` of them run steps of one tenant at once.
 
 use super::execution::{Attempt, Ending, Stop};
+use super::running::Phase;
+use super::sharing::QUANTUM;
 use super::{State, Task};
 use crate::Node;
 use parking_lot::MutexGuard;
@@ -23,7 +25,7 @@ impl Drop for CloseGuard {
 impl Node {
     pub(super) fn start_slots(&self) -> std::io::Result<()> {
         if self.tasks.is_simulated() {
-            (0..self.options.slot_count)
+            (0..self.options.count_running_threads())
                 .for_each(|_| self.tasks.spawn(self.clone().run_simulated_slot()));
             return Ok(());
         }
@@ -33,30 +35,55 @@ impl Node {
             std::future::pending().await
         });
         self.tasks.spawn(self.clone().enforce_timeouts());
-        for index in 0..self.options.count_execution_threads() {
-            let node = self.clone();
-            #[expect(clippy::disallowed_methods, reason = "a simulated node has returned above")]
-            std::thread::Builder::new()
-                .name(format!("execution-{index}"))
-                .stack_size(self.options.execution_stack_bytes)
-                .spawn(move || node.run_execution_thread())?;
-        }
+        let mut state = self.worker.state.lock();
+        (0..self.options.slot_count).try_for_each(|_| self.start_thread(&mut state))
+    }
+
+    fn start_thread(&self, state: &mut State) -> std::io::Result<()> {
+        let node = self.clone();
+        #[expect(clippy::disallowed_methods, reason = "a simulated node starts no thread")]
+        std::thread::Builder::new()
+            .name(format!("execution-{}", state.thread_count))
+            .stack_size(self.options.execution_stack_bytes)
+            .spawn(move || node.run_execution_thread())?;
+        state.thread_count += 1;
         Ok(())
+    }
+
+    /// Wakes the executions that can continue, and a thread for a step that can start.
+    pub(super) fn wake_slot(&self, state: &mut State) {
+        let mut resuming = state.executions.iter().filter(|entry| entry.phase == Phase::Resuming);
+        if state.executions.resuming_count() > 0
+            && resuming.any(|entry| state.can_resume(entry.get_tenant()))
+        {
+            self.worker.slot_available.notify_all();
+        }
+        if !state.can_start_step() {
+            return;
+        }
+        if self.tasks.is_simulated() {
+            self.worker.simulated_step_available.notify_one();
+        } else if state.executions.iter().len() < state.thread_count {
+            self.worker.step_available.notify_one();
+        } else if let Err(error) = self.start_thread(state) {
+            tracing::warn!(%error, state.thread_count, "cannot start another execution thread");
+        }
     }
 
     /// Returns the next step with its cancellation group.
     fn take_slot(&self, state: &mut State) -> Option<(Task, u64)> {
-        let is_free = state.count_free_slots() > 0 && state.resuming_count == 0;
-        let task = is_free.then(|| state.queue.start_step()).flatten()?;
-        state.busy_slot_count += 1;
+        let task = state.start_step()?;
         let group = state.executions.insert(&task, self.compute_timeout(&task));
         Some((task, group))
     }
 
-    fn release_slot(&self, state: &mut State, (task, group): (Task, u64), attempt: Attempt) {
+    fn release_slot(&self, state: &mut State, (task, group): (Task, u64), mut attempt: Attempt) {
         self.advance_clock(state);
-        state.busy_slot_count -= 1;
-        let interruption = state.executions.remove(group);
+        let (interruption, history) = state.executions.remove(group);
+        attempt.continuation.history = history;
+        if history.memory_bytes > 0 {
+            self.worker.memory_available.notify_all();
+        }
         self.conclude_attempt(state, task, attempt, interruption);
     }
 
@@ -97,7 +124,7 @@ impl Node {
             let fuel = attempt.continuation.usage.fuel;
             let duration = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
             let wait_for_interruption = async {
-                while !self.worker.state.lock().executions.is_interrupted(group) {
+                while !self.worker.state.lock().executions.get(group).is_interrupted() {
                     self.worker.simulated_interruption.notified().await;
                 }
             };
@@ -120,19 +147,19 @@ impl Node {
     /// A future that needs a slot must be optional. It also returns `None` when the node stops.
     pub(super) fn block_without_slot<T: Send + 'static>(
         &self,
-        cancellation_group: u64,
+        group: u64,
         is_optional: bool,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
         if self.tasks.is_simulated() {
             return None;
         }
-        let spare_count = self.options.count_execution_threads() - self.options.slot_count;
         let is_released = self.update_worker(|state| {
-            let is_released = state.blocked_count < spare_count;
-            state.blocked_count += u32::from(is_released);
-            state.busy_slot_count -= u32::from(is_released);
-            state.executions.set_blocked(cancellation_group, is_released || !is_optional);
+            let is_released = state.executions.blocked_count() < self.options.count_spare_threads();
+            if is_released {
+                state.executions.set_phase(group, Phase::Blocked);
+            }
+            state.executions.set_blocked(group, is_released || !is_optional);
             is_released
         });
         if is_optional && !is_released {
@@ -141,17 +168,18 @@ impl Node {
         let result = futures::executor::block_on(self.tasks.spawn_with_result(future));
         let mut state = self.worker.state.lock();
         if is_released {
-            state.resuming_count += 1;
-            while state.busy_slot_count >= self.options.slot_count {
-                self.worker.slot_available.wait(&mut state);
-            }
             self.advance_clock(&mut state);
-            state.resuming_count -= 1;
-            state.blocked_count -= 1;
-            state.busy_slot_count += 1;
-            self.wake_slot(&state);
+            state.executions.set_phase(group, Phase::Resuming);
+            // An interrupted execution only releases its instance, which another may be waiting for.
+            while let entry = state.executions.get(group)
+                && !entry.is_interrupted()
+                && !state.can_resume(entry.get_tenant())
+            {
+                self.worker.slot_available.wait_for(&mut state, QUANTUM);
+            }
+            state.executions.set_phase(group, Phase::Running);
         }
-        state.executions.set_blocked(cancellation_group, false);
+        state.executions.set_blocked(group, false);
         result
     }
 }

@@ -171,12 +171,12 @@ async fn reports_and_lookups_include_a_bounded_number_of_diagnostics() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_caps_the_output_limit_of_a_step() {
+async fn node_refuses_a_file_beyond_its_memory() {
     let mut cluster = Cluster::start(3).await;
     let args = ["write /tmp/a x", "edit /tmp/a", "truncate 1000000000000"];
     let limits = json!({"output_bytes": 1u64 << 50});
     let step = json!({"name": "output", "procedure": "probe", "args": args, "limits": limits});
     let lines = [cluster.upload_module("probe").await, step];
     let report = cluster.run_lines(&lines).await;
-    assert!(get_error(&report, 0).contains("output_bytes = 17179869184"), "{report:?}");
+    assert!(get_error(&report, 0).contains("more than the 17179869184 bytes"), "{report:?}");
 }

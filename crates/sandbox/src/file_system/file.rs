@@ -77,7 +77,7 @@ impl FileSystem {
         if let Content::Buffer(buffer) = &inode.content {
             resources.meter.release_bytes(inode.account, buffer.len() as u64);
         }
-        resources.meter.allocate_bytes(inode.account, size)?;
+        resources.allocate_bytes(inode.account, size)?;
         if let Content::Blob(blob) = &inode.content {
             let mut buffer = Vec::new();
             reserve_buffer(&mut buffer, size)?;

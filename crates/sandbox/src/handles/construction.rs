@@ -36,7 +36,7 @@ impl Process<'_> {
     ) -> CallResult<u32> {
         let (bytes, mut buffer) = (memory.get_bytes(address, length)?, Vec::new());
         self.resources.meter.charge_copy(length.into())?;
-        self.resources.meter.allocate_bytes(Account::Result, length.into())?;
+        self.resources.allocate_bytes(Account::Result, length.into())?;
         reserve_buffer(&mut buffer, length.into())?;
         buffer.extend_from_slice(bytes);
         let blob = self.resources.store_buffer(buffer)?;
@@ -151,7 +151,7 @@ impl Process<'_> {
     ) -> CallResult<&'m [[u8; N]]> {
         let records = memory.get_records(address, count)?;
         self.charge_list(count)?;
-        self.resources.meter.allocate_bytes(Account::Result, ITEM_BYTES * u64::from(count))?;
+        self.resources.allocate_bytes(Account::Result, ITEM_BYTES * u64::from(count))?;
         Ok(records)
     }
 

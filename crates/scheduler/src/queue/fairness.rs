@@ -6,6 +6,11 @@ use hashfold_model::{JobId, TenantId};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+/// Shares with more than this many others are removed when they are empty.
+const RETAINED_SHARE_COUNT: usize = 32;
+/// Unused time earns at most this much credit for each slot, which bounds how long it delays others.
+const MAX_CREDIT_US: u64 = 100_000;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Account {
     pub tenant: TenantId,
@@ -27,31 +32,30 @@ struct Share {
     tickets: BinaryHeap<Reverse<Turn>>,
 }
 
-/// Shares with more than this many others are removed when they are empty.
-const RETAINED_SHARE_COUNT: usize = 32;
-
-#[derive(Default)]
 pub(super) struct FairQueue {
     shares: Vec<Share>,
     ticket_count: usize,
+    max_credit_us: u64,
 }
 
 impl FairQueue {
+    pub fn new(slot_count: u32) -> Self {
+        let max_credit_us = MAX_CREDIT_US * u64::from(slot_count);
+        Self { shares: Vec::new(), ticket_count: 0, max_credit_us }
+    }
+
     /// Includes tickets of steps that were revoked since.
     pub fn len(&self) -> usize {
         self.ticket_count
     }
 
-    pub fn has_foreground_step(&self) -> bool {
-        self.shares.iter().any(|share| !share.tickets.is_empty() && !share.account.is_background)
+    pub fn iterate_waiting_accounts(&self) -> impl Iterator<Item = Account> + '_ {
+        self.shares.iter().filter(|share| !share.tickets.is_empty()).map(|share| share.account)
     }
 
     pub fn push(&mut self, account: Account, turn: Turn) {
         let index = self.shares.iter().position(|share| share.account == account);
         let index = index.unwrap_or_else(|| self.add_share(account));
-        if self.shares[index].tickets.is_empty() {
-            self.discard_idle_credit(index);
-        }
         self.shares[index].tickets.push(Reverse(turn));
         self.ticket_count += 1;
     }
@@ -66,25 +70,31 @@ impl FairQueue {
         self.shares.len() - 1
     }
 
-    /// Time spent without work earns no credit, or a newcomer would starve everyone else.
-    fn discard_idle_credit(&mut self, index: usize) {
-        let tenant = self.shares[index].account.tenant;
+    /// The first ticket of the eligible account that has used the least time.
+    pub fn pop(&mut self, is_eligible: impl Fn(Account) -> bool) -> Option<Ticket> {
         let waiting =
-            self.shares.iter().filter(|s| !s.tickets.is_empty() && !s.account.is_background);
-        let siblings = waiting.clone().filter(|share| share.account.tenant == tenant);
-        let job_floor_us = siblings.map(|share| share.job_us).min().unwrap_or(0);
-        let tenant_floor_us = waiting.map(|share| share.tenant_us).min().unwrap_or(0);
-        self.shares[index].job_us = self.shares[index].job_us.max(job_floor_us);
-        for share in self.shares.iter_mut().filter(|share| share.account.tenant == tenant) {
-            share.tenant_us = share.tenant_us.max(tenant_floor_us);
-        }
+            self.shares.iter_mut().filter(|s| !s.tickets.is_empty() && is_eligible(s.account));
+        let share = waiting.min_by_key(|s| (s.account.is_background, s.tenant_us, s.job_us))?;
+        let (account, Reverse(turn)) = (share.account, share.tickets.pop()?);
+        self.ticket_count -= 1;
+        self.limit_credit(account);
+        Some(turn.ticket)
     }
 
-    pub fn pop(&mut self) -> Option<Ticket> {
-        let waiting = self.shares.iter_mut().filter(|share| !share.tickets.is_empty());
-        let share = waiting.min_by_key(|s| (s.account.is_background, s.tenant_us, s.job_us))?;
-        self.ticket_count -= 1;
-        share.tickets.pop().map(|Reverse(turn)| turn.ticket)
+    /// This follows the choice of `account`, so the first step of a newcomer precedes all others.
+    fn limit_credit(&mut self, account: Account) {
+        let is_sibling = |share: &Share| share.account.tenant == account.tenant;
+        let compute_floor =
+            |leader_us: Option<u64>| leader_us.unwrap_or(0).saturating_sub(self.max_credit_us);
+        let tenant_floor_us = compute_floor(self.shares.iter().map(|s| s.tenant_us).max());
+        let siblings = self.shares.iter().filter(|share| is_sibling(share));
+        let job_floor_us = compute_floor(siblings.map(|share| share.job_us).max());
+        for share in self.shares.iter_mut().filter(|share| is_sibling(share)) {
+            share.tenant_us = share.tenant_us.max(tenant_floor_us);
+            if share.account == account {
+                share.job_us = share.job_us.max(job_floor_us);
+            }
+        }
     }
 
     pub fn add_usage(&mut self, account: Account, duration_us: u64) {
@@ -98,5 +108,48 @@ impl FairQueue {
                 share.job_us += duration_us + 1;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RunId;
+
+    fn create_account(tenant: u32) -> Account {
+        Account { tenant: TenantId(tenant), job: JobId([0; 16]), is_background: false }
+    }
+
+    /// A ticket's step is its tenant.
+    fn push_steps(queue: &mut FairQueue, tenant: u32, step_count: u32) {
+        let ticket = Ticket { run: RunId { coordinator: 0, serial: 0 }, step: tenant };
+        for rank in 0..step_count {
+            queue.push(create_account(tenant), Turn { depth: Reverse(0), rank, ticket });
+        }
+    }
+
+    fn execute_step(queue: &mut FairQueue, durations_us: [u64; 2]) -> u32 {
+        let tenant = queue.pop(|_| true).unwrap().step;
+        queue.add_usage(create_account(tenant), durations_us[tenant as usize]);
+        tenant
+    }
+
+    #[test]
+    fn tenants_get_equal_time_whatever_their_steps_take() {
+        let mut queue = FairQueue::new(1);
+        [0, 1].into_iter().for_each(|tenant| push_steps(&mut queue, tenant, 2000));
+        let tenants = (0..1100).map(|_| execute_step(&mut queue, [1000, 10_000]));
+        assert_eq!(tenants.filter(|tenant| *tenant == 1).count(), 100);
+    }
+
+    #[test]
+    fn time_on_an_otherwise_idle_node_delays_its_tenant_only_briefly() {
+        let mut queue = FairQueue::new(1);
+        push_steps(&mut queue, 0, 1);
+        execute_step(&mut queue, [3_600_000_000, 0]);
+        push_steps(&mut queue, 1, 2000);
+        push_steps(&mut queue, 0, 1);
+        let position = (0..2001).position(|_| execute_step(&mut queue, [1000, 1000]) == 0);
+        assert_eq!(position, Some(100));
     }
 }

@@ -1,15 +1,16 @@
 //! Fetches inputs ahead of execution, in the order in which they are needed.
 //!
-//! A budget bounds the bytes that wait for their readers. A much smaller window bounds the bytes in
-//! flight, so that an urgent input never waits behind many others.
+//! A budget bounds the bytes that wait for their readers. Each tenant has its own, because its readers
+//! may wait for ever. A much smaller window bounds the bytes in flight, so that an urgent input never
+//! waits behind many others.
 
 use super::handover::MIN_LISTED_SHARED_BYTES;
 use super::steps::Stage;
 use super::values::SlotIndex;
 use super::{Queue, QueueData, RunEditor, Turn};
 use crate::RunId;
-use hashfold_model::{Hash, Location, Set, StepIndex};
-use std::collections::{BinaryHeap, VecDeque};
+use hashfold_model::{Hash, Location, Set, StepIndex, TenantId};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::{cmp::Reverse, time::Duration};
 
 const WINDOW_BYTES: u64 = 16 << 20;
@@ -40,8 +41,15 @@ pub(super) enum Locality {
 #[derive(Default)]
 pub(super) struct Reservation {
     bytes: u64,
-    /// No reader had all its arguments.
-    is_early: bool,
+    /// Whose budget it is. `None` if no reader had all its arguments.
+    tenant: Option<TenantId>,
+}
+
+#[derive(Default)]
+struct Budget {
+    /// Steps with remote inputs. Sampled checks, which have `true`, come last.
+    waiting_steps: BinaryHeap<Reverse<(bool, Turn)>>,
+    reserved_bytes: u64,
 }
 
 pub struct Fetch<D: QueueData> {
@@ -65,11 +73,9 @@ impl<D: QueueData> Fetch<D> {
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    /// Steps with remote inputs. Sampled checks, which have `true`, come last.
-    awaiting_budget: BinaryHeap<Reverse<(bool, Turn)>>,
+    budgets: BTreeMap<TenantId, Budget>,
     /// Values to fetch, each with its first reader's turn. Early ones, which have `true`, come last.
     requests: BinaryHeap<Reverse<(bool, Turn, SlotIndex)>>,
-    reserved_bytes: u64,
     early_bytes: u64,
     window_bytes: u64,
     measured_bytes: u64,
@@ -85,17 +91,33 @@ impl Fetcher {
     }
 
     pub fn release_reservation(&mut self, reservation: &mut Reservation) {
-        *self.get_total(reservation.is_early) -= std::mem::take(&mut reservation.bytes);
+        let Reservation { bytes, tenant } = std::mem::take(reservation);
+        *self.get_total(tenant) -= bytes;
     }
 
-    fn reserve_bytes(&mut self, reservation: &mut Reservation, bytes: u64, is_early: bool) {
+    fn reserve_bytes(
+        &mut self,
+        reservation: &mut Reservation,
+        bytes: u64,
+        tenant: Option<TenantId>,
+    ) {
         self.release_reservation(reservation);
-        *reservation = Reservation { bytes, is_early };
-        *self.get_total(is_early) += bytes;
+        *reservation = Reservation { bytes, tenant };
+        *self.get_total(tenant) += bytes;
     }
 
-    fn get_total(&mut self, is_early: bool) -> &mut u64 {
-        if is_early { &mut self.early_bytes } else { &mut self.reserved_bytes }
+    fn get_total(&mut self, tenant: Option<TenantId>) -> &mut u64 {
+        match tenant {
+            Some(tenant) => &mut self.budgets.entry(tenant).or_default().reserved_bytes,
+            None => &mut self.early_bytes,
+        }
+    }
+
+    /// The budget may be exceeded by one step, so that no step is too large to start.
+    fn pop_admitted_step(&mut self, budget_bytes: u64) -> Option<Turn> {
+        self.budgets.retain(|_, b| b.reserved_bytes > 0 || !b.waiting_steps.is_empty());
+        let mut budgets = self.budgets.values_mut().filter(|b| b.reserved_bytes <= budget_bytes);
+        budgets.find_map(|budget| budget.waiting_steps.pop()).map(|Reverse((_, turn))| turn)
     }
 
     pub fn list_shared_inputs(&self) -> Vec<u64> {
@@ -103,7 +125,7 @@ impl Fetcher {
     }
 
     pub fn count_reserved_bytes(&self) -> u64 {
-        self.reserved_bytes + self.early_bytes
+        self.budgets.values().map(|budget| budget.reserved_bytes).sum::<u64>() + self.early_bytes
     }
 
     pub fn advance_clock(&mut self, elapsed: Duration) {
@@ -157,10 +179,7 @@ impl<D: QueueData> Queue<D> {
 
     pub(super) fn start_fetches(&mut self) {
         let budget_bytes = self.shared.options.prefetch_budget_bytes;
-        // The budget may be exceeded by one step, so that no step is too large to start.
-        while self.shared.fetcher.reserved_bytes <= budget_bytes
-            && let Some(Reverse((_, turn))) = self.shared.fetcher.awaiting_budget.pop()
-        {
+        while let Some(turn) = self.shared.fetcher.pop_admitted_step(budget_bytes) {
             self.edit_run(turn.ticket.run, |editor| editor.request_inputs(turn.ticket.step));
         }
         // Waiting for half of the window keeps the batches large.
@@ -235,7 +254,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         };
         slot.locality = Locality::Fetching;
         if is_early {
-            self.shared.fetcher.reserve_bytes(&mut slot.reservation, location.handle.size, true);
+            self.shared.fetcher.reserve_bytes(&mut slot.reservation, location.handle.size, None);
         }
         let (attachment, is_module, is_shared) =
             (attachment.clone(), slot.is_module, slot.is_shared);
@@ -244,10 +263,15 @@ impl<D: QueueData> RunEditor<'_, D> {
         self.shared.effects.fetches.push(fetch);
     }
 
+    fn find_tenant(&self) -> Option<TenantId> {
+        self.run.header.as_ref().map(|(context, _)| context.tenant)
+    }
+
     pub fn await_budget(&mut self, step: StepIndex) {
         let assigned = &self.run.steps[&step].assigned;
         let entry = (assigned.mode.is_background(), self.get_turn(step, assigned.rank));
-        self.shared.fetcher.awaiting_budget.push(Reverse(entry));
+        let Some(tenant) = self.find_tenant() else { return };
+        self.shared.fetcher.budgets.entry(tenant).or_default().waiting_steps.push(Reverse(entry));
         self.set_stage(step, Stage::AwaitingBudget);
     }
 
@@ -257,7 +281,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let Some(queued) = queued.filter(|queued| queued.stage == Stage::AwaitingBudget) else {
             return;
         };
-        let options = self.shared.options;
+        let (options, tenant) = (self.shared.options, self.find_tenant());
         let is_remote = |index: &SlotIndex, values: &super::ValueTable<D>| {
             matches!(values[*index].locality, Locality::Remote | Locality::Missing(_))
         };
@@ -281,7 +305,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 self.request_value(index);
             } else if size <= remaining_bytes {
                 remaining_bytes -= size;
-                self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, false);
+                self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, tenant);
                 self.request_value(index);
             }
         }

@@ -24,7 +24,9 @@ use fairness::{Account, FairQueue};
 pub use fetching::Fetch;
 use fetching::Fetcher;
 pub use handover::Departure;
-use hashfold_model::{Hash, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, Value};
+use hashfold_model::{
+    Hash, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, TenantId, Value,
+};
 use lookups::LookupPolicy;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -203,7 +205,7 @@ impl<D: QueueData> Queue<D> {
         let shared = Shared {
             options,
             now: Duration::ZERO,
-            runnable: FairQueue::default(),
+            runnable: FairQueue::new(options.slot_count),
             movable: BTreeSet::new(),
             ready_count: 0,
             last_start: Duration::ZERO,
@@ -374,9 +376,10 @@ impl<D: QueueData> Queue<D> {
         self.shared.runnable.len()
     }
 
-    /// Whether a step other than a sampled check waits for a slot.
-    pub fn has_foreground_step(&self) -> bool {
-        self.shared.runnable.has_foreground_step()
+    /// The tenants of which a step other than a sampled check waits for a slot, with repetitions.
+    pub fn iterate_waiting_tenants(&self) -> impl Iterator<Item = TenantId> + '_ {
+        let accounts = self.shared.runnable.iterate_waiting_accounts();
+        accounts.filter(|account| !account.is_background).map(|account| account.tenant)
     }
 
     /// How long the run's ready steps here will take. `None` if it has no step here that can run
@@ -394,8 +397,17 @@ impl<D: QueueData> Queue<D> {
     /// The next step to execute. End it with `finish_step`, `fail_step`, `block_step`,
     /// `requeue_step` or `suspend_step`.
     pub fn start_step(&mut self) -> Option<Task<D>> {
+        self.start_eligible_step(|_| true)
+    }
+
+    /// Like `start_step`, for a step of an eligible tenant that is no sampled check.
+    pub fn start_tenant_step(&mut self, is_eligible: impl Fn(TenantId) -> bool) -> Option<Task<D>> {
+        self.start_eligible_step(|account| !account.is_background && is_eligible(account.tenant))
+    }
+
+    fn start_eligible_step(&mut self, is_eligible: impl Fn(Account) -> bool) -> Option<Task<D>> {
         loop {
-            let Ticket { run, step } = self.shared.runnable.pop()?;
+            let Ticket { run, step } = self.shared.runnable.pop(&is_eligible)?;
             if let Some(task) = self.edit_run(run, |editor| editor.start_step(step)).flatten() {
                 return Some(task);
             }

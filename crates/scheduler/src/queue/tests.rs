@@ -258,3 +258,22 @@ fn lookups_become_rare_while_they_miss_and_precede_execution_after_a_hit() {
     assignment.steps = last;
     assert_eq!(worker.take_assignment(assignment).lookups.len(), 1);
 }
+
+#[test]
+fn steps_that_wait_for_a_slot_do_not_keep_another_tenant_from_fetching() {
+    let create_remote_steps = || {
+        let values = (1..4).map(|index| create_value(ValueId::Object(index), 60 * MEGABYTE, &[1]));
+        let inputs = [1, 2, 3].map(|index| [Edge::Object(index)]);
+        create_assignment(&inputs.each_ref().map(|edges| &edges[..]), values.collect())
+    };
+    let mut worker = Worker::new(0);
+    let fetches = worker.take_assignment(create_remote_steps()).fetches;
+    fetches.iter().for_each(|fetch| worker.queue.handle_fetch(fetch, Ok(Rc::default())));
+    assert_eq!((fetches.len(), worker.poll_effects().fetches.len()), (2, 0));
+
+    let (run, assignment) = (RunId { serial: 1, ..RUN }, create_remote_steps());
+    let arrivals = assignment.values.iter().map(|_| Arrival { is_local: false, hold: None });
+    let (context, arrivals) = (RunContext::new(JobId([1; 16]), TenantId(1), 0), arrivals.collect());
+    worker.queue.handle_assignment((run, &context), assignment, arrivals, || ());
+    assert_eq!(worker.poll_effects().fetches.len(), 2);
+}

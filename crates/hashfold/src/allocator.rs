@@ -1,0 +1,59 @@
+//! The global allocator: mimalloc, and the system's for huge blocks.
+//!
+//! mimalloc copies a block that grows and keeps the old one for a while, so a step's file would take
+//! up to three times the memory that it has reserved. The system remaps such a block instead.
+
+use hashfold_sandbox::HUGE_BUFFER_BYTES;
+use mimalloc::MiMalloc;
+use std::alloc::{GlobalAlloc, Layout, System};
+
+pub struct Allocator;
+
+fn is_huge(size_bytes: usize) -> bool {
+    size_bytes as u64 > HUGE_BUFFER_BYTES
+}
+
+/// Returns mimalloc's free memory to the kernel at once.
+pub fn release_freed_memory() {
+    // SAFETY: the call has no preconditions.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
+#[expect(clippy::undocumented_unsafe_blocks, reason = "the comment below covers them all")]
+// SAFETY: a block's size selects its allocator, which gets the caller's guarantees.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe {
+            if is_huge(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match is_huge(layout.size()) {
+            true => unsafe { System.alloc_zeroed(layout) },
+            false => unsafe { MiMalloc.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match is_huge(layout.size()) {
+            true => unsafe { System.dealloc(block, layout) },
+            false => unsafe { MiMalloc.dealloc(block, layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        match (is_huge(layout.size()), is_huge(new_size)) {
+            (false, false) => unsafe { MiMalloc.realloc(block, layout, new_size) },
+            (true, true) => unsafe { System.realloc(block, layout, new_size) },
+            _ => unsafe {
+                let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! One tenant's steps stop neither another tenant's steps nor a node.
+
+use crate::common::graph::GraphText;
+use crate::common::{Cluster, CommandOutput, get_text, hash_blob, wait_until};
+
+const MEMORY: [(&str, &str); 2] = [("HASHFOLD_MEMORY", "1GiB"), ("HASHFOLD_MEMORY_CACHE", "64MiB")];
+const PREEMPTIONS: &str = "hashfold_preemptions_total";
+
+fn start_cluster(slot_count: &str, variables: &[(&str, &str)]) -> Cluster {
+    let variables = [variables, &[("HASHFOLD_CHECK_RATE", "0")]].concat();
+    Cluster::start_with(1, &["--slots", slot_count], &variables)
+}
+
+/// Runs `subcommand` on a graph of `step_count` distinct steps, as a tenant of its own.
+fn submit_steps(
+    cluster: &Cluster,
+    (tenant, subcommand): (&str, &str),
+    command: &str,
+    step_count: usize,
+) -> CommandOutput {
+    let mut graph = GraphText::new();
+    for index in 0..step_count {
+        graph.add_step(&index.to_string(), command, &[]);
+        graph.set_key("salt", format!("{tenant} {index}"));
+        graph.set_key("limits", serde_json::json!({"fuel": 1u64 << 62}));
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    cluster.run_with_token(&cluster.create_token(tenant, "submitter"), &[subcommand, "graph.jsonl"])
+}
+
+fn start_endless_steps(cluster: &Cluster, tenant: &str, command: &str, step_count: usize) {
+    submit_steps(cluster, (tenant, "submit"), command, step_count).expect_status(0);
+    wait_until("a busy slot", || cluster.sum_metric("hashfold_slots_busy") > 0);
+}
+
+fn expect_echo(cluster: &Cluster, tenant: &str, prefix: &str, step_count: usize) {
+    let command = format!("{prefix} echo done");
+    let output = submit_steps(cluster, (tenant, "run"), &command, step_count).expect_status(0);
+    for index in 0..step_count {
+        assert_eq!(get_text(&output.find_record(&index.to_string()), "result"), hash_blob("done"));
+    }
+}
+
+#[test]
+fn steps_run_beside_the_endless_steps_of_other_tenants_and_no_work_is_lost() {
+    let cluster = start_cluster("1", &[]);
+    for tenant in ["first", "second", "third"] {
+        start_endless_steps(&cluster, tenant, "spin forever", 5);
+    }
+    expect_echo(&cluster, "short", "spin 1", 50);
+    expect_echo(&cluster, "long", "spin 300000000", 2);
+    assert_eq!(cluster.sum_metric(PREEMPTIONS), 0);
+}
+
+#[test]
+fn steps_finish_although_more_tenants_than_threads_have_endless_steps() {
+    let cluster = start_cluster("1", &[]);
+    for index in 0..17 {
+        start_endless_steps(&cluster, &format!("endless-{index}"), "spin forever", 2);
+    }
+    wait_until("a preemption", || cluster.sum_metric(PREEMPTIONS) > 0);
+    expect_echo(&cluster, "short", "spin 1", 3);
+    expect_echo(&cluster, "long", "spin 200000000", 1);
+}
+
+#[test]
+fn steps_that_exceed_the_memory_together_take_turns() {
+    let cluster = start_cluster("4", &MEMORY);
+    expect_echo(&cluster, "linear", "allocate 200000000 allocate 200000000 spin 100000000", 6);
+    let peak_bytes = cluster.read_peak_memory_bytes(0);
+    assert!(peak_bytes < 1 << 30, "{peak_bytes}");
+}
+
+#[test]
+fn a_step_gets_the_memory_that_endless_steps_of_another_tenant_hold() {
+    let cluster = start_cluster("2", &MEMORY);
+    start_endless_steps(&cluster, "endless", "allocate 300000000 spin forever", 4);
+    wait_until("the allocations", || cluster.read_peak_memory_bytes(0) > 600_000_000);
+    expect_echo(&cluster, "small", "allocate 100000000", 1);
+    expect_echo(&cluster, "large", "allocate 600000000 spin 1000000000", 1);
+    assert!(cluster.sum_metric(PREEMPTIONS) > 0);
+}
+
+#[test]
+fn a_step_that_can_never_fit_fails_and_is_not_memoized() {
+    let cluster = start_cluster("1", &MEMORY);
+    let command = "allocate 700000000 echo done";
+    let output = submit_steps(&cluster, ("large", "run"), command, 1).expect_status(1);
+    let error = get_text(&output.find_record("0"), "error").to_owned();
+    assert!(error.contains("needs more than the 671088640 bytes of memory"), "{error}");
+
+    cluster.kill_nodes(&[0]);
+    cluster.start_node(0, &[]);
+    submit_steps(&cluster, ("large", "run"), command, 1).expect_status(0);
+}
+
+#[test]
+fn a_result_beyond_the_memory_cache_is_collected_in_a_file() {
+    let command = "allocate 500000000 generate 200000000 1";
+    let [constrained, ample] = [&MEMORY[..], &[]].map(|variables| {
+        let output = submit_steps(&start_cluster("1", variables), ("tenant", "run"), command, 1);
+        output.expect_status(0).find_record("0")
+    });
+    assert_eq!(constrained["result"], ample["result"]);
+}

@@ -1,0 +1,165 @@
+//! Keeps the memory of all running executions within `step_memory_bytes`.
+//!
+//! An execution reserves memory as it grows, and waits while the rest of the budget is too small.
+//! Another one is preempted only to end a deadlock, or for a tenant that would otherwise wait for as
+//! long as another one likes. A preempted step starts again from its beginning, so a procedure
+//! observes none of this (I1, I2).
+
+use super::execution::Stop;
+use super::running::{Phase, RunningExecution, RunningExecutions};
+use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
+use crate::Node;
+use hashfold_model::{TenantId, UNRESERVED_MEMORY_BYTES};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Reservations grow by this much, so that few allocations take the worker's lock.
+const INCREMENT_BYTES: u64 = UNRESERVED_MEMORY_BYTES;
+
+impl RunningExecution {
+    fn get_demand_bytes(&self) -> u64 {
+        match self.phase {
+            Phase::AwaitingMemory { demand_bytes, .. } => demand_bytes,
+            _ => self.reserved_bytes,
+        }
+    }
+
+    fn is_awaiting_memory(&self) -> bool {
+        matches!(self.phase, Phase::AwaitingMemory { .. })
+    }
+}
+
+impl RunningExecutions {
+    fn sum_reservations(&self, is_counted: impl Fn(&RunningExecution) -> bool) -> u64 {
+        self.iter().filter(|entry| is_counted(entry)).map(|entry| entry.reserved_bytes).sum()
+    }
+
+    /// Whether `entry` is the oldest execution of its tenant that has or needs a reservation.
+    fn is_first_of_tenant(&self, entry: &RunningExecution) -> bool {
+        !self.iter().any(|other| {
+            other.get_tenant() == entry.get_tenant()
+                && other.cancellation_group < entry.cancellation_group
+                && other.get_demand_bytes() > 0
+        })
+    }
+
+    /// Whether `waiter` leaves the budget's free part to `other`, which waits too. Otherwise small
+    /// steps would overtake a large one for ever, and a preempted one would take its memory back.
+    fn yields_to(waiter: &RunningExecution, other: &RunningExecution) -> bool {
+        let Phase::AwaitingMemory { has_preempted, .. } = other.phase else { return false };
+        waiter.reserved_bytes == 0
+            && other.cancellation_group < waiter.cancellation_group
+            && (has_preempted || other.get_tenant() == waiter.get_tenant())
+    }
+
+    fn can_reserve(&self, waiter: &RunningExecution, budget_bytes: u64) -> bool {
+        let count_bytes = |other: &RunningExecution| {
+            let is_waiter = other.cancellation_group == waiter.cancellation_group;
+            match is_waiter || Self::yields_to(waiter, other) {
+                true => other.get_demand_bytes(),
+                false => other.reserved_bytes,
+            }
+        };
+        self.iter().map(count_bytes).sum::<u64>() <= budget_bytes
+    }
+
+    /// The executions to preempt for `waiter`: none, unless that frees enough.
+    fn choose_memory_victims(
+        &self,
+        waiter: &RunningExecution,
+        wait: Duration,
+        budget_bytes: u64,
+    ) -> Vec<u64> {
+        let remains = |entry: &RunningExecution| {
+            entry.cancellation_group != waiter.cancellation_group && !entry.is_interrupted()
+        };
+        let sum_tenant = |tenant: TenantId| {
+            self.sum_reservations(|entry| remains(entry) && entry.get_tenant() == tenant)
+        };
+        let demand_bytes = waiter.get_demand_bytes();
+        let share_bytes = sum_tenant(waiter.get_tenant()) + demand_bytes;
+        let stalled_bytes = self.sum_reservations(|e| remains(e) && e.is_awaiting_memory());
+        let is_deadlocked = stalled_bytes + demand_bytes > budget_bytes;
+        let takes_turn = wait >= MIN_PROTECTED_TIME && self.is_first_of_tenant(waiter);
+        // Lower ranks are preempted first.
+        let find_rank = |holder: &RunningExecution| {
+            let is_younger = holder.cancellation_group > waiter.cancellation_group;
+            if holder.is_expendable || is_deadlocked && is_younger && holder.is_awaiting_memory() {
+                Some(0)
+            } else if holder.get_tenant() == waiter.get_tenant() || wait < QUANTUM {
+                None
+            } else if !self.is_first_of_tenant(holder) {
+                (takes_turn || sum_tenant(holder.get_tenant()) > share_bytes).then_some(1)
+            } else {
+                (takes_turn && !holder.is_protected()).then_some(2)
+            }
+        };
+        let holders = self.iter().filter(|entry| remains(entry) && entry.reserved_bytes > 0);
+        let mut candidates: Vec<_> = holders.filter_map(|e| Some((find_rank(e)?, e))).collect();
+        candidates.sort_by_key(|(rank, e)| (*rank, std::cmp::Reverse(e.cancellation_group)));
+        let mut excess_bytes =
+            (self.sum_reservations(remains) + demand_bytes).saturating_sub(budget_bytes);
+        let mut victims = Vec::new();
+        for (_, holder) in candidates {
+            if excess_bytes > 0 {
+                excess_bytes = excess_bytes.saturating_sub(holder.reserved_bytes);
+                victims.push(holder.cancellation_group);
+            }
+        }
+        if excess_bytes == 0 { victims } else { Vec::new() }
+    }
+}
+
+impl Node {
+    /// Blocks until the execution may use `size_bytes` in all, and returns how much it may use.
+    pub(super) fn reserve_memory(&self, group: u64, size_bytes: u64) -> Result<u64, Stop> {
+        let budget_bytes = self.options.step_memory_bytes;
+        if size_bytes > budget_bytes {
+            return Err(Stop::Aborted(format!(
+                "the step needs more than the {budget_bytes} bytes of memory that node {} has for \
+                 all its steps; split the step, or give the nodes more --memory",
+                self.index
+            )));
+        }
+        let (start_time, mut has_preempted) = (Instant::now(), false);
+        let mut state = self.worker.state.lock();
+        // An earlier tail call may have reserved more.
+        let reserved_bytes = state.executions.get(group).reserved_bytes;
+        if size_bytes <= reserved_bytes {
+            return Ok(reserved_bytes);
+        }
+        // A step that starts again waits for what it needed before, while it holds nothing.
+        let demand_bytes = (size_bytes.next_multiple_of(INCREMENT_BYTES).min(budget_bytes))
+            .max(state.executions.get(group).history.memory_bytes);
+        state.executions.set_blocked(group, true);
+        let result = loop {
+            let executions = &mut state.executions;
+            executions.set_phase(group, Phase::AwaitingMemory { demand_bytes, has_preempted });
+            executions.get_mut(group).history.memory_bytes = demand_bytes;
+            let waiter = executions.get(group);
+            if waiter.is_interrupted() {
+                break Err(Stop::Unable);
+            }
+            // The simulation cannot block an execution.
+            if executions.can_reserve(waiter, budget_bytes) || self.tasks.is_simulated() {
+                executions.grant_memory(group, demand_bytes, start_time.elapsed());
+                break Ok(demand_bytes);
+            }
+            let victims =
+                executions.choose_memory_victims(waiter, start_time.elapsed(), budget_bytes);
+            if victims.is_empty() {
+                // A resuming execution may take the slot, and may be the one that frees memory.
+                self.wake_slot(&mut state);
+                self.worker.memory_available.wait_for(&mut state, QUANTUM);
+                continue;
+            }
+            has_preempted = true;
+            victims.into_iter().for_each(|victim| executions.preempt(victim));
+            executions.take_cancellations().into_iter().for_each(|g| self.engine.cancel(g));
+            self.worker.memory_available.notify_all();
+        };
+        state.executions.set_blocked(group, false);
+        state.executions.set_phase(group, Phase::Running);
+        result
+    }
+}

@@ -1,0 +1,144 @@
+//! Collects a result that is written to standard output: in memory, or in a file once it is too large
+//! for the node's memory cache, which would have to write it to the disk anyway.
+
+use crate::meter::reserve_buffer;
+use bytes::Bytes;
+use hashfold_model::{Abort, Hash, Object};
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct SpillOptions {
+    pub directory: PathBuf,
+    /// A larger result moves to an unnamed file in `directory`.
+    pub threshold_bytes: u64,
+}
+
+/// The hash of what was written detects a disk that returns other bytes (I9).
+struct SpilledOutput {
+    writer: BufWriter<File>,
+    hasher: blake3::Hasher,
+}
+
+pub struct StandardOutput<'a> {
+    spill_options: Option<&'a SpillOptions>,
+    buffer: Vec<u8>,
+    spilled: Option<Box<SpilledOutput>>,
+}
+
+fn convert_error(error: io::Error) -> Abort {
+    Abort::Transient(format!("cannot keep the step's result in a file: {error}"))
+}
+
+impl<'a> StandardOutput<'a> {
+    pub fn new(spill_options: Option<&'a SpillOptions>) -> Self {
+        Self { spill_options, buffer: Vec::new(), spilled: None }
+    }
+
+    /// Prepares for `length` more bytes, and returns how many bytes will then be in the file.
+    pub fn spill_if_large(&mut self, length: u64) -> Result<u64, Abort> {
+        let total_bytes = self.buffer.len() as u64 + length;
+        if let Some(options) = self.spill_options.take_if(|o| total_bytes > o.threshold_bytes) {
+            let file = tempfile::tempfile_in(&options.directory).map_err(convert_error)?;
+            let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
+            self.spilled = Some(Box::new(SpilledOutput { writer, hasher: blake3::Hasher::new() }));
+            let buffer = std::mem::take(&mut self.buffer);
+            self.append_bytes(&buffer)?;
+        }
+        Ok(self.spilled.as_ref().map_or(0, |spilled| spilled.hasher.count() + length))
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<(), Abort> {
+        if let Some(spilled) = &mut self.spilled {
+            spilled.hasher.update(bytes);
+            return spilled.writer.write_all(bytes).map_err(convert_error);
+        }
+        let length = self.buffer.len() + bytes.len();
+        reserve_buffer(&mut self.buffer, length as u64)?;
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub fn take_object(&mut self) -> Result<Object, Abort> {
+        match self.spilled.take() {
+            Some(spilled) => spilled.into_object().map_err(convert_error),
+            // A cache would not account for the buffer's spare capacity.
+            None => Ok(Object::from_blob(std::mem::take(&mut self.buffer).into_boxed_slice())),
+        }
+    }
+}
+
+impl SpilledOutput {
+    fn into_object(self) -> io::Result<Object> {
+        let mapping = FileMapping::new(&self.writer.into_inner()?, self.hasher.count() as usize)?;
+        let object = Object::from_blob(Bytes::from_owner(mapping));
+        if object.handle().hash != Hash::from(self.hasher.finalize()) {
+            return Err(io::Error::other("the disk returned other bytes than were written"));
+        }
+        Ok(object)
+    }
+}
+
+/// Its pages are in the page cache, so the kernel can reclaim them.
+struct FileMapping {
+    address: usize,
+    length: usize,
+}
+
+impl FileMapping {
+    fn new(file: &File, length: usize) -> io::Result<Self> {
+        let (hint, fd) = (std::ptr::null_mut(), file.as_raw_fd());
+        // SAFETY: the kernel chooses an unused range.
+        let address = unsafe { libc::mmap(hint, length, libc::PROT_READ, libc::MAP_SHARED, fd, 0) };
+        if address == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(Self { address: address.expose_provenance(), length })
+    }
+}
+
+impl AsRef<[u8]> for FileMapping {
+    fn as_ref(&self) -> &[u8] {
+        let start = std::ptr::with_exposed_provenance(self.address);
+        // SAFETY: the range is mapped, and its file has no name and no descriptor to change it by.
+        unsafe { std::slice::from_raw_parts(start, self.length) }
+    }
+}
+
+impl Drop for FileMapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is this mapping's, and no slice of it outlives `self`.
+        unsafe { libc::munmap(std::ptr::with_exposed_provenance_mut(self.address), self.length) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    fn write_output(options: &SpillOptions) -> StandardOutput<'_> {
+        let mut output = StandardOutput::new(Some(options));
+        for (bytes, expected_file_bytes) in [(b"abc", 0), (b"def", 6), (b"ghi", 9)] {
+            assert_eq!(output.spill_if_large(3), Ok(expected_file_bytes));
+            output.append_bytes(bytes).unwrap();
+        }
+        output
+    }
+
+    #[test]
+    fn a_spilled_result_is_unchanged_or_refused() {
+        let options = SpillOptions { directory: std::env::temp_dir(), threshold_bytes: 4 };
+        assert_eq!(write_output(&options).take_object().unwrap().bytes(), &b"abcdefghi"[..]);
+
+        let mut output = write_output(&options);
+        let writer = &mut output.spilled.as_mut().unwrap().writer;
+        writer.flush().unwrap();
+        writer.get_ref().write_all_at(b"x", 1).unwrap();
+        assert!(matches!(output.take_object(), Err(Abort::Transient(_))));
+    }
+}
