@@ -1,5 +1,6 @@
 //! Step records: the grow-only sets that make up the memo table.
 
+mod encoded;
 mod version_1;
 
 use crate::wire::{self, DecodeError};
@@ -63,8 +64,12 @@ pub struct LatestProducer {
 /// What is known about one memo key. Replicas converge by [`StepRecord::merge`].
 ///
 /// The fields are the stored layout. After a release, changing them needs a new `FORMAT_VERSION`.
+/// [`StepRecord::merge_encoded`] relies on the order of the first three.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepRecord {
+    pub claims: SmallVec<[Claim; 1]>,
+    /// The jobs that obtained the answer while records had format version 1.
+    pub version_1_payers: Vec<JobId>,
     /// One entry for each distinct outcome. Two entries are a determinism fault.
     pub evidence: SmallVec<[Evidence; 1]>,
     pub latest_producer: Option<LatestProducer>,
@@ -72,9 +77,6 @@ pub struct StepRecord {
     pub witnesses: SmallVec<[Witness; 1]>,
     /// Under a computation hash that is no resolved key, it has only the limits.
     pub cost: Option<Cost>,
-    pub claims: SmallVec<[Claim; 1]>,
-    /// The jobs that obtained the answer while records had format version 1.
-    pub version_1_payers: Vec<JobId>,
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,
     /// Keys that are faulted with this one: computation hashes that resolved to it, and the

@@ -76,6 +76,31 @@ proptest! {
         prop_assert_eq!(&merge_records(&merged, &b), &merged);
         prop_assert_eq!(StepRecord::decode(&encode_record(&merged)).unwrap(), merged);
     }
+
+    #[test]
+    fn encoded_merge_equals_decoded_merge_and_hides_no_payment_or_conflict(
+        mut stored in generate_record(), other in generate_record(), is_unclaimed: bool
+    ) {
+        if is_unclaimed {
+            stored.claims.clear();
+            stored.version_1_payers.clear();
+        }
+        let claim = Claim { tenant: TenantId(300), statement: StatementId(7) };
+        let first_claim = StepRecord { claims: [claim].into(), ..StepRecord::default() };
+        let stored_bytes = encode_record(&stored);
+        let is_merged = StepRecord::merge_encoded(Some(&stored_bytes), &encode_record(&first_claim));
+        prop_assert!(is_merged.is_some() || !is_unclaimed || stored.has_conflict());
+        for received in [first_claim, other] {
+            let cases = [(None, received.clone()), (Some(&stored_bytes[..]), merge_records(&stored, &received))];
+            for (stored_bytes, expected) in cases {
+                if let Some(bytes) = StepRecord::merge_encoded(stored_bytes, &encode_record(&received)) {
+                    prop_assert_eq!(bytes, encode_record(&expected));
+                    prop_assert!(!expected.has_conflict() && expected.version_1_payers.is_empty());
+                    prop_assert!(stored_bytes.is_none() || stored.claims.is_empty());
+                }
+            }
+        }
+    }
 }
 
 #[test]

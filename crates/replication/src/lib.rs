@@ -131,7 +131,8 @@ impl Replication {
     }
 
     /// Syncs each record on three replicas (I6, I8), and returns the union of their sets. A
-    /// conflict is reported before it returns.
+    /// conflict is reported before it returns. A record that is only a claim is returned unchanged,
+    /// unless a replica has another payment or a conflict.
     pub async fn write_step_records(
         &self,
         records: Vec<(Hash, StepRecord)>,

@@ -39,6 +39,11 @@ pub trait Record: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Adds the contents of `newer`, and returns whether `self` changed.
     fn merge_from(&mut self, newer: &Self) -> bool;
 
+    /// The encoded union, if it can be found without decoding and the writer needs no reply.
+    fn merge_encoded(_stored: Option<&[u8]>, _received: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Removes what a writer may not add to `stored`.
     fn limit_growth(&mut self, _stored: &Self) {}
 
@@ -64,6 +69,10 @@ impl Record for StepRecord {
 
     fn merge_from(&mut self, newer: &Self) -> bool {
         self.merge(newer)
+    }
+
+    fn merge_encoded(stored: Option<&[u8]>, received: &[u8]) -> Option<Vec<u8>> {
+        StepRecord::merge_encoded(stored, received)
     }
 
     fn encode_into(&self, output: &mut Vec<u8>) {

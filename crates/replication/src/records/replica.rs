@@ -81,6 +81,12 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
         if stored == Some(value) {
             return Some(Update::Keep);
         }
+        // Repair copies stored bytes, which decoding validates.
+        if !request.is_repair
+            && let Some(merged) = R::merge_encoded(stored, value)
+        {
+            return Some(Update::Put(merged));
+        }
         let mut received = R::decode(value)?;
         let mut note_conflict = |record: &R| {
             conflicts.extend(record.find_conflict().map(|record| (keys[offset], record.clone())));
