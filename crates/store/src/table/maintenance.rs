@@ -5,7 +5,6 @@
 
 use super::Shared;
 use super::cursor::{Cursor, visit_merged};
-use super::entry::parse_entries;
 use super::recovery::encode_flush_count;
 use super::run::{FlushRange, Run, RunWriter};
 use crate::Result;
@@ -44,8 +43,9 @@ impl Shared {
         let flushes = FlushRange { start, end: start + 1 };
         let entry_count = frozen.entries.entry_count() as u64;
         let mut writer = RunWriter::create(&self.disk, &self.name, flushes, entry_count)?;
-        let entries = frozen.entries.encode_sorted(&Hash::default(), usize::MAX);
-        parse_entries(&entries).try_for_each(|entry| writer.append_entry(entry))?;
+        let start_key = Hash::default();
+        let mut entries = frozen.entries.iterate_sorted(&start_key, usize::MAX);
+        entries.try_for_each(|entry| writer.append_entry(entry))?;
         let run = Arc::new(writer.finish()?);
         self.log.rewrite_blocking(frozen.log_position, &[encode_flush_count(flushes.end)])?;
         let mut state = self.state.write();

@@ -20,7 +20,7 @@ use crate::{Error, Log, Result};
 use bytes::Bytes;
 use cursor::{Cursor, visit_merged};
 use entry::{Entry, compute_digest};
-use hashfold_model::Hash;
+use hashfold_model::{Hash, Map};
 use hashfold_transport::{Tasks, watch};
 use memory::MemoryTable;
 use parking_lot::{Mutex, RwLock};
@@ -144,13 +144,13 @@ impl Table {
     ) -> Result<()> {
         let _update = self.shared.update_lock.lock();
         self.shared.check_intact()?;
-        let (mut batch, mut buffer) = (MemoryTable::default(), Vec::new());
+        let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+        let mut batch_offsets = Map::with_capacity_and_hasher(keys.len(), Default::default());
         for (group_index, group) in keys.chunks(KEYS_PER_LOCK).enumerate() {
             let state = self.shared.state.read();
             for (index, key) in (group_index * KEYS_PER_LOCK..).zip(group) {
-                let digest = compute_digest(&key.0);
-                let old_value = match batch.find_entry(&key.0, digest) {
-                    Some(entry) => entry.value,
+                let old_value = match batch_offsets.get(key) {
+                    Some(offset) => Entry::parse(&batch[*offset..]).and_then(|entry| entry.value),
                     None => self.shared.find_value(&state, key, &mut buffer)?,
                 };
                 let new_value = match update(index, old_value) {
@@ -158,10 +158,11 @@ impl Table {
                     Update::Delete if old_value.is_some() => None,
                     Update::Delete | Update::Keep => continue,
                 };
-                batch.insert_entry(Entry { key: &key.0, value: new_value.as_deref() }, digest);
+                batch_offsets.insert(key, batch.len());
+                Entry { key: &key.0, value: new_value.as_deref() }.append_to(&mut batch);
             }
         }
-        self.shared.apply_batch(batch.bytes())
+        self.shared.apply_batch(&batch)
     }
 
     /// Atomically stores values, or deletes the keys that have `None`, without reading.
