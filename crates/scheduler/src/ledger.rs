@@ -5,7 +5,8 @@
 //! after its children. The claims count once the control log settles their statements.
 
 use crate::Bill;
-use hashfold_model::{Cost, Hash, Kind, Map, NodeIndex, PricedExecution, Set, StatementId, wire};
+use hashfold_model::{Cost, Hash, Kind, NodeIndex, PricedExecution, StatementId, wire};
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -79,9 +80,17 @@ enum Entry {
     Free,
 }
 
+#[derive(Clone, Copy)]
+enum QueuedKey {
+    /// The index of a reduction's entry.
+    Reduction(usize),
+    /// A step's computation hash.
+    Step(Hash),
+}
+
 struct Statement {
     id: StatementId,
-    keys: Vec<Hash>,
+    entry_indexes: Vec<usize>,
     rivals: BTreeSet<StatementId>,
     is_withdrawn: bool,
 }
@@ -91,11 +100,12 @@ pub struct Ledger {
     budget: Option<u64>,
     /// Makes statement identifiers differ from those of every other coordinator and job.
     seed: Hash,
-    entries: Map<Hash, Entry>,
-    /// The keys to claim, in order, each with whether it is a step's computation hash.
-    queue: VecDeque<(Hash, bool)>,
-    /// The path from the last key taken from `queue`, with the index of each one's next child.
-    stack: Vec<(Hash, Box<Cost>, usize)>,
+    /// Nothing is removed, so indexes are stable. Dense storage also touches few pages.
+    entries: IndexMap<Hash, Entry, foldhash::fast::FixedState>,
+    /// The keys to claim, in order.
+    queue: VecDeque<QueuedKey>,
+    /// The path of entries from the last one taken from `queue`, with each one's next child.
+    stack: Vec<(usize, Box<Cost>, usize)>,
     statements: Vec<Statement>,
     reads: Vec<Hash>,
     claims: Vec<(Hash, StatementId)>,
@@ -103,8 +113,9 @@ pub struct Ledger {
     is_exhausted: bool,
     /// The first this many statements take no further keys.
     sealed_count: usize,
-    /// The computation hashes that have left `queue`.
-    covered_steps: Set<Hash>,
+    /// For each entry, whether it has left `queue` as a computation hash. It may be shorter.
+    is_covered_step: Vec<bool>,
+    covered_step_count: u64,
     /// The totals of the claimed keys.
     execution_count: u64,
     price: u64,
@@ -116,8 +127,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(budget: Option<u64>, seed: Hash) -> Self {
-        Self { budget, seed, ..Self::default() }
+    /// Reserves memory for `expected_key_count` keys.
+    pub fn new(budget: Option<u64>, seed: Hash, expected_key_count: usize) -> Self {
+        let entries = IndexMap::with_capacity_and_hasher(expected_key_count, Default::default());
+        Self { budget, seed, entries, ..Self::default() }
     }
 
     pub fn add_spending(&mut self, spending: Spending) {
@@ -128,39 +141,49 @@ impl Ledger {
         for charge in spending.charges {
             match charge {
                 Charge::Reduction { key, cost } => {
-                    self.add_key(key, cost, false);
-                    self.queue.push_back((key, false));
+                    let index = self.add_key(key, cost, false);
+                    self.queue.push_back(QueuedKey::Reduction(index));
                 }
                 Charge::Step { computation, shared_key } => {
                     if let Some(key) = shared_key {
-                        self.add_key(key, None, true);
-                        self.queue.push_back((key, false));
+                        let index = self.add_key(key, None, true);
+                        self.queue.push_back(QueuedKey::Reduction(index));
                     }
-                    self.queue.push_back((computation, true));
+                    self.queue.push_back(QueuedKey::Step(computation));
                 }
             }
         }
         self.claim_queued_keys();
     }
 
-    /// A claim cannot be taken back, so under a budget every key is read before it is claimed.
-    fn add_key(&mut self, key: Hash, cost: Option<Cost>, is_shared: bool) {
-        if self.entries.contains_key(&key) {
-            return;
-        }
-        match cost.map(Box::new) {
-            Some(cost) if self.budget.is_none() => self.set_cost(key, cost),
-            reported_cost => {
-                self.entries.insert(key, Entry::Reading { reported_cost, is_shared });
-                self.reads.push(key);
-            }
-        }
+    /// Returns the index of the key's entry, and whether it is new. A new entry is `Free`.
+    fn open_entry(&mut self, key: Hash) -> (usize, bool) {
+        let (entry_count, entry) = (self.entries.len(), self.entries.entry(key));
+        let index = entry.index();
+        entry.or_insert(Entry::Free);
+        (index, index == entry_count)
     }
 
-    fn set_cost(&mut self, key: Hash, cost: Box<Cost>) {
-        cost.children.iter().for_each(|child| self.add_key(*child, None, false));
+    /// Returns the index of the key's entry. A claim cannot be taken back, so under a budget every
+    /// key is read before it is claimed.
+    fn add_key(&mut self, key: Hash, cost: Option<Cost>, is_shared: bool) -> usize {
+        let (index, is_new) = self.open_entry(key);
+        if is_new {
+            match cost.map(Box::new) {
+                Some(cost) if self.budget.is_none() => self.set_cost(index, cost),
+                reported_cost => {
+                    self.entries[index] = Entry::Reading { reported_cost, is_shared };
+                    self.reads.push(key);
+                }
+            }
+        }
+        index
+    }
+
+    fn set_cost(&mut self, index: usize, cost: Box<Cost>) {
+        cost.children.iter().for_each(|child| _ = self.add_key(*child, None, false));
         let is_free = cost.execution.is_none() && cost.children.is_empty();
-        self.entries.insert(key, if is_free { Entry::Free } else { Entry::Unclaimed(cost) });
+        self.entries[index] = if is_free { Entry::Free } else { Entry::Unclaimed(cost) };
     }
 
     /// Keys whose records must be passed to [`Self::handle_reads`].
@@ -170,7 +193,8 @@ impl Ledger {
 
     pub fn handle_reads(&mut self, records: Vec<RecordedCost>) {
         for RecordedCost { key, is_paid, cost, executor } in records {
-            let Some(Entry::Reading { reported_cost, is_shared }) = self.entries.get_mut(&key)
+            let Some((index, _, Entry::Reading { reported_cost, is_shared })) =
+                self.entries.get_full_mut(&key)
             else {
                 continue;
             };
@@ -181,9 +205,9 @@ impl Ledger {
                         work.execution_count += 1;
                         work.executing_us += cost.duration_us;
                     }
-                    self.set_cost(key, cost);
+                    self.set_cost(index, cost);
                 }
-                None => drop(self.entries.insert(key, Entry::Free)),
+                None => self.entries[index] = Entry::Free,
             }
         }
         self.claim_queued_keys();
@@ -192,39 +216,39 @@ impl Ledger {
     /// Claims keys in depth-first post-order, until one is still being read or exceeds the budget.
     fn claim_queued_keys(&mut self) {
         while !self.is_exhausted {
-            let key = match (self.stack.last(), self.queue.front().copied()) {
-                (Some((_, cost, index)), _) if *index < cost.children.len() => {
-                    cost.children[*index]
+            let index = match (self.stack.last(), self.queue.front().copied()) {
+                (Some((_, cost, child)), _) if *child < cost.children.len() => {
+                    self.entries.get_index_of(&cost.children[*child]).expect("a child has an entry")
                 }
                 (Some(_), _) => {
-                    let (key, cost, _) = self.stack.pop().expect("the stack has an entry");
-                    self.charge_key(key, &cost);
+                    let (index, cost, _) = self.stack.pop().expect("the stack has an entry");
+                    self.charge_key(index, &cost);
                     continue;
                 }
-                (None, Some((computation, true))) => {
+                (None, Some(QueuedKey::Step(computation))) => {
                     self.queue.pop_front();
                     self.cover_step(computation);
                     continue;
                 }
-                (None, Some((key, false))) => key,
+                (None, Some(QueuedKey::Reduction(index))) => index,
                 (None, None) => return,
             };
-            let entry = self.entries.get_mut(&key).expect("a queued key has an entry");
+            let entry = &mut self.entries[index];
             if matches!(entry, Entry::Reading { .. }) {
                 return;
             }
             match self.stack.last_mut() {
-                Some((.., index)) => *index += 1,
+                Some((.., child)) => *child += 1,
                 None => drop(self.queue.pop_front()),
             }
             match std::mem::replace(entry, Entry::Visiting) {
-                Entry::Unclaimed(cost) => self.stack.push((key, cost, 0)),
+                Entry::Unclaimed(cost) => self.stack.push((index, cost, 0)),
                 other => *entry = other,
             }
         }
     }
 
-    fn charge_key(&mut self, key: Hash, cost: &Cost) {
+    fn charge_key(&mut self, index: usize, cost: &Cost) {
         let price = self.price.saturating_add(cost.compute_price());
         if self.budget.is_some_and(|budget| price.saturating_add(self.earlier_bill.price) > budget)
         {
@@ -234,28 +258,36 @@ impl Ledger {
         }
         self.price = price;
         self.execution_count += u64::from(cost.execution.is_some());
-        self.claim_key(key, cost.execution);
+        self.claim_key(index, cost.execution);
     }
 
     /// The claim under the computation hash lets a later job skip the step and its ancestors.
     fn cover_step(&mut self, computation: Hash) {
-        if self.covered_steps.insert(computation) && !self.is_charged(&computation) {
-            self.claim_key(computation, None);
+        let (index, _) = self.open_entry(computation);
+        self.is_covered_step.resize(self.entries.len(), false);
+        if !std::mem::replace(&mut self.is_covered_step[index], true) {
+            self.covered_step_count += 1;
+            if !matches!(self.entries[index], Entry::Claimed { .. }) {
+                self.claim_key(index, None);
+            }
         }
     }
 
-    fn claim_key(&mut self, key: Hash, execution: Option<PricedExecution>) {
-        let is_full = |s: &Statement| s.is_withdrawn || s.keys.len() >= MAX_STATEMENT_KEY_COUNT;
+    fn claim_key(&mut self, index: usize, execution: Option<PricedExecution>) {
+        let is_full =
+            |s: &Statement| s.is_withdrawn || s.entry_indexes.len() >= MAX_STATEMENT_KEY_COUNT;
         if self.statements[self.sealed_count..].last().is_none_or(is_full) {
             let fields = wire::encode(&(self.seed, self.statements.len()));
-            let hash = Kind::Blob.hash_bytes(&fields);
-            let (id, keys, rivals) = (StatementId(hash.get_prefix() | 1), Vec::new(), [].into());
-            self.statements.push(Statement { id, keys, rivals, is_withdrawn: false });
+            let id = StatementId(Kind::Blob.hash_bytes(&fields).get_prefix() | 1);
+            let (entry_indexes, rivals) = Default::default();
+            self.statements.push(Statement { id, entry_indexes, rivals, is_withdrawn: false });
         }
-        let index = self.statements.len() - 1;
-        self.statements[index].keys.push(key);
-        self.claims.push((key, self.statements[index].id));
-        self.entries.insert(key, Entry::Claimed { statement_index: index as u32, execution });
+        let statement_index = self.statements.len() - 1;
+        let statement = &mut self.statements[statement_index];
+        let (key, entry) = self.entries.get_index_mut(index).expect("the index has an entry");
+        statement.entry_indexes.push(index);
+        self.claims.push((*key, statement.id));
+        *entry = Entry::Claimed { statement_index: statement_index as u32, execution };
     }
 
     /// Claims to write. The replies that show other claims go to [`Self::handle_standings`].
@@ -265,21 +297,22 @@ impl Ledger {
 
     pub fn handle_standings(&mut self, standings: Vec<(Hash, Standing)>) {
         for (key, Standing { is_paid, rivals }) in standings {
+            let Some(index) = self.entries.get_index_of(&key) else { continue };
             if is_paid {
-                self.remove_charge(key);
-            } else if let Some(Entry::Claimed { statement_index, .. }) = self.entries.get(&key) {
-                self.statements[*statement_index as usize].rivals.extend(rivals);
+                self.remove_charge(index);
+            } else if let Entry::Claimed { statement_index, .. } = self.entries[index] {
+                self.statements[statement_index as usize].rivals.extend(rivals);
             }
         }
     }
 
-    fn remove_charge(&mut self, key: Hash) {
-        let Some(&Entry::Claimed { execution, .. }) = self.entries.get(&key) else { return };
+    fn remove_charge(&mut self, index: usize) {
+        let Entry::Claimed { execution, .. } = self.entries[index] else { return };
         if let Some(execution) = execution {
             self.price -= execution.usage.compute_price();
             self.execution_count -= 1;
         }
-        self.entries.insert(key, Entry::Free);
+        self.entries[index] = Entry::Free;
     }
 
     /// The job's statements and their rivals. Every read and claim must have been answered.
@@ -301,20 +334,20 @@ impl Ledger {
         mut is_settled: impl FnMut(StatementId) -> Option<bool>,
     ) {
         (self.payment_count, self.earlier_bill) = (payment_count, earlier_bill);
-        let (mut paid_keys, mut contested_keys) = (Vec::new(), Vec::new());
+        let (mut paid_indexes, mut contested_indexes) = (Vec::new(), Vec::new());
         for statement in self.statements.iter_mut().filter(|statement| !statement.is_withdrawn) {
-            let keys = match is_settled(statement.id) {
-                Some(true) => &mut paid_keys,
+            let indexes = match is_settled(statement.id) {
+                Some(true) => &mut paid_indexes,
                 None if statement.rivals.iter().all(|id| is_settled(*id) != Some(true)) => continue,
-                _ => &mut contested_keys,
+                _ => &mut contested_indexes,
             };
             statement.is_withdrawn = true;
-            keys.append(&mut statement.keys);
+            indexes.append(&mut statement.entry_indexes);
         }
-        paid_keys.into_iter().for_each(|key| self.remove_charge(key));
-        for key in contested_keys {
-            if let Some(&Entry::Claimed { execution, .. }) = self.entries.get(&key) {
-                self.claim_key(key, execution);
+        paid_indexes.into_iter().for_each(|index| self.remove_charge(index));
+        for index in contested_indexes {
+            if let Entry::Claimed { execution, .. } = self.entries[index] {
+                self.claim_key(index, execution);
             }
         }
     }
@@ -326,15 +359,12 @@ impl Ledger {
 
     /// Whether the step is paid for once the job's statements are settled.
     pub fn covers_step(&self, computation: &Hash) -> bool {
-        self.covered_steps.contains(computation)
+        let index = self.entries.get_index_of(computation);
+        index.is_some_and(|index| self.is_covered_step.get(index) == Some(&true))
     }
 
     pub fn count_covered_steps(&self) -> u64 {
-        self.covered_steps.len() as u64
-    }
-
-    fn is_charged(&self, key: &Hash) -> bool {
-        matches!(self.entries.get(key), Some(Entry::Claimed { .. }))
+        self.covered_step_count
     }
 
     /// The keys that no earlier job has paid for, with their executions.

@@ -11,13 +11,15 @@ const MAX_READ_COUNT: u32 = 4;
 
 impl RunDriver {
     pub(super) fn open_ledger(&mut self) {
+        if self.goal != RunGoal::Return {
+            return;
+        }
         let context = self.progress.context();
         let fields = (context.job, self.node.index, self.node.runs.create_serial());
         let seed = Kind::Blob.hash_bytes(&wire::encode(&fields));
-        *self.progress.ledger_mut() = Ledger::new(context.budget, seed);
-        if self.goal == RunGoal::Return {
-            self.renew_statements();
-        }
+        let ledger = Ledger::new(context.budget, seed, self.progress.estimate_claim_count());
+        *self.progress.ledger_mut() = ledger;
+        self.renew_statements();
     }
 
     /// Only a job has a bill. A nested run passes its charges on, and a check repeats paid steps.

@@ -95,6 +95,11 @@ impl Progress {
         self.context.budget.is_some() && !self.is_covered(step)
     }
 
+    /// A step has a resolved key and a computation hash, and neither is claimed if it is paid for.
+    pub fn estimate_claim_count(&self) -> usize {
+        2 * self.topology.order().len().saturating_sub(self.paid_step_count as usize)
+    }
+
     /// The settled steps, without those that the budget may not pay for.
     pub fn count_finished_steps(&self) -> u64 {
         match self.context.budget {
@@ -104,14 +109,18 @@ impl Progress {
     }
 
     /// The demanded applications whose answers the tenant had paid for, in this job or earlier.
+    /// The ledger must have no pending read.
     pub fn count_memo_hits(&self) -> u64 {
-        let mut charged_prefixes: Set<u64> =
-            self.ledger.iterate_charges().map(|(key, _)| key.get_prefix()).collect();
+        let charges = self.ledger.iterate_charges();
+        let prefixes: Vec<u64> = charges.map(|(key, _)| key.get_prefix()).collect();
+        let mut charged_prefixes: Set<u64> = prefixes.into_iter().collect();
         let is_hit = |step: &&StepIndex| {
             let state = &self.steps[**step as usize];
             self.is_application(**step)
-                && self.is_covered(**step)
-                && (state.is_paid || !charged_prefixes.remove(&state.key_prefix))
+                && (state.is_paid
+                    || state.is_settled
+                        && !self.is_beyond_budget(**step)
+                        && !charged_prefixes.remove(&state.key_prefix))
         };
         let count = self.topology.order().iter().filter(is_hit).count() as u64;
         count.saturating_sub(self.ledger.earlier_bill().execution_count)
