@@ -188,6 +188,12 @@ impl StepRecord {
         compute_overflow_key(key, draw % OVERFLOW_RECORD_COUNT)
     }
 
+    /// Whether nothing but `claim` can pay for the key on behalf of its tenant.
+    pub fn is_sole_claim(&self, claim: Claim) -> bool {
+        self.version_1_payers.is_empty()
+            && self.claims.iter().all(|other| other.tenant != claim.tenant || *other == claim)
+    }
+
     pub fn has_conflict(&self) -> bool {
         self.evidence.len() > 1
     }

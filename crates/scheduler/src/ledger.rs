@@ -3,9 +3,11 @@
 //! The bill does not depend on who executed a key, or how often. The ledger takes the keys in the
 //! order in which they were answered, reads the costs that no report carried, and claims each key
 //! after its children. The claims count once the control log settles their statements.
+//!
+//! Without a budget, a worker claims most keys in the write that records their execution.
 
 use crate::Bill;
-use hashfold_model::{Cost, Hash, Kind, NodeIndex, PricedExecution, StatementId, wire};
+use hashfold_model::{Cost, Hash, Kind, NodeIndex, PricedExecution, StatementId, StepIndex, wire};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,11 +15,30 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// Bounds the claims that are repeated when a concurrent job pays for one of them.
 const MAX_STATEMENT_KEY_COUNT: usize = 8192;
 
+/// Names a statement for each *block* of `MAX_STATEMENT_KEY_COUNT` consecutive steps of a run.
+/// Workers claim resolved keys under it, so it may be settled only once the whole block is charged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockStatements(StatementId);
+
+impl BlockStatements {
+    pub fn select_statement(self, step: StepIndex) -> StatementId {
+        // Identifiers stay odd, so none is `StatementId::PAID`.
+        StatementId(self.0.0.wrapping_add(2 * select_block(step) as u64))
+    }
+}
+
+fn select_block(step: StepIndex) -> usize {
+    step as usize / MAX_STATEMENT_KEY_COUNT
+}
+
 /// An answer that a job has obtained. Repeating one changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Charge {
     /// A key with an acknowledged record. Without a `cost`, the ledger reads that record.
     Reduction { key: Hash, cost: Option<Cost> },
+    /// A key without children that a worker has claimed under the block of `step`. The reply showed
+    /// no other claim of the tenant.
+    ClaimedReduction { key: Hash, execution: PricedExecution, step: StepIndex },
     /// A settled step. It follows the charges of its demands and of its execution.
     Step {
         computation: Hash,
@@ -95,6 +116,12 @@ struct Statement {
     is_withdrawn: bool,
 }
 
+impl Statement {
+    fn new(id: StatementId) -> Self {
+        Self { id, entry_indexes: Vec::new(), rivals: BTreeSet::new(), is_withdrawn: false }
+    }
+}
+
 #[derive(Default)]
 pub struct Ledger {
     budget: Option<u64>,
@@ -106,7 +133,9 @@ pub struct Ledger {
     queue: VecDeque<QueuedKey>,
     /// The path of entries from the last one taken from `queue`, with each one's next child.
     stack: Vec<(usize, Box<Cost>, usize)>,
+    /// Those of the blocks come first.
     statements: Vec<Statement>,
+    block_count: usize,
     reads: Vec<Hash>,
     claims: Vec<(Hash, StatementId)>,
     /// A key did not fit in the budget, so no later one is claimed.
@@ -133,6 +162,31 @@ impl Ledger {
         Self { budget, seed, entries, ..Self::default() }
     }
 
+    /// Call it before any charge. Returns `None` under a budget, which workers do not know.
+    pub(crate) fn open_blocks(&mut self, step_count: usize) -> Option<BlockStatements> {
+        let blocks = self.budget.is_none().then(|| BlockStatements(self.create_statement_id()))?;
+        let first_steps = (0..step_count as StepIndex).step_by(MAX_STATEMENT_KEY_COUNT);
+        self.statements =
+            first_steps.map(|step| Statement::new(blocks.select_statement(step))).collect();
+        (self.block_count, self.sealed_count) = (self.statements.len(), self.statements.len());
+        Some(blocks)
+    }
+
+    /// Withdraws the statement of the block of `step`, which a worker may have claimed without a
+    /// report. The block's reported keys are claimed again.
+    pub(crate) fn withdraw_block(&mut self, step: StepIndex) {
+        if let Some(statement) = self.statements[..self.block_count].get_mut(select_block(step)) {
+            statement.is_withdrawn = true;
+            let indexes = std::mem::take(&mut statement.entry_indexes);
+            self.repeat_claims(indexes);
+        }
+    }
+
+    fn create_statement_id(&self) -> StatementId {
+        let fields = wire::encode(&(self.seed, self.statements.len()));
+        StatementId(Kind::Blob.hash_bytes(&fields).get_prefix() | 1)
+    }
+
     pub fn add_spending(&mut self, spending: Spending) {
         self.aborted_price = self.aborted_price.saturating_add(spending.aborted_price);
         if self.is_exhausted {
@@ -144,6 +198,9 @@ impl Ledger {
                     let index = self.add_key(key, cost, false);
                     self.queue.push_back(QueuedKey::Reduction(index));
                 }
+                Charge::ClaimedReduction { key, execution, step } => {
+                    self.add_claimed_key(key, execution, select_block(step));
+                }
                 Charge::Step { computation, shared_key } => {
                     if let Some(key) = shared_key {
                         let index = self.add_key(key, None, true);
@@ -154,6 +211,21 @@ impl Ledger {
             }
         }
         self.claim_queued_keys();
+    }
+
+    /// A key that has an entry is charged through that entry.
+    fn add_claimed_key(&mut self, key: Hash, execution: PricedExecution, block: usize) {
+        let (index, true) = self.open_entry(key) else { return };
+        self.price = self.price.saturating_add(execution.usage.compute_price());
+        self.execution_count += 1;
+        let execution = Some(execution);
+        match self.statements[..self.block_count].get_mut(block).filter(|s| !s.is_withdrawn) {
+            Some(statement) => {
+                statement.entry_indexes.push(index);
+                self.entries[index] = Entry::Claimed { statement_index: block as u32, execution };
+            }
+            None => self.claim_key(index, execution),
+        }
     }
 
     /// Returns the index of the key's entry, and whether it is new. A new entry is `Free`.
@@ -277,10 +349,7 @@ impl Ledger {
         let is_full =
             |s: &Statement| s.is_withdrawn || s.entry_indexes.len() >= MAX_STATEMENT_KEY_COUNT;
         if self.statements[self.sealed_count..].last().is_none_or(is_full) {
-            let fields = wire::encode(&(self.seed, self.statements.len()));
-            let id = StatementId(Kind::Blob.hash_bytes(&fields).get_prefix() | 1);
-            let (entry_indexes, rivals) = Default::default();
-            self.statements.push(Statement { id, entry_indexes, rivals, is_withdrawn: false });
+            self.statements.push(Statement::new(self.create_statement_id()));
         }
         let statement_index = self.statements.len() - 1;
         let statement = &mut self.statements[statement_index];
@@ -319,7 +388,8 @@ impl Ledger {
     /// A later claim gets a new statement, so the control log settles exactly the present ones.
     pub fn seal_statements(&mut self) -> (Vec<StatementId>, Vec<StatementId>) {
         self.sealed_count = self.statements.len();
-        let current = self.statements.iter().filter(|statement| !statement.is_withdrawn);
+        let current =
+            self.statements.iter().filter(|s| !s.is_withdrawn && !s.entry_indexes.is_empty());
         let mut rivals: BTreeSet<_> = current.clone().flat_map(|s| &s.rivals).copied().collect();
         self.statements.iter().for_each(|statement| _ = rivals.remove(&statement.id));
         (current.map(|statement| statement.id).collect(), rivals.into_iter().collect())
@@ -345,7 +415,11 @@ impl Ledger {
             indexes.append(&mut statement.entry_indexes);
         }
         paid_indexes.into_iter().for_each(|index| self.remove_charge(index));
-        for index in contested_indexes {
+        self.repeat_claims(contested_indexes);
+    }
+
+    fn repeat_claims(&mut self, indexes: Vec<usize>) {
+        for index in indexes {
             if let Entry::Claimed { execution, .. } = self.entries[index] {
                 self.claim_key(index, execution);
             }

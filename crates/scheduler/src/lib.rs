@@ -17,7 +17,7 @@ mod queue;
 mod topology;
 
 pub use bill::{Bill, ProcedureTotals};
-pub use ledger::{Charge, Ledger, RecordedCost, Spending, Standing};
+pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, Loan, MissingInput,
     Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, ValueId, WorkerStatus,

@@ -1,6 +1,6 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
-use crate::{Charge, Spending, Ticket};
+use crate::{BlockStatements, Charge, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
     CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Hash, JobId, Limits, Location, Map, NodeIndex,
@@ -40,6 +40,8 @@ pub struct RunContext {
     pub thunk_holders: NodeList,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
+    /// Set if workers claim the keys that they execute.
+    pub block_statements: Option<BlockStatements>,
     /// In a nested run, the described step to which it reports its charges.
     pub payer: Option<Ticket>,
     /// If the run's step was moved to its data, the bytes that it found there.
@@ -63,6 +65,7 @@ impl RunContext {
             thunk_limit,
             thunk_holders: NodeList::new(),
             budget: None,
+            block_statements: None,
             payer: None,
             relocated_bytes: 0,
             timeout_count: 0,

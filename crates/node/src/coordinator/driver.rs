@@ -159,6 +159,7 @@ impl RunDriver {
     pub async fn flush_records(&mut self) {
         self.post_charges();
         self.renew_statements();
+        self.progress.withdraw_incomplete_blocks();
         loop {
             self.read_costs();
             self.write_records(Instant::now(), true);

@@ -1,25 +1,22 @@
-//! Feeds a job's [`Ledger`], and prepares the settlement that its `Finish` needs.
+//! Feeds a job's ledger, and prepares the settlement that its `Finish` needs.
 
 use super::driver::{Event, RunDriver, RunGoal};
 use crate::billing::Payments;
 use hashfold_control::{MAX_INLINE_BYTES, Payment, Settlement, StatementState};
 use hashfold_model::{Kind, wire};
-use hashfold_scheduler::{Bill, Ledger};
+use hashfold_scheduler::Bill;
 
 const ITEMS_FORMAT_VERSION: u8 = 1;
 const MAX_READ_COUNT: u32 = 4;
 
 impl RunDriver {
     pub(super) fn open_ledger(&mut self) {
-        if self.goal != RunGoal::Return {
-            return;
+        let fields = (self.progress.context().job, self.node.index, self.node.runs.create_serial());
+        let has_bill = self.goal == RunGoal::Return;
+        self.progress.open_ledger(has_bill.then(|| Kind::Blob.hash_bytes(&wire::encode(&fields))));
+        if has_bill {
+            self.renew_statements();
         }
-        let context = self.progress.context();
-        let fields = (context.job, self.node.index, self.node.runs.create_serial());
-        let seed = Kind::Blob.hash_bytes(&wire::encode(&fields));
-        let ledger = Ledger::new(context.budget, seed, self.progress.estimate_claim_count());
-        *self.progress.ledger_mut() = ledger;
-        self.renew_statements();
     }
 
     /// Only a job has a bill. A nested run passes its charges on, and a check repeats paid steps.

@@ -9,8 +9,8 @@ use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
-    Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin, Outcome,
-    StepRecord, TenantId, rules,
+    Claim, Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin,
+    Outcome, StepRecord, TenantId, rules,
 };
 use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
@@ -38,6 +38,9 @@ pub(super) struct CompletedStep {
     recipient: Option<TenantId>,
     /// Set for a described step whose resolved key is its computation hash.
     origin: Option<Origin>,
+    /// Written with the execution, which spares the coordinator a write to three replicas. It is
+    /// cleared if the coordinator must compare the key's claims after all.
+    claim: Option<Claim>,
     computation: Option<Hash>,
     /// The last reduction. Earlier ones are in `tail_calls`.
     key: Hash,
@@ -65,7 +68,16 @@ impl CompletedStep {
         );
         let duration_us = duration.as_micros() as u64 + 1;
         let cost = Cost { duration_us, ..continuation.take_cost(task.limits) };
+        let context = &task.run.context;
+        let is_claimable = continuation.tail_calls.is_empty()
+            && cost.children.is_empty()
+            && cost.execution.is_some()
+            && task.mode == ExecutionMode::First;
         let mut completed = Self::new((task, source.0), continuation, outcome, source, Some(cost));
+        completed.claim = context.block_statements.filter(|_| is_claimable).map(|blocks| Claim {
+            tenant: context.tenant,
+            statement: blocks.select_statement(task.ticket.step),
+        });
         completed.finished.was_executed = true;
         completed.finished.witness = Some(witness);
         (completed.finished.diagnostic, completed.duration_us) = (diagnostic, duration_us);
@@ -99,6 +111,7 @@ impl CompletedStep {
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
+            claim: None,
             computation: task.computation,
             key: continuation.key,
             limits: task.limits,
@@ -144,6 +157,7 @@ impl CompletedStep {
         let is_executed = position < self.tail_calls.len() || self.costs.last.is_some();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
         StepRecord {
+            claims: self.claim.into_iter().collect(),
             evidence: smallvec![Evidence { outcome, node: executor }],
             witnesses: self.finished.witness.filter(|_| is_executed).into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
@@ -174,6 +188,7 @@ impl CompletedStep {
         let mut has_conflict = false;
         for record in records.take(self.tail_calls.len() + 1) {
             has_conflict |= record.has_conflict();
+            self.claim.take_if(|claim| !record.is_sole_claim(*claim));
             if self.finished.diagnostic.is_empty() {
                 self.finished.diagnostic = record.diagnostic;
             }
@@ -183,6 +198,13 @@ impl CompletedStep {
 
     /// Adds the costs to the report, which spares the coordinator reading them.
     fn into_finished_step(mut self) -> FinishedStep {
+        if self.claim.is_some()
+            && let Some(Cost { execution: Some(execution), .. }) = self.costs.last
+        {
+            let (key, step) = (self.key, self.ticket.step);
+            self.finished.charges.push(Charge::ClaimedReduction { key, execution, step });
+            return self.finished;
+        }
         let first = self.tail_calls.first().map(|call| call.key).zip(self.create_cost(0));
         let StepCosts { groups, last, calls } = self.costs;
         let last = last.filter(|cost| cost.execution.is_some()).map(|cost| (self.key, cost));
@@ -324,6 +346,10 @@ impl Node {
         let mut records = records.into_iter();
         let mut conflicts: Vec<bool> =
             steps.iter_mut().map(|s| s.apply_replies(&mut records)).collect();
+        // The replies for these keys may lack earlier claims, for which the coordinator searches.
+        for index in self.replication.list_displaced_records(steps.iter().map(|step| &step.key)) {
+            steps[index].claim = None;
+        }
 
         // A key that reached its outcome through tail calls follows their records (I7).
         let chains = || steps.iter().enumerate().filter(|(index, _)| !conflicts[*index]);

@@ -1,10 +1,37 @@
 //! Tells the ledger which answers the run has obtained, and hides what other tenants computed.
 
-use super::Progress;
+use super::{Progress, StepError};
 use crate::{Charge, Ledger, Spending};
 use hashfold_model::{Hash, Operation, Set, StepIndex, StepRecord};
 
 impl Progress {
+    /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
+    pub fn open_ledger(&mut self, seed: Option<Hash>) {
+        self.context.block_statements = seed.and_then(|seed| {
+            // An unpaid step has a resolved key and a computation hash.
+            let unpaid_count =
+                self.topology.order().len().saturating_sub(self.paid_step_count as usize);
+            self.ledger = Ledger::new(self.context.budget, seed, 2 * unpaid_count);
+            self.ledger.open_blocks(self.steps.len())
+        });
+    }
+
+    /// Keeps a settlement from including a worker's claim that the ledger has not charged. The
+    /// ledger must have every result of `take_spending`.
+    pub fn withdraw_incomplete_blocks(&mut self) {
+        for step in self.topology.order() {
+            let state = &self.steps[*step as usize];
+            let has_failed_input = || {
+                state
+                    .cause
+                    .is_some_and(|cause| matches!(self.errors[&cause], StepError::Failure { .. }))
+            };
+            if !state.is_settled && !state.is_paid && !has_failed_input() {
+                self.ledger.withdraw_block(*step);
+            }
+        }
+    }
+
     /// Notes that the tenant has paid for `step`, and therefore for the steps that it demands.
     /// Call it before `apply_record`.
     pub fn apply_payment(&mut self, step: StepIndex) {
@@ -93,11 +120,6 @@ impl Progress {
     /// Whether the step's outcome must be withheld, because the budget does not pay for it.
     pub fn is_beyond_budget(&self, step: StepIndex) -> bool {
         self.context.budget.is_some() && !self.is_covered(step)
-    }
-
-    /// A step has a resolved key and a computation hash, and neither is claimed if it is paid for.
-    pub fn estimate_claim_count(&self) -> usize {
-        2 * self.topology.order().len().saturating_sub(self.paid_step_count as usize)
     }
 
     /// The settled steps, without those that the budget may not pay for.
