@@ -106,6 +106,9 @@ impl StepRecord {
     ///
     /// It is commutative, associative and idempotent, so replicas converge to equal bytes.
     pub fn merge(&mut self, other: &Self) -> bool {
+        if self.contains(other) {
+            return false;
+        }
         let previous = self.clone();
         self.evidence.extend_from_slice(&other.evidence);
         self.claims.extend_from_slice(&other.claims);
@@ -122,6 +125,22 @@ impl StepRecord {
         }
         self.normalize();
         *self != previous
+    }
+
+    /// A quick test that suffices to show that merging `other` changes nothing.
+    fn contains(&self, other: &Self) -> bool {
+        fn contains_all<T: PartialEq>(set: &[T], items: &[T]) -> bool {
+            items.iter().all(|item| set.contains(item))
+        }
+        other.latest_producer <= self.latest_producer
+            && contains_all(&self.claims, &other.claims)
+            && contains_all(&self.evidence, &other.evidence)
+            && contains_all(&self.witnesses, &other.witnesses)
+            && contains_all(&self.origins, &other.origins)
+            && contains_all(&self.parents, &other.parents)
+            && contains_all(&self.version_1_payers, &other.version_1_payers)
+            && (other.cost.is_none() || other.cost == self.cost)
+            && (other.diagnostic.is_empty() || other.diagnostic == self.diagnostic)
     }
 
     /// Sorts each set, and keeps the first of the entries that compete.
