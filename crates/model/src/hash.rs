@@ -13,6 +13,11 @@ impl Hash {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
     }
 
+    /// Which of `range_count` equal ranges of the key space has this hash.
+    pub fn select_range(&self, range_count: usize) -> usize {
+        ((u128::from(self.get_prefix()) * range_count as u128) >> u64::BITS) as usize
+    }
+
     /// The next hash in key order, at which a paged scan continues.
     pub fn get_successor(mut self) -> Option<Self> {
         let index = self.0.iter().rposition(|byte| *byte != u8::MAX)?;

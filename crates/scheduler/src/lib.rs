@@ -23,7 +23,9 @@ pub use messages::{
     Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
-pub use progress::{CheckPurpose, ComputationRecord, Progress, StepError, StepResolution};
+pub use progress::{
+    CheckPurpose, ComputationRecord, Progress, RecordSummary, StepError, StepResolution,
+};
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,
     QueueOptions, Task, Ticket,

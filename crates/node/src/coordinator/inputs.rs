@@ -4,9 +4,9 @@ use super::driver::{Event, RunDriver};
 use crate::Node;
 use crate::billing::Payments;
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
-use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex, StepRecord, TenantId};
+use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex, TenantId};
 use hashfold_replication::{Effort, LocateError};
-use hashfold_scheduler::{Progress, RunContext, mark_ancestors};
+use hashfold_scheduler::{Progress, RecordSummary, RunContext, mark_ancestors};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
@@ -22,8 +22,8 @@ const CONCURRENT_PART_COUNT: usize = 4;
 /// For fewer steps, a second round of messages costs more than the keys that it may save.
 const MIN_STAGED_STEP_COUNT: usize = 8192;
 
-/// The results of a batch's parts, in order.
-type PendingParts<R> = Vec<BoxFuture<'static, Vec<R>>>;
+/// The results of a batch's parts, each with the index of its key.
+type PendingParts<R> = Vec<BoxFuture<'static, Vec<(u32, R)>>>;
 
 impl Node {
     pub(crate) fn create_progress(
@@ -88,26 +88,29 @@ impl Node {
         progress: &mut Progress,
         is_needed: impl Fn(StepIndex) -> bool,
     ) {
-        let lookups = self.start_lookups(progress.hashes(), is_needed);
+        let lookups = self.start_lookups(progress.context(), progress.hashes(), is_needed);
         self.apply_lookups(progress, lookups).await;
     }
 
     /// The first half of [`Self::load_records`]. The lookups proceed in the background.
     pub(crate) fn start_lookups(
         &self,
+        context: &RunContext,
         hashes: &Arc<Vec<Hash>>,
         is_needed: impl Fn(StepIndex) -> bool,
-    ) -> PendingParts<(StepIndex, StepRecord)> {
+    ) -> PendingParts<RecordSummary> {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
-        self.start_parts(&steps, |node, steps| {
-            let hashes = hashes.clone();
-            async move {
-                let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
-                let records = node.replication.read_step_records(&keys, Effort::Fast).await;
-                let pairs = steps.into_iter().zip(records);
-                pairs.filter_map(|(step, record)| Some((step, record?))).collect()
-            }
+        let context = context.clone();
+        self.start_parts(hashes, steps, move |node, steps, keys| async move {
+            let records = node.replication.read_step_records(&keys, Effort::Fast).await;
+            let mut payments = Payments::new(&node, context.tenant);
+            let mut summaries = Vec::with_capacity(records.iter().flatten().count());
+            summaries.extend(steps.into_iter().zip(records).filter_map(|(step, record)| {
+                let is_paid = payments.is_paid(record.as_ref()?);
+                Some((step, RecordSummary::new(record?, &context, is_paid)))
+            }));
+            summaries
         })
     }
 
@@ -116,17 +119,20 @@ impl Node {
     /// unless those were lost, and then its worker still looks up its resolved key.
     pub(crate) fn start_staged_lookups(
         &self,
+        context: &RunContext,
         graph: &Arc<Graph>,
         hashes: &Arc<Vec<Hash>>,
         is_needed: &[bool],
-    ) -> PendingParts<(StepIndex, StepRecord)> {
+    ) -> PendingParts<RecordSummary> {
         if !self.transport.has_relays() || hashes.len() < MIN_STAGED_STEP_COUNT {
-            return self.start_lookups(hashes, |step| is_needed[step as usize]);
+            return self.start_lookups(context, hashes, |step| is_needed[step as usize]);
         }
         let is_leaf = |step| graph.iterate_demands(step).next().is_none();
-        let leaves = self.start_lookups(hashes, |step| is_needed[step as usize] && is_leaf(step));
+        let leaves =
+            self.start_lookups(context, hashes, |step| is_needed[step as usize] && is_leaf(step));
         let (node, graph, hashes, is_needed) =
             (self.clone(), graph.clone(), hashes.clone(), is_needed.to_vec());
+        let context = context.clone();
         let look_up_consumers = async move {
             let mut records: Vec<_> = join_all(leaves).await.into_iter().flatten().collect();
             let mut may_hit: Vec<bool> = is_needed.iter().map(|is_needed| !is_needed).collect();
@@ -136,9 +142,9 @@ impl Node {
                 *is_candidate &= graph.iterate_demands(step).any(|input| may_hit[input as usize]);
                 may_hit[step as usize] |= *is_candidate;
             }
-            let consumers = node.start_lookups(&hashes, |step| is_candidate[step as usize]);
+            let consumers =
+                node.start_lookups(&context, &hashes, |step| is_candidate[step as usize]);
             records.extend(join_all(consumers).await.into_iter().flatten());
-            records.sort_by_cached_key(|(step, _)| *step);
             records
         };
         vec![look_up_consumers.boxed()]
@@ -147,21 +153,25 @@ impl Node {
     pub(crate) async fn apply_lookups(
         &self,
         progress: &mut Progress,
-        lookups: PendingParts<(StepIndex, StepRecord)>,
+        lookups: PendingParts<RecordSummary>,
     ) {
         let parts = join_all(lookups).await;
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
         self.run_in_place(parts.iter().map(Vec::len).sum(), || {
-            let mut payments = Payments::new(self, progress.context().tenant);
-            for (step, _) in parts.iter().flatten().filter(|(_, record)| payments.is_paid(record)) {
+            let mut records = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+            records.extend(
+                parts.iter().flatten().map(|(step, record)| (*step, record.is_paid, record)),
+            );
+            records.sort_unstable_by_key(|(step, ..)| *step);
+            for (step, ..) in records.iter().filter(|(_, is_paid, _)| *is_paid) {
                 match progress.context().depth {
                     0 => progress.apply_payment(*step),
                     // A nested run must name every key beneath its thunks, so it prunes none.
                     _ => progress.lift_limits(*step),
                 }
             }
-            for (step, record) in parts.iter().flatten() {
-                progress.apply_record(*step, record, has_faults);
+            for (step, _, record) in records {
+                progress.apply_record(step, record, has_faults);
             }
         });
     }
@@ -172,36 +182,51 @@ impl Node {
         tenant: Option<TenantId>,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let locate = |node: Node, hashes: Vec<Hash>| async move {
-            node.replication.locate_objects(tenant, &hashes).await
+        let locate = move |node: Node, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
+            indexes
+                .into_iter()
+                .zip(node.replication.locate_objects(tenant, &hashes).await)
+                .collect()
         };
-        let mut results = Vec::with_capacity(hashes.len());
-        for part in self.start_parts(hashes, locate) {
-            results.extend(part.await);
+        let indexes = (0..hashes.len() as u32).collect();
+        let parts = self.start_parts(&Arc::new(hashes.to_vec()), indexes, locate);
+        let mut results = vec![Err(LocateError::Unavailable); hashes.len()];
+        for part in parts {
+            part.await.into_iter().for_each(|(index, result)| results[index as usize] = result);
         }
         results
     }
 
-    /// Spawns `read` for consecutive parts of `items`. Parts run on several threads, and reuse the
-    /// buffers of earlier ones: touching new memory costs more than the lookups themselves.
-    fn start_parts<T: Clone, R: Send + 'static, F: Future<Output = Vec<R>> + Send + 'static>(
+    /// Spawns `read` for the `indexes` in each of several ranges of `keys`, with those keys in
+    /// ascending order, so that a replica reads each block of its table once. Parts run on several
+    /// threads, and reuse the buffers of earlier ones: new pages cost more than the lookups.
+    fn start_parts<R: Send + 'static, F: Future<Output = Vec<(u32, R)>> + Send>(
         &self,
-        items: &[T],
-        read: impl Fn(Node, Vec<T>) -> F,
+        keys: &Arc<Vec<Hash>>,
+        indexes: Vec<u32>,
+        read: impl FnOnce(Node, Vec<u32>, Vec<Hash>) -> F + Clone + Send + 'static,
     ) -> PendingParts<R> {
         let part_length = PART_LENGTH_PER_NODE * self.view.borrow().members().len().max(1);
+        let part_count = indexes.len().div_ceil(part_length);
+        let mut parts = vec![Vec::new(); part_count];
+        for index in indexes {
+            parts[keys[index as usize].select_range(part_count)].push(index);
+        }
         let permits = Arc::new(Semaphore::new(CONCURRENT_PART_COUNT));
-        let start_part = |part: &[T]| {
-            let (permits, reading) = (permits.clone(), read(self.clone(), part.to_vec()));
+        let start_part = |mut indexes: Vec<u32>| {
+            let (node, permits, keys, read) =
+                (self.clone(), permits.clone(), keys.clone(), read.clone());
             let result = self.tasks.spawn_with_result(async move {
                 let _permit = permits.acquire().await;
-                reading.await
+                indexes.sort_by_cached_key(|index| keys[*index as usize].get_prefix());
+                let keys = indexes.iter().map(|index| keys[*index as usize]).collect();
+                read(node, indexes, keys).await
             });
             // A node that stops must not take a part's absent results for its answers.
             async { if let Some(results) = result.await { results } else { pending().await } }
                 .boxed()
         };
-        items.chunks(part_length).map(start_part).collect()
+        parts.into_iter().map(start_part).collect()
     }
 }
 

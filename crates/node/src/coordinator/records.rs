@@ -138,8 +138,7 @@ impl RunDriver {
         let batch_count =
             if delegates.is_empty() { 1 } else { count.div_ceil(DELEGATED_BATCH_SIZE) };
         // A key's claim and record share a batch, and a range of keys has few holders.
-        let select_batch =
-            |key: &Hash| ((u128::from(key.get_prefix()) * batch_count as u128) >> 64) as usize;
+        let select_batch = |key: &Hash| key.select_range(batch_count);
         let mut batches = vec![(Vec::new(), Vec::new()); batch_count];
         queue
             .records

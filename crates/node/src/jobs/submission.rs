@@ -231,8 +231,8 @@ impl Node {
         mark_ancestors(&graph, &mut is_needed);
 
         let lookups = match authorizes {
-            true => self.start_staged_lookups(&graph, &hashes, &is_needed),
-            false => self.start_lookups(&hashes, |step| is_needed[step as usize]),
+            true => self.start_staged_lookups(&context, &graph, &hashes, &is_needed),
+            false => self.start_lookups(&context, &hashes, |step| is_needed[step as usize]),
         };
         let (node, located_graph) = (self.clone(), graph.clone());
         let locating = self.tasks.spawn_with_result(async move {

@@ -2,7 +2,7 @@
 
 use super::{Progress, StepError};
 use crate::{Charge, Ledger, Spending};
-use hashfold_model::{Hash, Operation, Set, StepIndex, StepRecord};
+use hashfold_model::{Cost, Hash, Operation, Set, StepIndex};
 
 impl Progress {
     /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
@@ -52,13 +52,13 @@ impl Progress {
 
     /// An answer that the tenant has not paid for is a hit only where executing the step would have
     /// given it too. Its demands are hits then, so its resolved key leads to its price.
-    pub(super) fn admits_hit(&self, step: StepIndex, record: &StepRecord) -> bool {
+    pub(super) fn admits_hit(&self, step: StepIndex, cost: Option<&Cost>) -> bool {
         let (state, limits) = (&self.steps[step as usize], self.get_limits(step));
         state.is_paid
             || self.context.is_check
             || self.topology.is_demanded(step)
                 && state.unsettled_input_count == 0
-                && record.cost.as_ref().is_some_and(|cost| cost.is_within(limits))
+                && cost.is_some_and(|cost| cost.is_within(limits))
     }
 
     pub(super) fn charge_settled_step(&mut self, step: StepIndex) {

@@ -1,38 +1,70 @@
 //! Applies what is known before a run starts: records, publications and stored selections.
 
 use super::Progress;
+use crate::RunContext;
 use hashfold_model::{
-    Edge, Evidence, Graph, Location, NodeList, Outcome, Selector, StepIndex, StepRecord,
+    Cost, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector, StepIndex, StepRecord,
+    Witness,
 };
 use smallvec::smallvec;
+
+/// What a run uses of the record under a computation hash, in a third of the record's memory.
+pub struct RecordSummary {
+    pub is_paid: bool,
+    has_evidence: bool,
+    has_origin: bool,
+    hit: Option<Evidence>,
+    witness: Option<Witness>,
+    cost: Option<Box<Cost>>,
+    diagnostic: Box<str>,
+}
+
+impl RecordSummary {
+    pub fn new(record: StepRecord, context: &RunContext, is_paid: bool) -> Self {
+        let has_evidence = !record.evidence.is_empty();
+        let origin = record.find_origin(context.tenant);
+        Self {
+            is_paid,
+            has_evidence,
+            has_origin: origin.is_some_and(|origin| origin.is_settled() || !has_evidence),
+            hit: record.find_hit(&context.suspects),
+            witness: record.find_trusted_witness(&context.suspects),
+            // A nested run charges paid steps too.
+            cost: record.cost.filter(|_| !is_paid || context.depth > 0).map(Box::new),
+            diagnostic: record.diagnostic.into(),
+        }
+    }
+}
 
 impl Progress {
     /// Uses the record under the step's computation hash. Call it in ascending step order.
     ///
     /// With `requires_ancestors`, a hit counts only if its demands are hits too, so that every
     /// key that it depends on is compared with the faults and the suspects.
-    pub fn apply_record(&mut self, step: StepIndex, record: &StepRecord, requires_ancestors: bool) {
-        if self.context.is_check && !record.evidence.is_empty() {
+    pub fn apply_record(
+        &mut self,
+        step: StepIndex,
+        record: &RecordSummary,
+        requires_ancestors: bool,
+    ) {
+        if self.context.is_check && record.has_evidence {
             self.lift_limits(step);
         }
-        let admits_hit = self.admits_hit(step, record);
+        let admits_hit = self.admits_hit(step, record.cost.as_deref());
         let state = &mut self.steps[step as usize];
-        state.has_origin |= (record.find_origin(self.context.tenant))
-            .is_some_and(|origin| origin.is_settled() || record.evidence.is_empty());
-        let Some(Evidence { outcome, node }) = record.find_hit(&self.context.suspects) else {
-            return;
-        };
+        state.has_origin |= record.has_origin;
+        let Some(Evidence { outcome, node }) = record.hit else { return };
         if !admits_hit || !state.is_settled && requires_ancestors && state.unsettled_input_count > 0
         {
             return;
         }
         if !record.diagnostic.is_empty() {
-            self.diagnostics.insert(step, record.diagnostic.clone());
+            self.diagnostics.insert(step, record.diagnostic.to_string());
         }
         let state = &mut self.steps[step as usize];
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
-            state.witness = record.find_trusted_witness(&self.context.suspects);
+            state.witness = record.witness;
             state.is_sampling_candidate = self.context.is_resumed;
             state.is_unconfirmed = !state.is_published;
             self.set_outcome(step, outcome, smallvec![node]);

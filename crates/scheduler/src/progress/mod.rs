@@ -32,6 +32,7 @@ use hashfold_model::{
     Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex,
     Witness,
 };
+pub use hits::RecordSummary;
 pub use records::ComputationRecord;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};

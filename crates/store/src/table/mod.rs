@@ -24,7 +24,7 @@ use hashfold_model::{Hash, Map};
 use hashfold_transport::{Tasks, watch};
 use memory::MemoryTable;
 use parking_lot::{Mutex, RwLock};
-use run::Run;
+use run::{BlockBuffer, Run};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -118,18 +118,18 @@ impl Table {
         Ok(result)
     }
 
-    /// Calls `visit` with the index and value of each key, in index order.
+    /// Calls `visit` with the index and value of each key, in index order. Sorted keys are faster.
     pub fn read_batch(
         &self,
         keys: &[Hash],
         mut visit: impl FnMut(usize, Option<&[u8]>),
     ) -> Result<()> {
         self.shared.check_intact()?;
-        let mut buffer = Vec::new();
+        let mut buffers = Vec::new();
         for (group_index, group) in keys.chunks(KEYS_PER_LOCK).enumerate() {
             let state = self.shared.state.read();
             for (index, key) in (group_index * KEYS_PER_LOCK..).zip(group) {
-                visit(index, self.shared.find_value(&state, key, &mut buffer)?);
+                visit(index, self.shared.find_value(&state, key, &mut buffers)?);
             }
         }
         Ok(())
@@ -144,14 +144,14 @@ impl Table {
     ) -> Result<()> {
         let _update = self.shared.update_lock.lock();
         self.shared.check_intact()?;
-        let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+        let (mut batch, mut buffers) = (Vec::new(), Vec::new());
         let mut batch_offsets = Map::with_capacity_and_hasher(keys.len(), Default::default());
         for (group_index, group) in keys.chunks(KEYS_PER_LOCK).enumerate() {
             let state = self.shared.state.read();
             for (index, key) in (group_index * KEYS_PER_LOCK..).zip(group) {
                 let old_value = match batch_offsets.get(key) {
                     Some(offset) => Entry::parse(&batch[*offset..]).and_then(|entry| entry.value),
-                    None => self.shared.find_value(&state, key, &mut buffer)?,
+                    None => self.shared.find_value(&state, key, &mut buffers)?,
                 };
                 let new_value = match update(index, old_value) {
                     Update::Put(value) => Some(value),
@@ -251,7 +251,7 @@ impl Shared {
         &self,
         state: &'a State,
         key: &Hash,
-        buffer: &'a mut Vec<u8>,
+        buffers: &'a mut Vec<BlockBuffer>,
     ) -> Result<Option<&'a [u8]>> {
         let digest = compute_digest(&key.0);
         let find_frozen = || state.frozen.as_ref()?.entries.find_entry(&key.0, digest);
@@ -259,9 +259,10 @@ impl Shared {
             return Ok(entry.value);
         }
         let handle_damage = |run: &Run, block, error| self.handle_damage(run, block, error);
-        for run in &state.runs {
+        buffers.resize_with(state.runs.len(), BlockBuffer::default);
+        for (run, buffer) in state.runs.iter().zip(buffers) {
             if let Some(offset) = run.find_entry(key, digest, buffer, &handle_damage)? {
-                return Ok(Entry::parse(&buffer[offset..]).and_then(|entry| entry.value));
+                return Ok(Entry::parse(&buffer.bytes[offset..]).and_then(|entry| entry.value));
             }
         }
         Ok(None)

@@ -152,21 +152,25 @@ impl Run {
         Ok(low.saturating_sub(1))
     }
 
-    /// Reads the key's block into `buffer`, and returns the offset of its entry there.
+    /// Makes `buffer` hold the key's block, and returns the offset of its entry there.
     pub fn find_entry(
-        &self,
+        self: &Arc<Self>,
         key: &Hash,
         digest: u64,
-        buffer: &mut Vec<u8>,
+        buffer: &mut BlockBuffer,
         handle_damage: DamageHandler,
     ) -> Result<Option<usize>> {
         if self.prefixes.is_empty() || !self.filter.may_contain(digest) {
             return Ok(None);
         }
-        let block = self.find_block(key, buffer, handle_damage)?;
-        self.read_blocks(block..block + 1, buffer, handle_damage)?;
+        let block = self.find_block(key, &mut Vec::new(), handle_damage)?;
+        if !buffer.source.as_ref().is_some_and(|(run, i)| Arc::ptr_eq(run, self) && *i == block) {
+            buffer.source = None;
+            self.read_blocks(block..block + 1, &mut buffer.bytes, handle_damage)?;
+            buffer.source = Some((self.clone(), block));
+        }
         let mut offset = 0;
-        for entry in parse_entries(buffer) {
+        for entry in parse_entries(&buffer.bytes) {
             if *entry.key == key.0 {
                 return Ok(Some(offset));
             }
@@ -174,6 +178,13 @@ impl Run {
         }
         Ok(None)
     }
+}
+
+/// The block that a batch last read from a run. Keys in ascending order read each block once.
+#[derive(Default)]
+pub struct BlockBuffer {
+    source: Option<(Arc<Run>, usize)>,
+    pub bytes: Vec<u8>,
 }
 
 pub struct RunWriter {
