@@ -51,5 +51,4 @@ None of the rejected options was built, so their costs are computed, not measure
   recent graphs are searched, and the key is charged unless one has it. That finds computation hashes only, so a resolved
   key or a run-time thunk can be charged twice. A second claim at an independent position would make that rarer, at twice
   the writes.
-- A step with demands has two claims. The one under its computation hash shares a write with its record. The one under
-  its resolved key is a further record in the same batch, as is the claim of a step without demands.
+- A step with demands has two claims. Each usually shares a write with its record ([step-overhead.md](step-overhead.md)).

@@ -1,5 +1,6 @@
 //! Drives a [`Progress`] with scripted reports and a virtual clock.
 
+mod claims;
 mod dispatch;
 mod misses;
 
