@@ -133,11 +133,10 @@ fn create_compiler_command() -> std::io::Result<Command> {
     Ok(command)
 }
 
-/// The size of the file system that holds `path`. One that reports no size counts as unlimited.
-fn get_file_system_bytes(path: &Path) -> u64 {
-    let size =
-        rustix::fs::statvfs(path).map(|status| status.f_blocks.saturating_mul(status.f_frsize));
-    size.ok().filter(|size| *size > 0).unwrap_or(u64::MAX)
+/// The size of the file system that holds `path`, or will hold it, unless it reports none.
+pub fn find_file_system_bytes(path: &Path) -> Option<u64> {
+    let status = path.ancestors().find_map(|path| rustix::fs::statvfs(path).ok())?;
+    Some(status.f_blocks.saturating_mul(status.f_frsize)).filter(|size| *size > 0)
 }
 
 /// Whether `path` is on a tmpfs, where a file saves no memory.
@@ -154,7 +153,8 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         Compiler::Reference => (Backend::Cranelift, NanCanonicalization::BuiltIn),
     };
     let defaults = SandboxOptions::default();
-    let file_system_bytes = get_file_system_bytes(&configuration.data_directory);
+    let file_system_bytes =
+        find_file_system_bytes(&configuration.data_directory).unwrap_or(u64::MAX);
     let sandbox = Sandbox::new(SandboxOptions {
         instance_count,
         backend,
@@ -197,7 +197,8 @@ fn create_node_options(
     let control = ControlOptions::new(descriptor, seeds, bootstrap, rand::random(), permit);
     let defaults = NodeOptions::new(control);
     let disk_cache_bytes = configuration.disk_cache_bytes.unwrap_or_else(|| {
-        defaults.disk_cache_bytes.min(get_file_system_bytes(&configuration.data_directory) / 4)
+        find_file_system_bytes(&configuration.data_directory)
+            .map_or(defaults.disk_cache_bytes, |size| size / 4)
     });
     tracing::info!(
         memory_cache_bytes = configuration.memory.cache_bytes,

@@ -87,6 +87,40 @@ fn a_broadcast_reaches_each_node_once_and_overloads_none() {
     }
 }
 
+/// Other threads read ahead of these steps: first from the device, and then from the page cache.
+#[test]
+fn large_inputs_are_read_correctly_from_every_tier() {
+    let cluster = Cluster::start_with(1, &["--slots", "2"], &[("HASHFOLD_MEMORY_CACHE", "32MiB")]);
+    let names = create_names("input", 3);
+    for (seed, (name, size)) in
+        (0..).zip(names.iter().zip([(1 << 20) + 1, 7 << 20, (70 << 20) + 5]))
+    {
+        cluster.workspace.write_file(name, generate_bytes(size, seed));
+        cluster.expect_success(&["put", name]);
+    }
+    #[cfg(target_os = "linux")]
+    for entry in std::fs::read_dir(cluster.get_node(0).data_directory.join("store")).unwrap() {
+        // The node may have removed a temporary file.
+        if let Ok(file) = std::fs::File::open(entry.unwrap().path()) {
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+    }
+    for salt in ["device", "page cache"] {
+        let mut graph = GraphText::new();
+        for name in &names {
+            graph.add_line(json!({"name": name, "file": name}));
+            for command in ["checksum", "length"] {
+                graph
+                    .add_step(&format!("{command}-{name}"), command, &[name])
+                    .set_key("salt", salt);
+            }
+        }
+        graph.write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.expect_success(&["run", "graph.jsonl"]);
+        check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
+    }
+}
+
 /// As in <https://github.com/dask/distributed/issues/5223>.
 #[test]
 fn peak_memory_does_not_grow_with_the_number_of_large_intermediates() {

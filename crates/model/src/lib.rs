@@ -4,6 +4,7 @@
 
 mod answer;
 mod canonical;
+pub mod chunks;
 mod cost;
 mod coverage;
 mod execution;

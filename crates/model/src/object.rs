@@ -1,8 +1,10 @@
 //! Stored objects and the handles that name them.
 
+use crate::chunks::{combine_hashes, hash_subtree};
 use crate::{EncodingError, Hash, NodeList, Thunk, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A blob larger than this has its own file, and is verified and transferred by chunk.
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -54,6 +56,8 @@ pub struct Location {
 pub struct Object {
     handle: Handle,
     bytes: Bytes,
+    /// Of a blob of several chunks, so that sending or writing it does not hash it again.
+    chunk_hashes: Option<Arc<[u8]>>,
 }
 
 impl Object {
@@ -80,8 +84,27 @@ impl Object {
         Self::from_valid_bytes(Kind::Thunk, 0, thunk.encode().into())
     }
 
+    /// A blob of several chunks, each of which the caller has verified against its entry in the
+    /// concatenated `chunk_hashes`.
+    pub fn from_verified_chunks(bytes: Bytes, chunk_hashes: Arc<[u8]>) -> Self {
+        let size = bytes.len() as u64;
+        assert!(size > CHUNK_BYTES && chunk_hashes.len() as u64 == 32 * size.div_ceil(CHUNK_BYTES));
+        let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&chunk_hashes) };
+        Self { handle, bytes, chunk_hashes: Some(chunk_hashes) }
+    }
+
     fn from_valid_bytes(kind: Kind, size: u64, bytes: Bytes) -> Self {
-        Self { handle: Handle { kind, size, hash: kind.hash_bytes(&bytes) }, bytes }
+        if kind == Kind::Blob && size > CHUNK_BYTES {
+            let chunks = (0..).zip(bytes.chunks(CHUNK_BYTES as usize));
+            let hashes = chunks.flat_map(|(index, chunk)| hash_subtree(index, chunk).0).collect();
+            return Self::from_verified_chunks(bytes, hashes);
+        }
+        let handle = Handle { kind, size, hash: kind.hash_bytes(&bytes) };
+        Self { handle, bytes, chunk_hashes: None }
+    }
+
+    pub fn chunk_hashes(&self) -> Option<&Arc<[u8]>> {
+        self.chunk_hashes.as_ref()
     }
 
     pub fn handle(&self) -> Handle {

@@ -146,7 +146,7 @@ async fn a_failed_sync_fails_every_concurrent_promotion_of_its_blob() {
     );
     let writer = store.create_blob_writer(None).unwrap();
     for (index, chunk) in (0..).zip(create_large_blob().bytes().chunks(CHUNK_BYTES as usize)) {
-        writer.write_chunk(index, chunk).unwrap();
+        writer.write_chunk(index, chunk.to_vec().into()).unwrap();
     }
     let hash = writer.finish(None, hashfold_store::Retention::Cached).await.unwrap().hash;
     process.disk.fail_next_syncs(1);

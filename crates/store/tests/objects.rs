@@ -6,8 +6,8 @@ use bytes::Bytes;
 use common::{Process, generate_bytes, list_seeds, run_background_work};
 use hashfold_model::{Hash, Object, Tree, TreeEntry};
 use hashfold_store::{
-    CHUNK_BYTES, ChunkHashes, Error, ObjectStore, ObjectStoreOptions, RealDisk, Replica, Result,
-    Retention,
+    CHUNK_BYTES, ChunkHashes, ChunkTier, Error, ObjectStore, ObjectStoreOptions, RealDisk, Replica,
+    Result, Retention,
 };
 use hashfold_transport::Tasks;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
@@ -262,8 +262,8 @@ async fn blobs_of_every_size_class_are_streamed_and_transferred_by_verified_chun
         let (mut source_process, target_process) = (Process::new(0), Process::new(1));
         let writer = open_store(&source_process, 0).unwrap().create_blob_writer(None).unwrap();
         for (index, chunk) in (0..).zip(blob.bytes().chunks(CHUNK)) {
-            writer.write_chunk(index, chunk).unwrap();
-            assert!(writer.write_chunk(index, b"other bytes").is_err());
+            writer.write_chunk(index, chunk.to_vec().into()).unwrap();
+            assert!(writer.write_chunk(index, "other bytes".into()).is_err());
         }
         let mismatch = writer.finish(Some(Hash::default()), Retention::Durable(1)).await;
         assert!(matches!(mismatch, Err(Error::HashMismatch { .. })));
@@ -285,9 +285,9 @@ async fn blobs_of_every_size_class_are_streamed_and_transferred_by_verified_chun
         for index in indexes {
             assert!(size == 0 || writer.finish(None, Retention::Cached).await.is_err());
             let chunk = source.read_chunk(&hash, index).unwrap().unwrap();
-            assert!(writer.write_chunk(index, &vec![0; chunk.len().max(1)]).is_err());
+            assert!(writer.write_chunk(index, vec![0; chunk.len().max(1)].into()).is_err());
             if size > 0 {
-                writer.write_chunk(index, &chunk).unwrap();
+                writer.write_chunk(index, chunk.clone()).unwrap();
                 writer.wait_for_chunk(index).await;
                 assert_eq!(writer.read_chunk(index).unwrap(), Some(chunk));
             }
@@ -305,7 +305,7 @@ async fn an_abandoned_writer_frees_its_space() {
     let process = Process::new(0);
     let store = open_store(&process, 0).unwrap();
     let used_bytes = process.disk.get_used_bytes();
-    store.create_blob_writer(None).unwrap().write_chunk(0, &vec![0; CHUNK]).unwrap();
+    store.create_blob_writer(None).unwrap().write_chunk(0, vec![0; CHUNK].into()).unwrap();
     assert_eq!(process.disk.get_used_bytes(), used_bytes);
 }
 
@@ -336,4 +336,64 @@ async fn readers_on_a_real_disk_find_objects_during_compaction_and_eviction() {
             });
         }
     });
+}
+
+fn open_store_with_memory(process: &Process, memory_cache_bytes: u64) -> ObjectStore {
+    let options = ObjectStoreOptions { memory_cache_bytes, ..Default::default() };
+    ObjectStore::open(process.share_disk(), options, &process.tasks).unwrap()
+}
+
+fn generate_large_blob(chunk_count: usize) -> Object {
+    let lengths = (chunk_count - 1) * CHUNK + 1..chunk_count * CHUNK;
+    Object::from_blob(generate_bytes(&mut StdRng::seed_from_u64(0), lengths))
+}
+
+fn get_chunk(blob: &Object, index: usize) -> Bytes {
+    blob.bytes().slice(index * CHUNK..blob.bytes().len().min((index + 1) * CHUNK))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_download_stays_in_memory_as_far_as_it_fits() {
+    let blob = generate_large_blob(4);
+    let hash = get_hash(&blob);
+    assert_eq!(hash, blake3::hash(blob.bytes()).into());
+    let hashes = Bytes::from_owner(blob.chunk_hashes().unwrap().clone());
+    let hashes = ChunkHashes::new(blob.handle(), hashes).unwrap();
+    for (cache_mib, is_pinned, expects_file, expected_tier) in [
+        (64, true, false, ChunkTier::Memory),
+        (8, true, true, ChunkTier::Memory),
+        (4, true, true, ChunkTier::PageCache),
+        (64, false, true, ChunkTier::PageCache),
+    ] {
+        let process = Process::new(0);
+        let store = open_store_with_memory(&process, cache_mib << 20);
+        let pin = is_pinned.then(|| store.pin(hash));
+        let writer = store.create_blob_writer(Some(hashes.clone())).unwrap();
+        for index in [3, 0, 2, 0, 1] {
+            let (chunk, wrong_chunk) = (get_chunk(&blob, index), get_chunk(&blob, (index + 1) % 4));
+            assert!(writer.write_chunk(index as u64, wrong_chunk).is_err());
+            writer.write_chunk(index as u64, chunk.clone()).unwrap();
+            assert!(writer.read_chunk(index as u64).unwrap() == Some(chunk));
+        }
+        writer.finish(Some(hash), Retention::Cached).await.unwrap();
+        assert!(writer.read_chunk(3).unwrap() == Some(get_chunk(&blob, 3)));
+        assert_eq!(store.get_usage().disk_cache_bytes > 0, expects_file, "cache_mib = {cache_mib}");
+        assert_eq!(store.locate_chunk(&hash, 0), Some(expected_tier), "cache_mib = {cache_mib}");
+        assert!(is_readable(&store, &blob));
+        pin.inspect(|pin| pin.allow_discarding());
+        assert_eq!(store.find_handle(&hash).is_some(), expects_file);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_chunk_enters_memory_at_its_first_read_and_leaves_with_its_blob() {
+    let (process, blob) = (Process::new(0), generate_large_blob(2));
+    let (store, hash) = (open_store_with_memory(&process, 64 << 20), get_hash(&blob));
+    insert_all_durable(&store, std::slice::from_ref(&blob)).await.unwrap();
+    assert!(store.read_chunk(&hash, 0).unwrap() == Some(get_chunk(&blob, 0)));
+    assert!(store.read_and_keep_chunk(&hash, 1).unwrap() == Some(get_chunk(&blob, 1)));
+    let list_tiers = || [0, 1].map(|index| store.locate_chunk(&hash, index));
+    assert_eq!(list_tiers(), [Some(ChunkTier::PageCache), Some(ChunkTier::Memory)]);
+    store.remove_objects(&[hash]).unwrap();
+    assert_eq!(list_tiers(), [None, None]);
 }

@@ -5,7 +5,8 @@
 
 use crate::arguments::read_variable;
 use crate::node_command::{
-    bind_listener, create_private_directory, get_core_count, get_memory_bytes,
+    bind_listener, create_private_directory, find_file_system_bytes, get_core_count,
+    get_memory_bytes,
 };
 use anyhow::{Context, Result, bail};
 use hashfold_client::{ClusterDirectory, LocalNode};
@@ -93,9 +94,16 @@ pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Opti
         let share_bytes = (total_bytes / u64::from(node_count)).max(total_bytes.min(8 << 30));
         command.args(["--memory", &share_bytes.to_string()]);
     }
-    if ["HASHFOLD_MEMORY", "HASHFOLD_MEMORY_CACHE"].map(read_variable) == [None, None] {
-        let share_bytes = (get_memory_bytes() / 8 / u64::from(node_count)).min(1 << 30);
+    if node_count > 1
+        && ["HASHFOLD_MEMORY", "HASHFOLD_MEMORY_CACHE"].map(read_variable) == [None, None]
+    {
+        let share_bytes = get_memory_bytes() / 4 / u64::from(node_count);
         command.args(["--memory-cache", &share_bytes.to_string()]);
+    }
+    if read_variable("HASHFOLD_DISK_CACHE").is_none()
+        && let Some(size_bytes) = find_file_system_bytes(&directory.get_data_directory(node.index))
+    {
+        command.args(["--disk-cache", &(size_bytes / 4 / u64::from(node_count)).to_string()]);
     }
     command.args(["--seeds", &seeds.join(",")]);
     command.stdout(log.try_clone()?).stderr(log);

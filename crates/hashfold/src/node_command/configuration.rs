@@ -86,7 +86,7 @@ pub struct NodeArguments {
     /// below 6GiB]
     #[arg(long, env = "HASHFOLD_MEMORY_CACHE", value_name = "SIZE")]
     memory_cache: Option<ByteSize>,
-    /// Disk space for cached objects [default: 1/4 of the file system, at most 16GiB]
+    /// Disk space for cached objects [default: 1/4 of the file system]
     #[arg(long, env = "HASHFOLD_DISK_CACHE", value_name = "SIZE")]
     disk_cache: Option<ByteSize>,
     /// Limits the inputs fetched for steps that have not started [default: 256MiB]

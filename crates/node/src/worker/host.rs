@@ -1,6 +1,7 @@
 //! What an execution reads and awaits: the local store first, then other nodes.
 
 use super::Task;
+use super::chunk_reader::{ChunkReader, ChunkRequest};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
@@ -9,7 +10,7 @@ use crate::Node;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Abort, Handle, Hash, Host, Kind, Object, Outcome, Tree, Value};
-use hashfold_store::CHUNK_BYTES;
+use hashfold_store::{CHUNK_BYTES, is_large_blob};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -43,6 +44,7 @@ pub(super) struct NodeHost<'a> {
     /// When the current reduction began, moved later by the time that it has been blocked since.
     reduction_start: Instant,
     streams: Vec<Stream>,
+    chunks: ChunkReader,
     arguments: Option<ArgumentReadAhead>,
 }
 
@@ -93,6 +95,7 @@ impl<'a> NodeHost<'a> {
             replay: ReplayEstimate::default(),
             reduction_start: Instant::now(),
             streams: Vec::new(),
+            chunks: ChunkReader::default(),
             // The simulation cannot block an execution.
             arguments: ArgumentReadAhead::new(task).filter(|_| !node.tasks.is_simulated()),
         }
@@ -195,6 +198,24 @@ impl<'a> NodeHost<'a> {
         Some(bytes.slice(bytes.len().min(offset as usize)..))
     }
 
+    fn read_local_chunk(
+        &mut self,
+        blob: &Handle,
+        offset: u64,
+        length_hint: u64,
+    ) -> Result<Option<Bytes>, Abort> {
+        // Selections that share a blob usually read different parts of it.
+        let is_shared = self.task.shared_blobs.contains(&blob.hash)
+            && self.continuation.find_procedure().is_some();
+        let request = ChunkRequest { blob, offset, length_hint, is_shared };
+        let awaited = match self.chunks.start_read(self.node, &request) {
+            Some(pending) => (self.wait_for_data(blob, pending.map(Some)))
+                .inspect_err(|_| self.chunks = ChunkReader::default())?,
+            None => Vec::new(),
+        };
+        Ok(self.chunks.finish_read(self.node, &request, awaited))
+    }
+
     fn stream_blob(
         &mut self,
         blob: &Handle,
@@ -257,8 +278,11 @@ impl Host for NodeHost<'_> {
         if let Some(bytes) = self.read_small_argument(blob, offset) {
             return Ok(bytes);
         }
-        (LocalHost(self.node).read_blob(blob, offset, length_hint))
-            .or_else(|_| self.stream_blob(blob, offset, length_hint))
+        let local_bytes = match is_large_blob(blob) {
+            true => self.read_local_chunk(blob, offset, length_hint)?,
+            false => LocalHost(self.node).read_blob(blob, offset, length_hint).ok(),
+        };
+        local_bytes.map_or_else(|| self.stream_blob(blob, offset, length_hint), Ok)
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {

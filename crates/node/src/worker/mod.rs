@@ -1,6 +1,7 @@
 //! Drives the node's [`Queue`]: whoever changes it performs the effects of that change.
 
 mod batching;
+mod chunk_reader;
 mod compilation;
 mod compilation_queue;
 mod continuation;

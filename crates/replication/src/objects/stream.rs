@@ -239,7 +239,7 @@ pub async fn handle_write_chunk(
     let write_chunk = async {
         let writer = upload.writer.lock().clone()?;
         let (index, bytes) = (request.index, request.bytes.clone());
-        let result = state.tasks.run_blocking(move || writer.write_chunk(index, &bytes)).await;
+        let result = state.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await;
         if result.is_err() {
             *upload.writer.lock() = None;
         }

@@ -123,7 +123,7 @@ impl State {
             let bytes =
                 self.request_chunk(node, hash, index, meter).await.ok_or(ChunkError::Source)?;
             let writer = writer.clone();
-            match self.tasks.run_blocking(move || writer.write_chunk(index, &bytes)).await {
+            match self.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await {
                 Err(error @ (Error::HashMismatch { .. } | Error::InvalidChunk(_))) => {
                     tracing::warn!(node, %hash, index, %error, "received a corrupt chunk");
                     Err(ChunkError::Source)

@@ -83,6 +83,8 @@ pub struct Task<D: QueueData> {
     pub values: SmallVec<[Value; 5]>,
     /// The holders of each value.
     pub holders: SmallVec<[NodeList; 5]>,
+    /// The arguments of several chunks that other steps will read on this node too.
+    pub shared_blobs: Vec<Hash>,
     pub limits: Limits,
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,

@@ -7,7 +7,8 @@ use crate::{
     AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, StepReport, StepResult, ValueId,
 };
 use hashfold_model::{
-    Edge, Handle, Hash, Kind, Limits, Location, NodeList, Operation, Set, StepIndex, Value,
+    CHUNK_BYTES, Edge, Handle, Hash, Kind, Limits, Location, NodeList, Operation, Set, StepIndex,
+    Value,
 };
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Duration};
@@ -418,13 +419,19 @@ impl<D: QueueData> RunEditor<'_, D> {
         let edges = &queued.assigned.edges;
         let mut values = SmallVec::with_capacity(edges.len());
         let mut holders = SmallVec::with_capacity(edges.len());
-        let mut inputs = queued.inputs.iter();
+        let (mut inputs, mut shared_blobs) = (queued.inputs.iter(), Vec::new());
         for edge in edges {
             if let Edge::Lazy(target) = edge {
                 values.push(Value::Thunk(*self.run.lazy_thunks.get(target)?));
                 holders.push(NodeList::new());
             } else {
-                let location = self.run.values[*inputs.next()?].location.as_ref()?;
+                let slot = &self.run.values[*inputs.next()?];
+                let location = slot.location.as_ref()?;
+                if location.handle.size > CHUNK_BYTES
+                    && (slot.is_shared || slot.reference_count > 1)
+                {
+                    shared_blobs.push(location.handle.hash);
+                }
                 values.push(Value::substitute(*edge, location.handle));
                 holders.push(NodeList::from_slice(&location.holders));
             }
@@ -436,6 +443,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             operation: queued.operation.clone(),
             values,
             holders,
+            shared_blobs,
             limits: queued.limits,
             computation,
             mode,

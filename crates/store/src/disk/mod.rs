@@ -51,6 +51,10 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> Result<()>;
     /// Starts writing a range to the device without waiting, which shortens a later sync.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
+    /// Whether reading at `offset` would not wait for the device. True if that is unknown.
+    fn is_cached(&self, _offset: u64) -> bool {
+        true
+    }
 
     /// Reads a range that was written earlier, so a short read is corruption.
     fn read_exact_at(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {

@@ -205,6 +205,14 @@ impl DiskFile for RealFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn is_cached(&self, offset: u64) -> bool {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        let mut byte = [0];
+        let buffers = &mut [io::IoSliceMut::new(&mut byte)];
+        preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
+    }
+
+    #[cfg(target_os = "linux")]
     fn start_write_back(&self, offset: u64, length: u64) {
         let flags = libc::SYNC_FILE_RANGE_WRITE;
         // SAFETY: the call takes no pointer. The next sync reports any write error.

@@ -1,10 +1,13 @@
-//! Writes a blob of any size, chunk by chunk, in under 100 bytes of memory a chunk.
+//! Writes a blob of any size, chunk by chunk: to a file, in under 100 bytes of memory a chunk, or to
+//! a download buffer.
 
-use super::chunks::{check_hash, combine_hashes, hash_subtree};
-use super::{CHUNK_BYTES, ChunkHashes, ObjectStore, Retention};
+use super::chunks::{check_hash, is_large_blob};
+use super::download_buffer::DownloadBuffer;
+use super::{CHUNK_BYTES, ChunkHashes, MemoryValue, ObjectStore, Retention};
 use crate::disk::{TemporaryFile, run_commit};
 use crate::{Error, Result};
 use bytes::Bytes;
+use hashfold_model::chunks::{combine_hashes, hash_subtree};
 use hashfold_model::{Handle, Hash, Kind, Object};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
@@ -31,9 +34,16 @@ enum Phase {
     Failed,
 }
 
+enum Destination {
+    File(TemporaryFile),
+    Memory(DownloadBuffer),
+}
+
 struct Shared {
     store: ObjectStore,
-    temporary: TemporaryFile,
+    destination: Destination,
+    /// The blob's hash, if the chunks that go to the file also enter the memory cache.
+    kept_blob: Option<Hash>,
     expected: Option<ChunkHashes>,
     chunks: watch::Sender<BTreeMap<u64, ChunkState>>,
     phase: Mutex<Phase>,
@@ -45,9 +55,27 @@ pub struct BlobWriter(Arc<Shared>);
 
 impl BlobWriter {
     pub(super) fn create(store: &ObjectStore, expected: Option<ChunkHashes>) -> Result<Self> {
-        let temporary = store.shared.blobs.create_temporary_file()?;
+        let shared = &store.shared;
+        // A pin shows that a step is about to read the blob.
+        let awaited = expected.as_ref().filter(|hashes| {
+            let blob = hashes.handle();
+            is_large_blob(&blob) && shared.lifetimes.table.read().is_pinned(&blob.hash)
+        });
+        let destination = match awaited.and_then(|hashes| DownloadBuffer::reserve(store, hashes)) {
+            Some(buffer) => Destination::Memory(buffer),
+            None => Destination::File(shared.blobs.create_temporary_file()?),
+        };
+        let fits_cache = |blob: &Handle| shared.fits_memory_cache(blob);
+        let kept_blob = awaited.map(ChunkHashes::handle).filter(fits_cache).map(|blob| blob.hash);
         let (chunks, phase) = (watch::Sender::default(), Mutex::new(Phase::Writing));
-        Ok(Self(Arc::new(Shared { store: store.clone(), temporary, expected, chunks, phase })))
+        Ok(Self(Arc::new(Shared {
+            store: store.clone(),
+            destination,
+            kept_blob,
+            expected,
+            chunks,
+            phase,
+        })))
     }
 
     fn compute_chunk_hash(&self, index: u64, bytes: &[u8]) -> Result<Hash> {
@@ -66,8 +94,8 @@ impl BlobWriter {
 
     /// Blocks. Chunks may arrive in any order, from any thread, and more than once. Each has
     /// [`CHUNK_BYTES`] bytes, except the last.
-    pub fn write_chunk(&self, index: u64, bytes: &[u8]) -> Result<()> {
-        let hash = self.compute_chunk_hash(index, bytes)?;
+    pub fn write_chunk(&self, index: u64, bytes: Bytes) -> Result<()> {
+        let hash = self.compute_chunk_hash(index, &bytes)?;
         let mut state = ChunkState { hash, length: bytes.len() as u32, is_written: false };
         // The index is claimed first, so that different bytes can never overwrite a chunk.
         let phase = self.0.phase.lock();
@@ -81,13 +109,24 @@ impl BlobWriter {
         drop(phase);
         check_hash(state.hash, hash)?;
         if !state.is_written {
-            let file = &self.0.temporary.file;
-            self.0.store.shared.retry_if_full(|| file.write_at(index * CHUNK_BYTES, bytes))?;
-            if self.0.expected.is_none() {
-                file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);
+            match &self.0.destination {
+                Destination::Memory(buffer) => buffer.write_chunk(index, &bytes),
+                Destination::File(temporary) => self.write_to_file(temporary, index, bytes)?,
             }
             let state = ChunkState { is_written: true, ..state };
             self.0.chunks.send_modify(|chunks| _ = chunks.insert(index, state));
+        }
+        Ok(())
+    }
+
+    fn write_to_file(&self, temporary: &TemporaryFile, index: u64, bytes: Bytes) -> Result<()> {
+        let (store, file) = (&self.0.store.shared, &temporary.file);
+        store.retry_if_full(|| file.write_at(index * CHUNK_BYTES, &bytes))?;
+        if self.0.expected.is_none() {
+            file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);
+        }
+        if let Some(hash) = self.0.kept_blob {
+            store.keep_in_memory((hash, Some(index)), MemoryValue::Chunk(bytes));
         }
         Ok(())
     }
@@ -106,10 +145,17 @@ impl BlobWriter {
         while !self.has_chunk(index) && receiver.changed().await.is_ok() {}
     }
 
-    /// Blocks, and verifies the chunk. It also works after [`finish`](Self::finish).
+    /// Blocks, and returns verified bytes. It also works after [`finish`](Self::finish).
     pub fn read_chunk(&self, index: u64) -> Result<Option<Bytes>> {
         let Some(chunk) = self.find_chunk(index) else { return Ok(None) };
-        let file = &self.0.temporary.file;
+        let file = match &self.0.destination {
+            Destination::Memory(buffer) => return Ok(Some(buffer.read_chunk(index))),
+            Destination::File(temporary) => &temporary.file,
+        };
+        let find_kept_chunk = |hash| self.0.store.shared.find_chunk_in_memory(&hash, index);
+        if let Some(bytes) = self.0.kept_blob.and_then(find_kept_chunk) {
+            return Ok(Some(bytes));
+        }
         let bytes = file.read_range(index * CHUNK_BYTES, chunk.length as usize)?;
         if self.compute_chunk_hash(index, &bytes).ok() != Some(chunk.hash) {
             return Err(Error::corrupt(file.name(), format!("chunk {index} has a different hash")));
@@ -143,13 +189,15 @@ impl BlobWriter {
     pub async fn finish(&self, expected: Option<Hash>, retention: Retention) -> Result<Handle> {
         let (size, hashes) = self.seal_chunks()?;
         let (writer, store) = (self.clone(), &self.0.store);
-        if size <= CHUNK_BYTES {
-            let read = move || Ok(Object::from_blob(writer.read_chunk(0)?.unwrap_or_default()));
-            let object = store.shared.tasks.run_blocking::<Result<Object>>(read).await?;
+        if size <= CHUNK_BYTES || matches!(self.0.destination, Destination::Memory(_)) {
+            let object = store.shared.tasks.run_blocking(move || writer.read_object()).await?;
             let handle = object.handle();
             check_hash(expected.unwrap_or(handle.hash), handle.hash)?;
             match retention {
-                Retention::Cached => store.insert_cached(object),
+                Retention::Cached => {
+                    let cache = store.clone();
+                    store.shared.tasks.run_blocking(move || cache.insert_cached(object)).await
+                }
                 Retention::Durable(position) => {
                     store.insert_durable(vec![(object, position)]).await?
                 }
@@ -163,13 +211,24 @@ impl BlobWriter {
         run_commit(&*store.shared.disk, &store.shared.tasks, install).await.map(|()| handle)
     }
 
+    /// The whole blob, if it is in memory or has one chunk.
+    fn read_object(&self) -> Result<Object> {
+        match &self.0.destination {
+            Destination::Memory(buffer) => Ok(buffer.assemble_blob().clone()),
+            Destination::File(_) => Ok(Object::from_blob(self.read_chunk(0)?.unwrap_or_default())),
+        }
+    }
+
     fn install_file(&self, hashes: &ChunkHashes, retention: Retention) -> Result<()> {
+        let Destination::File(temporary) = &self.0.destination else {
+            unreachable!("a blob in memory is inserted as an object")
+        };
         let (store, handle) = (&self.0.store.shared, hashes.handle());
         let mut phase = self.0.phase.lock();
         match *phase {
             Phase::Writing | Phase::Sealed => {
                 *phase = Phase::Failed;
-                store.blobs.install_file(&self.0.temporary, hashes, retention)?;
+                store.blobs.install_file(temporary, hashes, retention)?;
                 *phase = Phase::Installed;
                 store.request_maintenance();
                 Ok(())

@@ -43,6 +43,11 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
         slot.value.clone()
     }
 
+    /// Does not count as a read.
+    pub fn contains(&self, key: &K) -> bool {
+        self.state.read().slots.get(key).is_some_and(|slot| slot.value.is_some())
+    }
+
     pub fn insert(&self, key: K, value: V, weight: u64) {
         if weight > self.capacity.load(Relaxed) {
             return;

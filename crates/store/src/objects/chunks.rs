@@ -1,14 +1,9 @@
 //! Verification of a blob's chunks against its hash.
-//!
-//! A chunk is a subtree of the blob's BLAKE3 tree, so hashing the chunks is the same work as
-//! hashing the blob, and the list of their hashes proves itself against the blob's hash.
 
 use crate::{Error, Result};
-use blake3::hazmat::{
-    ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
-};
 use bytes::Bytes;
-use hashfold_model::{Handle, Hash, Kind};
+use hashfold_model::chunks::{combine_hashes, hash_subtree};
+use hashfold_model::{Handle, Hash, Kind, Object};
 use std::ops::Range;
 
 pub use hashfold_model::CHUNK_BYTES;
@@ -19,35 +14,6 @@ pub(super) fn count_chunks(size: u64) -> u64 {
 
 pub fn is_large_blob(handle: &Handle) -> bool {
     handle.kind == Kind::Blob && handle.size > CHUNK_BYTES
-}
-
-/// The hash of a non-empty chunk of a blob that has several.
-pub(super) fn hash_subtree(index: u64, bytes: &[u8]) -> Hash {
-    let mut hasher = blake3::Hasher::new();
-    Hash(hasher.set_input_offset(index * CHUNK_BYTES).update(bytes).finalize_non_root())
-}
-
-fn combine_children(hashes: &[ChainingValue]) -> (ChainingValue, ChainingValue) {
-    let combine = |hashes: &[ChainingValue]| match hashes {
-        [hash] => *hash,
-        _ => {
-            let (left, right) = combine_children(hashes);
-            merge_subtrees_non_root(&left, &right, Mode::Hash)
-        }
-    };
-    let (left, right) = hashes.split_at(hashes.len().next_power_of_two() / 2);
-    (combine(left), combine(right))
-}
-
-/// The blob's hash, from the concatenated hashes of at least one chunk.
-pub(super) fn combine_hashes(hashes: &[u8]) -> Hash {
-    match hashes.as_chunks().0 {
-        [hash] => Hash(*hash),
-        hashes => {
-            let (left, right) = combine_children(hashes);
-            merge_subtrees_root(&left, &right, Mode::Hash).into()
-        }
-    }
 }
 
 pub(super) fn check_hash(expected: Hash, actual: Hash) -> Result<()> {
@@ -76,12 +42,16 @@ impl ChunkHashes {
         Ok(Self { handle, bytes })
     }
 
-    pub(super) fn from_blob(handle: Handle, blob: &[u8]) -> Result<Self> {
-        if !is_large_blob(&handle) {
-            return Self::new(handle, Bytes::copy_from_slice(&handle.hash.0));
+    /// The list of a blob of one chunk.
+    pub(super) fn from_small_blob(handle: Handle) -> Result<Self> {
+        Self::new(handle, Bytes::copy_from_slice(&handle.hash.0))
+    }
+
+    pub(super) fn from_object(blob: &Object) -> Result<Self> {
+        match blob.chunk_hashes() {
+            Some(hashes) => Self::new(blob.handle(), Bytes::from_owner(hashes.clone())),
+            None => Self::from_small_blob(blob.handle()),
         }
-        let chunks = (0..).zip(blob.chunks(CHUNK_BYTES as usize));
-        Self::new(handle, chunks.flat_map(|(index, chunk)| hash_subtree(index, chunk).0).collect())
     }
 
     pub fn handle(&self) -> Handle {

@@ -11,6 +11,7 @@ mod blob_writer;
 mod blobs;
 mod cache;
 mod chunks;
+mod download_buffer;
 mod lifetimes;
 mod maintenance;
 mod read;
@@ -22,6 +23,7 @@ mod write;
 pub use blob_writer::BlobWriter;
 pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
+pub use read::ChunkTier;
 
 use crate::background::{Shutdown, ShutdownGuard};
 use crate::{Disk, Result};
@@ -33,11 +35,13 @@ use hashfold_transport::Tasks;
 use lifetimes::{ENTRY_OVERHEAD_BYTES, Lifetimes};
 use parking_lot::Mutex;
 use segments::SegmentSet;
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::{Notify, broadcast};
 use write::CommitRequest;
 
 const LOSS_CHANNEL_CAPACITY: usize = 256;
+const CHUNK_LOCK_COUNT: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct ObjectStoreOptions {
@@ -117,6 +121,10 @@ struct Shared {
     blobs: BlobSet,
     memory: Cache<MemoryKey, MemoryValue>,
     recent_reads: RecentReads,
+    /// Selected by hash and index, and held while a chunk is read into `memory`.
+    chunk_locks: Box<[Mutex<()>]>,
+    /// The total size of the download buffers.
+    download_bytes: AtomicU64,
     lifetimes: Arc<Lifetimes>,
     spill_state: Mutex<spilling::SpillState>,
     spill_trigger: Arc<Notify>,
@@ -153,6 +161,8 @@ impl ObjectStore {
             cache_segments: open_segments("cache", false, cache_segment_bytes)?,
             memory: Cache::new(options.memory_cache_bytes),
             recent_reads: RecentReads::new(),
+            chunk_locks: (0..CHUNK_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
+            download_bytes: AtomicU64::new(0),
             lifetimes: Arc::default(),
             spill_state: Mutex::default(),
             spill_trigger: Arc::default(),
@@ -191,7 +201,7 @@ impl ObjectStore {
     }
 
     /// With `expected`, each chunk is verified on arrival. Without it, the size and the hash may
-    /// be unknown until the end.
+    /// be unknown until the end. An expected blob that is pinned stays in memory if it fits.
     pub fn create_blob_writer(&self, expected: Option<ChunkHashes>) -> Result<BlobWriter> {
         BlobWriter::create(self, expected)
     }
@@ -208,6 +218,17 @@ impl Shared {
             memory_cache_bytes: self.memory.get_weight()
                 + self.lifetimes.table.read().unwritten_bytes(),
         }
+    }
+
+    /// Leaves the memory cache what unwritten objects and downloads do not use.
+    fn resize_memory_cache(&self, unwritten_bytes: u64) {
+        let used_bytes = unwritten_bytes + self.download_bytes.load(Relaxed);
+        self.memory.set_capacity(self.options.memory_cache_bytes.saturating_sub(used_bytes));
+    }
+
+    /// In a sequential read of a larger blob, the end would evict the start.
+    fn fits_memory_cache(&self, blob: &Handle) -> bool {
+        blob.size <= self.options.memory_cache_bytes / 4 * 3
     }
 
     fn keep_in_memory(&self, key: MemoryKey, value: MemoryValue) {

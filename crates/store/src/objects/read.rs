@@ -9,6 +9,15 @@ use crate::Result;
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Object};
 
+/// The fastest storage that has a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChunkTier {
+    /// Verified already.
+    Memory,
+    PageCache,
+    Device,
+}
+
 /// An unreadable index makes an object absent, like an unreadable copy.
 fn find_extent(segments: &SegmentSet, hash: &Hash) -> Option<Extent> {
     let result = segments.find_extent(hash);
@@ -75,31 +84,36 @@ impl ObjectStore {
     }
 
     pub fn read_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
-        let key = (*hash, Some(index));
-        // Counts as an access to a large blob's file also if the chunk is in memory.
-        self.shared.blobs.find_version(hash);
-        if let Some(MemoryValue::Chunk(bytes)) = self.shared.memory.get(&key) {
-            return Ok(Some(bytes));
+        self.shared.read_chunk(hash, index, false)
+    }
+
+    /// Like [`Self::read_chunk`], for a chunk that will be read again. It enters the memory cache at
+    /// once if its blob fits there, and concurrent callers share one read and one verification.
+    pub fn read_and_keep_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
+        let locks = &self.shared.chunk_locks;
+        let _loading = (self.shared.find_chunk_in_memory(hash, index).is_none())
+            .then(|| locks[hash.get_prefix().wrapping_add(index) as usize % locks.len()].lock());
+        self.shared.read_chunk(hash, index, true)
+    }
+
+    /// `None` if the store lacks the large blob `hash`.
+    pub fn locate_chunk(&self, hash: &Hash, index: u64) -> Option<ChunkTier> {
+        let shared = &self.shared;
+        if shared.memory.contains(&(*hash, Some(index))) || shared.find_in_memory(hash).is_some() {
+            return Some(ChunkTier::Memory);
         }
-        if let Some(object) = self.shared.read_small_object(hash)? {
-            return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
-        }
-        let chunk = self.shared.use_blob(hash, |blob| blob.read_chunk(index))?;
-        Ok(chunk.inspect(|chunk| {
-            self.shared.keep_if_repeated(key, || MemoryValue::Chunk(chunk.clone()))
-        }))
+        let is_cached = shared.blobs.open_blob(hash).ok()??.file.is_cached(index * CHUNK_BYTES);
+        Some(if is_cached { ChunkTier::PageCache } else { ChunkTier::Device })
     }
 
     pub fn read_chunk_hashes(&self, hash: &Hash) -> Result<Option<ChunkHashes>> {
         let Some(handle) = self.find_handle(hash) else { return Ok(None) };
         if !is_large_blob(&handle) {
-            return ChunkHashes::from_blob(handle, &[]).map(Some);
+            return ChunkHashes::from_small_blob(handle).map(Some);
         }
         match self.shared.find_in_memory(hash) {
-            Some(object) if self.shared.blobs.find_info(hash).is_none() => {
-                ChunkHashes::from_blob(handle, object.bytes()).map(Some)
-            }
-            _ => self.shared.use_blob(hash, |blob| Ok(Some(blob.hashes.clone()))),
+            Some(object) => ChunkHashes::from_object(&object).map(Some),
+            None => self.shared.use_blob(hash, |blob| Ok(Some(blob.hashes.clone()))),
         }
     }
 
@@ -143,6 +157,33 @@ impl Shared {
         unwritten.or_else(|| match self.memory.get(&(*hash, None))? {
             MemoryValue::Object(object) => Some(object),
             MemoryValue::Chunk(_) => None,
+        })
+    }
+
+    pub(super) fn find_chunk_in_memory(&self, hash: &Hash, index: u64) -> Option<Bytes> {
+        match self.memory.get(&(*hash, Some(index)))? {
+            MemoryValue::Chunk(bytes) => Some(bytes),
+            MemoryValue::Object(_) => None,
+        }
+    }
+
+    fn read_chunk(&self, hash: &Hash, index: u64, is_kept: bool) -> Result<Option<Bytes>> {
+        // Counts as an access to a large blob's file also if the chunk is in memory.
+        self.blobs.find_version(hash);
+        if let Some(bytes) = self.find_chunk_in_memory(hash, index) {
+            return Ok(Some(bytes));
+        }
+        if let Some(object) = self.read_small_object(hash)? {
+            return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
+        }
+        self.use_blob(hash, |blob| {
+            let Some(chunk) = blob.read_chunk(index)? else { return Ok(None) };
+            let (key, create_value) = ((*hash, Some(index)), || MemoryValue::Chunk(chunk.clone()));
+            match is_kept && self.fits_memory_cache(&blob.hashes.handle()) {
+                true => self.keep_in_memory(key, create_value()),
+                false => self.keep_if_repeated(key, create_value),
+            }
+            Ok(Some(chunk))
         })
     }
 

@@ -61,7 +61,7 @@ impl Shared {
         if !is_pinned {
             self.lifetimes.idle_trigger.notify_one();
         }
-        self.memory.set_capacity(self.options.memory_cache_bytes.saturating_sub(unwritten_bytes));
+        self.resize_memory_cache(unwritten_bytes);
         let (background_bytes, blocking_bytes) = self.get_spill_thresholds();
         if unwritten_bytes > background_bytes {
             self.spill_trigger.notify_one();
@@ -159,8 +159,7 @@ impl Shared {
             group.iter().for_each(|listed| _ = table.remove_object(&listed.object.handle().hash));
             let unwritten_bytes = table.unwritten_bytes();
             drop(table);
-            self.memory
-                .set_capacity(self.options.memory_cache_bytes.saturating_sub(unwritten_bytes));
+            self.resize_memory_cache(unwritten_bytes);
             for Unwritten { object, .. } in group.iter().filter(|_| stays_in_memory) {
                 self.keep_in_memory(
                     (object.handle().hash, None),

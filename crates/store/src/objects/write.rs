@@ -114,7 +114,7 @@ impl Shared {
     }
 
     pub(super) fn write_large_blob(&self, blob: &Object, retention: Retention) -> Result<()> {
-        let hashes = ChunkHashes::from_blob(blob.handle(), blob.bytes())?;
+        let hashes = ChunkHashes::from_object(blob)?;
         self.retry_if_full(|| {
             let temporary = self.blobs.create_temporary_file()?;
             temporary.file.write_at(0, blob.bytes())?;
