@@ -97,13 +97,21 @@ impl Node {
     }
 
     /// Whether an execution with `code` would first compile `module`, outside the queue's limits.
-    pub(super) fn needs_private_compilation(&self, module: &Handle, code: CodeVariant) -> bool {
-        let cache = self.engine.get_code_cache().filter(|_| code != CodeVariant::Shared);
+    pub(super) fn needs_compilation(&self, module: &Handle, code: CodeVariant) -> bool {
+        let cache = self.engine.get_code_cache();
         cache.is_some_and(|cache| !cache.is_variant_prepared(&module.hash, code))
     }
 
     /// After an error, the execution prepares the module again and reports it.
-    pub(super) async fn compile_privately(&self, task: &Task, module: Location, code: CodeVariant) {
+    pub(super) async fn prepare_code(&self, task: &Task, module: Location, code: CodeVariant) {
+        if code == CodeVariant::Shared {
+            _ = self.load_module(task.run.context.tenant, &module, &task.run.meter).await;
+        } else {
+            self.compile_privately(task, module, code).await;
+        }
+    }
+
+    async fn compile_privately(&self, task: &Task, module: Location, code: CodeVariant) {
         let (node, handle) = (self.clone(), module.handle);
         self.fetch_unmetered(module).await;
         let tenant = task.run.context.tenant;

@@ -36,7 +36,7 @@ pub(super) enum Suspension {
     /// The current reduction is long, and may be memoized.
     Lookup,
     Fetch(Handle),
-    /// The current reduction needs private code of this module.
+    /// The current reduction needs this code of the module.
     Compilation(Handle, CodeVariant),
     /// The current reduction reads large awaited values from other nodes.
     Relocation(RelocationRequest),
@@ -201,7 +201,7 @@ impl Node {
                 }
             }
             Suspension::Compilation(module, code) => {
-                self.compile_privately(task, continuation.locate_object(task, module), code).await;
+                self.prepare_code(task, continuation.locate_object(task, module), code).await;
             }
             Suspension::Fetch(handle) => {
                 continuation.fetch_count += 1;

@@ -58,7 +58,7 @@ pub(crate) struct Continuation {
     /// The answers of awaited thunks that the job's coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
-    /// The last module whose private compilation the step has waited for.
+    /// The last module whose compilation the step has waited for.
     compiled_module: Option<Hash>,
     /// The current reduction moves only for more remote bytes than this.
     pub(super) min_relocation_bytes: u64,
@@ -256,7 +256,7 @@ impl Node {
             (host.continuation.operation.clone(), host.continuation.values.clone());
         let module = host.continuation.find_module();
         let code = self.select_code(task, module);
-        if let Some(module) = module.filter(|module| self.needs_private_compilation(module, code))
+        if let Some(module) = module.filter(|module| self.needs_compilation(module, code))
             && host.continuation.compiled_module.replace(module.hash) != Some(module.hash)
         {
             return Some(Ending::Suspended(Suspension::Compilation(module, code)));
