@@ -161,6 +161,7 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         nan_canonicalization,
         cache_directory: Some(configuration.data_directory.join("compiled")),
         compiler_thread_count: configuration.slot_count.max(4).min(get_core_count()) as usize,
+        resident_memory_bytes: configuration.memory.cache_bytes / 4,
         disk_cache_bytes: defaults.disk_cache_bytes.min(file_system_bytes / 16),
         module_cache_bytes: configuration.memory.code_cache_bytes,
         spill: (!is_in_memory(&configuration.data_directory)).then(|| SpillOptions {

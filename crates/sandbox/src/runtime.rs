@@ -98,7 +98,10 @@ fn create_config(kind: RuntimeKind, options: &SandboxOptions) -> Result<Config> 
         .native_unwind_info(false);
     #[cfg(target_os = "linux")]
     if !kind.uses_pool {
-        crate::aliased_memory::configure_memories(&mut config);
+        // The other runtimes serve only checks and recomputations.
+        let resident_bytes =
+            if kind.uses_winch || kind.is_fallback { 0 } else { options.resident_memory_bytes };
+        crate::aliased_memory::configure_memories(&mut config, resident_bytes as usize);
         return Ok(config);
     }
     config.allocation_strategy(create_pool_config(options.instance_count));

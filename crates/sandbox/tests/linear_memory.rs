@@ -100,6 +100,23 @@ fn sparse_writes_are_zeroed_over_many_executions() {
 }
 
 #[test]
+fn large_memories_are_zeroed_whether_their_pages_are_kept_or_freed() {
+    // A write at offset 8 of each page makes a block count as used, and one at 2048 does not.
+    let mut steps = [8, 2048].map(|offset| create_growing_step("1", offset, 4096, ""));
+    for resident_memory_bytes in [0, 6 << 20, 64 << 20] {
+        let sandbox =
+            create_sandbox(SandboxOptions { resident_memory_bytes, ..Default::default() });
+        for (index, page_count) in [200, 200, 161, 400, 129, 400, 400, 200].into_iter().enumerate()
+        {
+            for step_index in [0, 0, 1, 1, index % 2] {
+                let failure = execute_with_page_count(&mut steps[step_index], &sandbox, page_count);
+                assert_eq!(failure, None, "{page_count} pages, budget {resident_memory_bytes}");
+            }
+        }
+    }
+}
+
+#[test]
 fn data_segments_and_tables_of_another_module_are_not_visible() {
     // The modules sum 12 MiB, which is more than stays resident, and then write all of it.
     let body = "(local $address i32) (local $sum i64)

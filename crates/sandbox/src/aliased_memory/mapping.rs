@@ -10,6 +10,10 @@ const MEMORY_BYTES: usize = 1 << 32;
 /// Compiled code has no bounds checks, and relies on a fault anywhere in the guard.
 pub const GUARD_BYTES: usize = 32 << 20;
 const RESERVED_BYTES: usize = GUARD_BYTES + MEMORY_BYTES + GUARD_BYTES;
+/// Anonymous pages are kept or freed in blocks of one huge page.
+const BLOCK_BYTES: usize = 2 << 20;
+const SAMPLES_PER_BLOCK: usize = 8;
+const SAMPLE_BYTES: usize = 256;
 const ANONYMOUS_FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
 
 /// Its first bytes are those of a file, and the others are anonymous. Only a prefix is accessible.
@@ -75,9 +79,10 @@ impl Mapping {
             .map(drop)
     }
 
-    /// Advice fails on a kernel without huge pages, which is harmless.
+    /// Advice fails on a kernel that lacks the feature, which is harmless.
     fn advise_pages(&self, range: Range<usize>, advice: i32) {
-        // SAFETY: the range lies in this mapping, and advice on huge pages changes no byte.
+        // SAFETY: the range lies in this mapping, and the advice changes no byte. `MADV_FREE` may
+        // replace pages with zeros, and is given only for those that are zero.
         unsafe { libc::madvise(self.get_address(&range), range.len(), advice) };
     }
 
@@ -100,13 +105,53 @@ impl Mapping {
         Ok(())
     }
 
-    /// Frees the anonymous pages, and makes them inaccessible.
-    pub fn discard_anonymous_pages(&mut self) -> io::Result<()> {
-        if self.accessible_bytes > self.file_bytes {
-            self.replace_pages(self.file_bytes..self.accessible_bytes, ANONYMOUS_FLAGS, -1)?;
-            self.accessible_bytes = self.file_bytes;
+    /// Zeroes the anonymous pages, and makes them inaccessible. The blocks below `resident_end` that
+    /// are in use keep their pages until the kernel needs them, and the others are freed.
+    pub fn reset_anonymous_pages(&mut self, resident_end: usize) -> io::Result<()> {
+        if self.accessible_bytes <= self.file_bytes {
+            return Ok(());
         }
-        Ok(())
+        let resident_end = resident_end.clamp(self.file_bytes, self.accessible_bytes);
+        if resident_end < self.accessible_bytes {
+            self.replace_pages(resident_end..self.accessible_bytes, ANONYMOUS_FLAGS, -1)?;
+            self.accessible_bytes = resident_end;
+        }
+        let blocks: Vec<_> = (self.file_bytes..resident_end)
+            .step_by(BLOCK_BYTES)
+            .map(|start| start..resident_end.min(start + BLOCK_BYTES))
+            .map(|block| (self.is_block_in_use(&block), block))
+            .collect();
+        for run in blocks.chunk_by(|left, right| left.0 == right.0) {
+            let (is_in_use, range) = (run[0].0, run[0].1.start..run[run.len() - 1].1.end);
+            if is_in_use {
+                self.zero_range(&range);
+                self.advise_pages(range, libc::MADV_FREE);
+            } else {
+                // SAFETY: the range lies in this mapping, and no reference to it exists.
+                check_status(unsafe {
+                    libc::madvise(self.get_address(&range), range.len(), libc::MADV_DONTNEED)
+                })?;
+            }
+        }
+        self.resize(self.file_bytes)
+    }
+
+    /// Guesses whether the last execution wrote most of the accessible `block`. Otherwise a sparse
+    /// memory would pay to zero the pages that an earlier, dense one left.
+    fn is_block_in_use(&self, block: &Range<usize>) -> bool {
+        let is_written = |start: &usize| {
+            let (address, mut status) = (self.get_address(&(*start..*start + SAMPLE_BYTES)), 0u8);
+            // SAFETY: the sample is accessible, lies in one page, and nothing writes to it. Asking
+            // `mincore` first avoids a page fault.
+            unsafe {
+                libc::mincore(address, SAMPLE_BYTES, &mut status) == 0
+                    && status & 1 == 1
+                    && *address.cast::<[u8; SAMPLE_BYTES]>() != [0; SAMPLE_BYTES]
+            }
+        };
+        let samples = block.clone().step_by(BLOCK_BYTES / SAMPLES_PER_BLOCK);
+        let required_count = samples.len().div_ceil(2);
+        samples.filter(is_written).nth(required_count - 1).is_some()
     }
 
     /// Zeroes the accessible part of `range`.

@@ -15,7 +15,7 @@ use mapping::{GUARD_BYTES, Mapping};
 use parking_lot::Mutex;
 use region::Region;
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 use wasmtime::{Config, LinearMemory, MemoryCreator, MemoryType};
 
 const PAGE_BYTES: u64 = 1 << 16;
@@ -30,11 +30,14 @@ thread_local! {
     static LAST_CELL_INDEX: Cell<usize> = const { Cell::new(0) };
 }
 
-pub fn configure_memories(config: &mut Config) {
+pub fn configure_memories(config: &mut Config, resident_bytes: usize) {
     let cells =
         (0..CELL_COUNT).map(|_| Arc::new(RegionCell(Mutex::new(CellState::Idle(None))))).collect();
     config
-        .with_host_memory(Arc::new(RegionPool { cells }))
+        .with_host_memory(Arc::new(RegionPool {
+            cells,
+            budget_bytes: Arc::new(resident_bytes.into()),
+        }))
         .memory_reservation(RESERVATION_BYTES)
         .memory_guard_size(GUARD_BYTES as u64)
         .memory_may_move(true)
@@ -53,6 +56,7 @@ struct RegionCell(Mutex<CellState>);
 
 struct RegionPool {
     cells: Box<[Arc<RegionCell>]>,
+    budget_bytes: Arc<AtomicUsize>,
 }
 
 impl RegionPool {
@@ -88,9 +92,12 @@ unsafe impl MemoryCreator for RegionPool {
             page_count * PAGE_BYTES > RESERVATION_BYTES || page_count == memory_type.minimum()
         });
         let (cell, region) = self.acquire_cell();
-        let mut memory = AliasedMemory { region, cell, may_move };
-        memory
-            .select_view(minimum_bytes)
+        let mut memory = AliasedMemory { region: None, cell, may_move };
+        (region.map_or_else(|| Region::new(self.budget_bytes.clone()), Ok))
+            .and_then(|region| {
+                memory.region = Some(region);
+                memory.select_view(minimum_bytes)
+            })
             .map_err(|error| format!("cannot map a linear memory: {error}"))?;
         Ok(Box::new(memory))
     }
@@ -105,10 +112,7 @@ struct AliasedMemory {
 
 impl AliasedMemory {
     fn select_view(&mut self, size_bytes: usize) -> std::io::Result<()> {
-        let region = match &mut self.region {
-            Some(region) => region,
-            None => self.region.insert(Region::new()?),
-        };
+        let region = self.region.as_mut().expect("the memory was created");
         region.select_view(size_bytes, self.may_move).inspect_err(|_| region.retire())
     }
 

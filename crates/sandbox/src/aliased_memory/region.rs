@@ -6,6 +6,8 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The start of a linear memory that stays resident between executions.
 const FILE_BYTES: usize = 8 << 20;
@@ -28,10 +30,20 @@ pub struct Region {
     allocated_ranges: Vec<Range<usize>>,
     allocated_bytes: u64,
     use_count: u32,
+    /// The bytes after `FILE_BYTES` that may stay resident, which were taken from `budget_bytes`.
+    resident_bytes: usize,
+    /// What all regions together may still keep resident.
+    budget_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        self.budget_bytes.fetch_add(self.resident_bytes, Relaxed);
+    }
 }
 
 impl Region {
-    pub fn new() -> io::Result<Self> {
+    pub fn new(budget_bytes: Arc<AtomicUsize>) -> io::Result<Self> {
         // SAFETY: the name is a C string.
         let fd = unsafe { libc::memfd_create(c"linear-memory".as_ptr(), libc::MFD_CLOEXEC) };
         if fd < 0 {
@@ -51,6 +63,8 @@ impl Region {
             allocated_ranges,
             allocated_bytes,
             use_count,
+            resident_bytes: 0,
+            budget_bytes,
         })
     }
 
@@ -95,7 +109,14 @@ impl Region {
             self.scan_allocated_ranges()?;
         }
         let view = &mut self.views[self.current_index];
-        view.discard_anonymous_pages()?;
+        let missing_bytes =
+            view.accessible_bytes().saturating_sub(FILE_BYTES + self.resident_bytes);
+        let take_bytes = |budget: usize| budget.checked_sub(missing_bytes);
+        if missing_bytes > 0 && self.budget_bytes.fetch_update(Relaxed, Relaxed, take_bytes).is_ok()
+        {
+            self.resident_bytes += missing_bytes;
+        }
+        view.reset_anonymous_pages(FILE_BYTES + self.resident_bytes)?;
         self.allocated_ranges.iter().for_each(|range| view.zero_range(range));
         Ok(true)
     }
