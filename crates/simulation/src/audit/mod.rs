@@ -13,6 +13,7 @@ use crate::scenario::TENANTS;
 use crate::workload::Workload;
 use hashfold_model::{Graph, Handle, NodeIndex, REPLICA_COUNT, TenantId};
 use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
+use hashfold_oracle::{Expectation, Interval};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -117,7 +118,15 @@ impl Audit {
     }
 
     async fn check_download(&mut self, tenant: TenantId, result: Handle) -> AuditResult {
+        let start = self.cluster.checker.advance_time();
         let download = self.client.download_closure(tenant, result.hash).await;
+        // The result's job may expire during the download.
+        let expectation = self.cluster.checker.update_retention(tenant, |oracle, end| {
+            oracle.get_expectation(result.hash, Interval { start, end })
+        });
+        if expectation != Expectation::Readable {
+            return Ok(());
+        }
         download
             .map_err(|error| (Promise::Durability, format!("a returned result is lost: {error}")))
     }
