@@ -219,7 +219,7 @@ fn check_fault_reporting(history: &History, facts: &Facts) -> Vec<String> {
     for audit in &history.audits {
         let mut undetected = facts.list_obligations(history, audit).verifications;
         for answer in iterate_audit(history, audit).flat_map(Event::get_answers) {
-            if answer.status == AnswerStatus::DeterminismFault {
+            if matches!(answer.status, AnswerStatus::DeterminismFault | AnswerStatus::Unconfirmed) {
                 undetected.remove(&answer.computation);
             }
         }
@@ -247,6 +247,9 @@ fn check_correctness(history: &History, facts: &Facts) -> Vec<String> {
         let is_correct = match (answer.status, step) {
             (AnswerStatus::NotFound, _) | (AnswerStatus::DeterminismFault, Some(_)) => true,
             (_, None) => false,
+            (AnswerStatus::Unconfirmed, _) => {
+                history.is_under(FaultClass::FaultyHardware, event.end_us)
+            }
             (AnswerStatus::Failed, Some(step)) => {
                 step.result.is_none()
                     || tenants::may_fail(history, facts, event, answer.computation)
@@ -285,7 +288,9 @@ fn check_completion(history: &History, facts: &Facts) -> Vec<String> {
         let is_success = report.outputs.iter().all(|answer| answer.status == AnswerStatus::Ok);
         let expected_state = if is_success { JobState::Succeeded } else { JobState::Failed };
         // A fault may overtake the outputs of a job that has succeeded.
-        let has_fault = report.outputs.iter().any(|a| a.status == AnswerStatus::DeterminismFault);
+        let has_fault = report.outputs.iter().any(|a| {
+            matches!(a.status, AnswerStatus::DeterminismFault | AnswerStatus::Unconfirmed)
+        });
         if actual != history.jobs[&job].outputs.iter().copied().collect()
             || (report.state != expected_state && !has_fault)
         {

@@ -168,6 +168,8 @@ pub enum AnswerStatus {
     Ok,
     Failed,
     DeterminismFault,
+    /// The cluster doubts the result, and cannot execute its step again.
+    Unconfirmed,
     NotFound,
 }
 

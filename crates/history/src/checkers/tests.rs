@@ -105,6 +105,7 @@ fn one_wrong_reply_violates_its_promise() {
         (lookup.clone(), create_answers(NotFound, None), &[Durability]),
         (lookup.clone(), wrong_answer, &[SingleResult, Correctness]),
         (lookup.clone(), create_answers(DeterminismFault, None), &[FaultReporting]),
+        (lookup.clone(), create_answers(AnswerStatus::Unconfirmed, None), &[Correctness]),
         (lookup, create_answers(Failed, None), &[Correctness]),
         (Request::Get(INPUT), Reply::Object(RESULT), &[Correctness]),
         (Request::Status(JOB), absent, &[Completion]),
