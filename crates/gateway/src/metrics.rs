@@ -137,12 +137,16 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
             ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),
         ],
     );
+    let inexact_charges = node.list_inexact_charges().into_iter();
+    let inexact_count =
+        inexact_charges.map(|(_, c)| c.unread_cost_count + c.unread_claim_count).sum();
     register_counters(
         registry,
         &[
             ("executions", "Steps run, repetitions included", load.execution_count),
             ("preemptions", "Executions cancelled to free a slot or memory", load.preemption_count),
             ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
+            ("inexact_charges", "Keys billed while their records were out of reach", inexact_count),
             ("relocations", "Steps moved from here to their awaited values", load.relocation_count),
         ],
     );

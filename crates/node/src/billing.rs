@@ -18,6 +18,16 @@ const MAX_PAID_CLAIM_COUNT: usize = 4;
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Counts the keys that were billed while three possible holders of their records were unreachable
+/// or had lost data. A job must end with any majority, so it cannot wait for them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InexactCharges {
+    /// These are free, with whatever they awaited.
+    pub unread_cost_count: u64,
+    /// These may be charged a second time.
+    pub unread_claim_count: u64,
+}
+
 /// One tenant's payments, as this node's control log has them. It caches, so it is short-lived.
 pub(crate) struct Payments<'a> {
     node: &'a Node,
@@ -74,6 +84,11 @@ pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> S
 }
 
 impl Node {
+    /// The counts since this node started, for each tenant that has any.
+    pub fn list_inexact_charges(&self) -> Vec<(TenantId, InexactCharges)> {
+        self.inexact_charges.lock().iter().map(|(tenant, counts)| (*tenant, *counts)).collect()
+    }
+
     /// Whether `record` may answer a reduction of `tenant`. An answer beyond `limits` would reveal
     /// that another tenant has computed it, and one without a cost could not be billed.
     pub(crate) fn is_usable_hit(
@@ -103,7 +118,12 @@ impl Node {
         let missed_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
         let found =
             self.search_through_partition(&missed_keys, |record| record.cost.is_some()).await;
-        indexes.into_iter().zip(found).for_each(|(index, (record, _))| records[index] = record);
+        for (index, (record, conclusion)) in indexes.into_iter().zip(found) {
+            if conclusion.is_err() && record.as_ref().is_none_or(|record| record.cost.is_none()) {
+                self.inexact_charges.lock().entry(tenant).or_default().unread_cost_count += 1;
+            }
+            records[index] = record;
+        }
 
         let mut payments = Payments::new(self, tenant);
         let describe = |(key, record): (Hash, Option<StepRecord>)| {
@@ -154,7 +174,14 @@ impl Node {
             doubtful_keys.extend(conclusion.err().map(|_| claims[index].0));
         }
         if !doubtful_keys.is_empty() {
+            let doubtful_count = doubtful_keys.len();
             let paid_keys = self.find_paid_steps(tenant, doubtful_keys).await;
+            let key_count = (doubtful_count - paid_keys.len()) as u64;
+            if key_count > 0 {
+                tracing::warn!(?tenant, key_count, "earlier claims may be unreachable");
+                self.inexact_charges.lock().entry(tenant).or_default().unread_claim_count +=
+                    key_count;
+            }
             for (_, record) in
                 claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key))
             {

@@ -14,6 +14,7 @@ mod options;
 mod rpc;
 mod worker;
 
+pub use billing::InexactCharges;
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{
     Answer, AnswerStatus, DeletionStatus, Estimate, JobError, JobOptions, JobReport, JobState,
@@ -25,7 +26,7 @@ pub use worker::WorkerLoad;
 
 use hashfold_archive::{Archive, ArchiveOptions};
 use hashfold_control::{Command, Control, ControlError};
-use hashfold_model::{ClusterView, Engine, NodeIndex};
+use hashfold_model::{ClusterView, Engine, Map, NodeIndex, TenantId};
 use hashfold_replication::{ReadBarrier, Replication, ReplicationOptions};
 use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Rpc, Tasks, Transport, watch};
@@ -69,6 +70,7 @@ pub struct Services {
     jobs: jobs::JobRegistry,
     reviews: faults::Reviews,
     samples: faults::RunningSamples,
+    inexact_charges: parking_lot::Mutex<Map<TenantId, InexactCharges>>,
 }
 
 impl Deref for Node {
@@ -139,6 +141,7 @@ impl Node {
             disk,
             losses: Default::default(),
             returns: Default::default(),
+            inexact_charges: Default::default(),
             store,
             control,
             replication,

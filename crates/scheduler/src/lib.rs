@@ -24,7 +24,8 @@ pub use messages::{
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
-    CheckPurpose, ComputationRecord, Progress, RecordSummary, StepError, StepResolution,
+    CheckPurpose, ComputationRecord, LOST_OBJECT_SUFFIX, Progress, RecordSummary, StepError,
+    StepResolution,
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,

@@ -1,10 +1,12 @@
 //! Tells lost objects from unreachable ones, so that no request waits for what cannot return.
 
 use super::submission::list_stored_objects;
+use super::{AnswerStatus, JobError};
 use crate::Node;
-use hashfold_control::{Attachment, JobEntry};
+use hashfold_control::{Attachment, EndState, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
 use hashfold_replication::LocateError;
+use hashfold_scheduler::LOST_OBJECT_SUFFIX;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -77,6 +79,22 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Fails if the job has ended without its acceptance, and a step lacked a lost object.
+    pub(super) async fn check_lost_inputs(&self, entry: &JobEntry) -> Result<(), JobError> {
+        let has_failed = entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed);
+        if !has_failed || entry.coverage.is_some() {
+            return Ok(());
+        }
+        for answer in self.load_stored_report(entry).await.unwrap_or_default().outputs {
+            if let AnswerStatus::Failed(error) = answer.status
+                && error.ends_with(LOST_OBJECT_SUFFIX)
+            {
+                return Err(JobError::Lost(format!("job {} has failed: {error}", entry.id)));
+            }
+        }
+        Ok(())
     }
 
     /// Restores the objects that repair reports as missing, before their packs expire.

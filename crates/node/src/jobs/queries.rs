@@ -55,13 +55,14 @@ impl Node {
         self.transport.call(entry.coordinator, request, STATUS_TIMEOUT).await.ok().flatten()
     }
 
-    /// Returns once the job survives the loss of any minority, or has finished.
+    /// Returns once the job survives the loss of any minority, or has finished. It fails with
+    /// `Lost` if the job could never be accepted, because an input has no copy.
     pub async fn wait_until_accepted(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
         let is_accepted = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
         loop {
             let entry = self.find_job(tenant, job).await?;
             if is_accepted(&entry) {
-                return Ok(());
+                return self.check_lost_inputs(&entry).await;
             }
             let request =
                 GetLiveStatus { job, includes_timeline: false, expedites_acceptance: true };

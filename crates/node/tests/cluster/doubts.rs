@@ -2,9 +2,10 @@
 
 use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_control::{Command, Faults, ReviewCommand};
+use hashfold_control::{Command, Fault, Faults, ReviewCommand};
 use hashfold_model::{Answer, CodeVariant, Hash, JobId, NodeIndex, Object, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, NodeOptions};
+use hashfold_replication::Effort;
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -271,6 +272,46 @@ async fn descendants_of_every_kind_and_tenant_report_the_fault() {
             assert_eq!(is_faulted(&answer), !is_unrelated, "{answer:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_call_of_a_faulted_key_without_a_conflicting_record_is_faulted() {
+    let (mut cluster, _) = start_faulty_cluster(disable_checks).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.push(create_step("callee", "toolbox", "sum 12", &[]));
+    let fault = Fault { key: parse_graph(&lines).compute_hashes()[0], ..Fault::default() };
+    cluster.get_gateway().control().propose(Command::Fault(fault)).await.unwrap();
+    cluster.get_gateway().control().wait_for_fault_propagation().await;
+    lines.extend([
+        cluster.upload_module("branch").await,
+        json!({"name": "yes", "text": "1"}),
+        json!({"name": "caller", "procedure": "branch",
+            "inputs": {"condition": "yes"}, "thunks": {"then": "callee"}}),
+    ]);
+    let answers = cluster.run_lines(&lines).await.outputs;
+    assert!(answers.len() == 1 && is_faulted(&answers[0]), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_sample_checks_every_step_that_awaited_thunks_on_the_lost_coordinator() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 0.1).await;
+    set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+    let mut lines = vec![cluster.upload_module("recursion").await];
+    let command = |index: usize| format!("await-all {}", index + 1);
+    lines.extend((0..60).map(|i| create_step(&i.to_string(), "recursion", &command(i), &[])));
+    let report = cluster.run_checked(&lines).await;
+    let keys: Vec<Hash> = report.outputs.iter().map(|answer| answer.computation).collect();
+    let records = cluster.get_gateway().replication().read_step_records(&keys, Effort::Thorough);
+    let executors = records.await.into_iter().map(|record| record.unwrap().witnesses[0].executor);
+    let indexes = executors.enumerate().filter(|(_, executor)| *executor == 0);
+    let expected: Vec<String> = indexes.map(|(index, _)| command(index)).collect();
+    assert!(expected.len() >= 3, "the coordinator executed only {expected:?}");
+    cluster.crash_node(0);
+    set_refusal(&engines, |_| false);
+    wait_until(|| !cluster.get_gateway().control().is_job_sampled(report.status.job)).await;
+    let checked = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+    let checked: BTreeSet<String> = checked.collect();
+    assert!(expected.iter().all(|command| checked.contains(command)), "{expected:?}");
 }
 
 #[tokio::test(start_paused = true)]

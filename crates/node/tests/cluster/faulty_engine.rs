@@ -57,11 +57,13 @@ impl Engine for FaultyEngine {
     }
 
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        if self.is_refused.lock().unwrap()(request) {
+            let result = Err(Abort::Transient("the test refuses the step".into()));
+            return Execution { result, usage: Default::default(), diagnostic: String::new() };
+        }
         let mut execution =
             ENGINE.execute(&Request { code: CodeVariant::Shared, ..*request }, host);
-        if self.is_refused.lock().unwrap()(request) {
-            execution.result = Err(Abort::Transient("the test refuses the step".into()));
-        } else if request.code != CodeVariant::Shared {
+        if request.code != CodeVariant::Shared {
             self.checked_commands.lock().unwrap().push(request.application.args.join(" "));
         }
         if let Ok(Completion::Outcome(Outcome::Value(value))) = &mut execution.result

@@ -165,6 +165,8 @@ async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_i
     ];
     let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
     let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let acceptance = gateway.wait_until_accepted(TENANT, job).await;
+    assert!(matches!(acceptance, Err(hashfold_node::JobError::Lost(_))), "{acceptance:?}");
     let report = cluster.wait_for_report(job).await;
     assert!(get_error(&report, 0).contains("has no copy left"));
     assert!(matches!(report.outputs[1].status, AnswerStatus::Ok(_)));

@@ -5,6 +5,8 @@ use crate::{MissingInput, ValueId};
 use hashfold_model::{Edge, Hash, Map, NodeIndex, Selector, Set, StepIndex};
 use std::{collections::BTreeMap, time::Duration};
 
+/// Ends the error of a step that needs a lost object, and of its dependents.
+pub const LOST_OBJECT_SUFFIX: &str = "has no copy left; upload it again";
 /// A nested run may blame an input for the loss of an awaited value, so the blame has a limit.
 const MAX_EXPLAINED_MISS_COUNT: u8 = 4;
 /// By then a nested run has distrusted its records and tried other nodes.
@@ -131,7 +133,7 @@ impl Progress {
             let state = &self.steps[step as usize];
             let must_run = state.check.is_some() || state.get_outcome().is_none() || state.is_lost;
             if must_run && state.cause.is_none() {
-                let message = format!("object {hash} has no copy left; upload it again");
+                let message = format!("object {hash} {LOST_OBJECT_SUFFIX}");
                 self.fail_step(step, StepError::Aborted(message));
                 self.needs_replanning = true;
             }

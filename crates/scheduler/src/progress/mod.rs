@@ -22,6 +22,8 @@ mod shipping;
 #[cfg(test)]
 mod tests;
 
+pub use misses::LOST_OBJECT_SUFFIX;
+
 use crate::WorkerStatus;
 use crate::dispatch::Dispatcher;
 use crate::planner::PlanningState;

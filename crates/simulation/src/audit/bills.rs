@@ -26,7 +26,11 @@ impl Audit {
     }
 
     async fn compare_bills(&mut self) -> AuditResult {
-        for (tenant, totals) in TENANTS.into_iter().zip(self.wait_for_all_jobs().await?) {
+        let totals = self.wait_for_all_jobs().await?;
+        for node in self.cluster.list_running_nodes() {
+            self.cluster.checker.record_inexact_charges(&node);
+        }
+        for (tenant, totals) in TENANTS.into_iter().zip(totals) {
             self.cluster.checker.check_bills(tenant, totals);
         }
         Ok(())

@@ -62,13 +62,9 @@ impl Audit {
             let keys =
                 results.filter(|result| result.tenant == tenant).map(|result| result.computation);
             let lookup = self.client.lookup_results(tenant, keys.collect()).await;
-            // A doubted result stays unavailable if what its review needs is lost.
-            let may_stay_doubted = !self.keeps_replicas() && checker.has_suspect();
-            if let Some(error) =
-                lookup.err().filter(|error| !may_stay_doubted || !error.contains("reviewed"))
-            {
-                return Err((Promise::Completion, format!("no node answers a lookup: {error}")));
-            }
+            lookup.map_err(|error| {
+                (Promise::Completion, format!("no node answers a lookup: {error}"))
+            })?;
         }
         for job in checker.list_jobs() {
             let is_checked = if job.is_reported { !self.keeps_replicas() } else { job.is_accepted };

@@ -4,7 +4,7 @@ use super::{Checker, History, Job, Promise};
 use crate::workload::list_outputs;
 use hashfold_control::JobTotals;
 use hashfold_model::{Operation, StepIndex, TenantId};
-use hashfold_node::{JobReport, JobState};
+use hashfold_node::{JobReport, JobState, Node};
 use hashfold_oracle::Bill;
 
 fn convert_totals(totals: JobTotals) -> Bill {
@@ -17,6 +17,20 @@ impl Checker {
         let history = &mut *self.0.lock();
         let mut charges = job.workload.steps.iter().flat_map(|step| &step.charges);
         charges.all(|charge| history.get_tenant(job.tenant).billing.is_answered(&charge.key))
+    }
+
+    /// Faults that destroy no data are unlimited, so three holders of a record can be out of reach.
+    /// Only a bill for which a node has reported that may be inexact, and only in that direction.
+    pub fn record_inexact_charges(&self, node: &Node) {
+        let history = &mut *self.0.lock();
+        for (tenant, counts) in node.list_inexact_charges() {
+            if !history.has_faults {
+                history.report_violation(Promise::Billing, format!("{counts:?} without a fault"));
+            }
+            let billing = &mut history.get_tenant(tenant).billing;
+            billing.may_omit_charges |= counts.unread_cost_count > 0;
+            billing.may_repeat_charges |= counts.unread_claim_count > 0;
+        }
     }
 
     /// `totals` is the sum over the tenant's jobs, of which none may be unfinished.
