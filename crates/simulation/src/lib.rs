@@ -11,12 +11,15 @@ mod cluster;
 mod dataset;
 mod engine;
 mod faults;
+mod logging;
 mod random;
 mod runner;
 mod scenario;
+pub mod scheduling;
 mod workload;
 
 pub use checker::{Promise, Violation};
+pub use logging::create_log_layer;
 pub use runner::{Report, run_seed, run_seeds};
 pub use scenario::Scenario;
 

@@ -1,12 +1,12 @@
 //! Runs many seeds of the simulation, or one with its log.
 
 use clap::Parser;
-use hashfold_simulation::{Options, Report, Scenario, run_seeds};
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use hashfold_simulation::scheduling::{self, Finding};
+use hashfold_simulation::{Options, Report, Scenario, create_log_layer, run_seeds};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
-use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 #[global_allocator]
@@ -38,27 +38,54 @@ struct Arguments {
     /// Makes every sync a no-op, which the checkers must notice
     #[arg(long)]
     ignore_syncs: bool,
+    /// Checks what the engine executes, keeps and moves, and when, instead of the promises
+    #[arg(long, conflicts_with_all = ["nodes", "scenario", "ignore_syncs"])]
+    scheduling: bool,
 }
 
-fn format_virtual_time(writer: &mut Writer) -> std::fmt::Result {
-    thread_local!(static ORIGIN: OnceCell<tokio::time::Instant> = const { OnceCell::new() });
-    let origin = ORIGIN.with(|origin| *origin.get_or_init(tokio::time::Instant::now));
-    write!(writer, "{:8.3}", origin.elapsed().as_secs_f64())
+/// Prints each violation, and for each statement the seed that comes nearest to its bound.
+fn check_scheduling(seeds: Range<u64>, arguments: &Arguments) -> ExitCode {
+    let reports = scheduling::run_seeds(seeds, arguments.threads.into(), arguments.log.as_ref());
+    let (mut findings, mut seed_counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, u64>::new());
+    for report @ scheduling::Report { seed, setup, .. } in &reports {
+        for finding @ Finding { statement, ratio, description } in &report.findings {
+            findings.entry(statement).or_default().push((finding, seed));
+            if finding.is_violation() {
+                println!("seed {seed}: {statement:?}: {ratio:.2}: {description}; {setup}");
+            }
+        }
+        report.mechanism_counts.keys().for_each(|name| *seed_counts.entry(name).or_default() += 1);
+    }
+    for (statement, list) in &mut findings {
+        list.sort_by(|(left, _), (right, _)| left.ratio.total_cmp(&right.ratio));
+        let violation_count = list.iter().filter(|(finding, _)| finding.is_violation()).count();
+        let (median, (worst, seed)) = (list[list.len() / 2].0, list[list.len() - 1]);
+        println!(
+            "{statement:?}: {violation_count} of {} violated; median {:.2}, maximum {:.2} (seed {seed})",
+            list.len(),
+            median.ratio,
+            worst.ratio
+        );
+    }
+    println!("seeds that reach each mechanism: {seed_counts:?}");
+    let has_violation = findings.values().flatten().any(|(finding, _)| finding.is_violation());
+    if has_violation { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
+    if arguments.scheduling {
+        return check_scheduling(seeds, &arguments);
+    }
     if let Some(filter) = arguments.log {
-        let timer: fn(&mut Writer) -> std::fmt::Result = format_virtual_time;
-        let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_timer(timer);
-        tracing_subscriber::registry().with(filter).with(layer).init();
+        tracing_subscriber::registry().with(filter).with(create_log_layer()).init();
     }
     let options = Options {
         node_count: arguments.nodes,
         scenario: arguments.scenario,
         ignores_syncs: arguments.ignore_syncs,
     };
-    let seeds = arguments.seed..arguments.seed.saturating_add(arguments.count);
     let (mut totals, mut failure_count) = (Report::default(), 0);
     let seed_timeout = Duration::from_secs(arguments.seed_timeout);
     run_seeds(seeds, &options, arguments.threads.into(), seed_timeout, |report| {

@@ -1,5 +1,8 @@
 //! The seeds that CI runs. `docs/simulation.md` shows how to run more, and how to debug one.
 
+#[path = "seeds/scheduling.rs"]
+mod scheduling;
+
 use hashfold_simulation::{Options, Promise, Report, run_seed, run_seeds};
 use std::ops::Range;
 use std::time::Duration;

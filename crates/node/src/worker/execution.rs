@@ -415,10 +415,12 @@ impl Node {
             // An execution that finished before it noticed its interruption is valid.
             Ending::Stopped(Stop::Unable) => match interruption {
                 Some(Interruption::Hit(hit)) => {
+                    tracing::trace!(target: "mechanism", "cancelling hit");
                     state.complete_hit((&task, self.index), Continuation::new(&task), hit)
                 }
                 Some(Interruption::Preempted) => {
                     state.preemption_count += 1;
+                    tracing::trace!(target: "mechanism", "preemption");
                     // A sampled check without a continuation may be preempted again at once.
                     match task.mode.is_background() && continuation.awaited.is_empty() {
                         true => state.queue.requeue_step(task.ticket),

@@ -81,6 +81,7 @@ impl Node {
 
     /// A wide step would otherwise find its lost inputs one attempt at a time.
     pub(super) async fn diagnose_loss(self, task: Task, object: Hash) {
+        tracing::trace!(target: "mechanism", "loss");
         let blobs = task.values.iter().filter_map(|value| value.get_handle());
         let mut hashes: Vec<Hash> = (blobs.filter(|handle| handle.kind == Kind::Blob))
             .map(|handle| handle.hash)

@@ -4,8 +4,8 @@ use super::deliveries::is_pushed;
 use super::{Departure, State};
 use crate::Node;
 use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
-use hashfold_model::{ClusterView, NodeIndex};
-use hashfold_scheduler::StepRequest;
+use hashfold_model::{ClusterView, Edge, NodeIndex};
+use hashfold_scheduler::{Assignment, StepRequest};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -23,6 +23,16 @@ fn select_peers(view: &ClusterView, local_node: NodeIndex) -> Vec<NodeIndex> {
     nodes.retain(|node| *node != local_node);
     let is_peer = |offset: usize| offset < NEAR_PEER_COUNT || offset.is_power_of_two();
     nodes.into_iter().enumerate().filter(|(offset, _)| is_peer(*offset)).map(|(_, n)| n).collect()
+}
+
+fn trace_handover(assignment: &Assignment) {
+    if tracing::enabled!(target: "mechanism", tracing::Level::TRACE) {
+        tracing::trace!(target: "mechanism", "handover");
+        let is_moved = |edge: &Edge| assignment.steps.iter().any(|s| Edge::Strict(s.step) == *edge);
+        if assignment.steps.iter().flat_map(|assigned| &assigned.edges).any(is_moved) {
+            tracing::trace!(target: "mechanism", "moved successors");
+        }
+    }
 }
 
 impl State {
@@ -74,6 +84,7 @@ impl Node {
 
     fn pack_departure(&self, departure: Departure) -> Assign {
         let Departure { run, context, attachment, mut assignment, holds } = departure;
+        trace_handover(&assignment);
         let mut remaining_bytes = MAX_INLINE_BYTES;
         for (value, hold) in assignment.values.iter_mut().zip(holds) {
             let Some((hold, is_read)) = hold else { continue };

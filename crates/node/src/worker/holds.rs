@@ -95,6 +95,7 @@ impl Loans {
     }
 
     pub fn lend_value(&self, lender: NodeIndex, run: RunId, hold: Hold) -> Loan {
+        tracing::trace!(target: "mechanism", "loan");
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         self.holds.lock().insert((run, id), hold);
         Loan { lender, id }

@@ -56,6 +56,14 @@ impl LifetimeTable {
         self.entries.get(hash).is_some_and(|entry| entry.pin_count > 0)
     }
 
+    pub fn list_pinned_objects(&self) -> Vec<Hash> {
+        self.entries
+            .iter()
+            .filter(|(_, entry)| entry.pin_count > 0)
+            .map(|(hash, _)| *hash)
+            .collect()
+    }
+
     pub fn find_object(&self, hash: &Hash) -> Option<Object> {
         self.entries.get(hash)?.unwritten.as_ref().map(|(object, _)| object.clone())
     }
@@ -151,6 +159,7 @@ impl Drop for PinGuard {
             Lifetime { unwritten: None, .. } => drop(entry.remove()),
             Lifetime { is_kept: true, .. } => self.lifetimes.idle_trigger.notify_one(),
             Lifetime { is_kept: false, .. } => {
+                tracing::trace!(target: "mechanism", "discard");
                 let object = table.remove_object(&self.hash);
                 drop(table);
                 drop(object);

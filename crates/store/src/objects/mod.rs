@@ -196,6 +196,10 @@ impl ObjectStore {
         PinGuard::new(&self.shared.lifetimes, hash)
     }
 
+    pub fn list_pinned_objects(&self) -> Vec<Hash> {
+        self.shared.lifetimes.table.read().list_pinned_objects()
+    }
+
     pub fn get_usage(&self) -> StoreUsage {
         self.shared.get_usage()
     }

@@ -54,6 +54,7 @@ impl Shared {
     }
 
     fn insert_object(&self, object: Object, adds_pin: bool) {
+        tracing::trace!(target: "mechanism", hash = %object.handle().hash, "insertion");
         let mut table = self.lifetimes.table.write();
         let is_pinned = table.insert_object(object, adds_pin);
         let unwritten_bytes = table.unwritten_bytes();
@@ -98,6 +99,9 @@ impl Shared {
             if state.written_bytes > self.options.disk_cache_bytes {
                 let dead = objects.extract_if(.., |unwritten| unwritten.is_dead).collect();
                 self.forget_unpinned_objects(dead, false);
+            }
+            if objects.iter().any(|unwritten| unwritten.is_pinned) {
+                tracing::trace!(target: "mechanism", "spill");
             }
             state.written_bytes +=
                 objects.iter().map(|u| u.object.bytes().len() as u64).sum::<u64>();
