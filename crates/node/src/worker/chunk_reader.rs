@@ -24,6 +24,16 @@ const MAX_STREAM_COUNT: usize = 4;
 /// A chunk is `None` if it is damaged or the blob is gone.
 pub(super) type PendingChunks = BoxFuture<'static, Vec<Option<Bytes>>>;
 
+/// How often other steps on this node will read a blob.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reuse {
+    None,
+    /// The chunks are kept only if they come from the device. While the page cache has room for the
+    /// inputs, touching new memory costs more than a second read (journal/data-path.md).
+    Rare,
+    Frequent,
+}
+
 /// One sequential run through a blob.
 struct Stream {
     blob: Hash,
@@ -33,6 +43,8 @@ struct Stream {
     loaded: VecDeque<Option<Bytes>>,
     pending: VecDeque<PendingChunks>,
     requested_end: u64,
+    /// The chunks enter the memory cache.
+    is_kept: bool,
 }
 
 /// A read of the bytes `offset..offset + length_hint`.
@@ -40,28 +52,28 @@ pub(super) struct ChunkRequest<'a> {
     pub blob: &'a Handle,
     pub offset: u64,
     pub length_hint: u64,
-    /// Other steps will read the blob too.
-    pub is_shared: bool,
+    pub reuse: Reuse,
 }
 
 /// The most recently used stream is last.
 #[derive(Default)]
 pub(super) struct ChunkReader(Vec<Stream>);
 
-fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, is_shared: bool) -> Option<Bytes> {
-    let read = if is_shared { ObjectStore::read_and_keep_chunk } else { ObjectStore::read_chunk };
+fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, is_kept: bool) -> Option<Bytes> {
+    let read = if is_kept { ObjectStore::read_and_keep_chunk } else { ObjectStore::read_chunk };
     // A disk error is treated as a missing copy, which another node replaces.
     read(store, blob, index).ok().flatten()
 }
 
 impl Stream {
-    fn request_chunks(&mut self, node: &Node, end: u64, is_shared: bool) {
+    fn request_chunks(&mut self, node: &Node, end: u64) {
+        let is_kept = self.is_kept;
         while self.requested_end < end {
             let indexes = self.requested_end..end.min(self.requested_end + BATCH_CHUNK_COUNT);
             let chunk_count = (indexes.end - indexes.start) as usize;
             self.requested_end = indexes.end;
             let (tasks, store, blob) = (node.tasks.clone(), node.store.clone(), self.blob);
-            let read = move || indexes.map(|i| read_chunk(&store, &blob, i, is_shared)).collect();
+            let read = move || indexes.map(|i| read_chunk(&store, &blob, i, is_kept)).collect();
             let reading =
                 node.tasks.spawn_with_result(async move { tasks.run_blocking(read).await });
             // A chunk's index is its position in the queue, so a cancelled batch keeps its length.
@@ -76,7 +88,7 @@ impl ChunkReader {
     /// Makes the stream of `request` current, and requests chunks ahead of it. Returns those that
     /// the execution should await without its slot, and then pass to [`Self::finish_read`].
     pub fn start_read(&mut self, node: &Node, request: &ChunkRequest) -> Option<PendingChunks> {
-        let ChunkRequest { blob, offset, length_hint, is_shared } = *request;
+        let ChunkRequest { blob, offset, length_hint, reuse } = *request;
         let index = offset / CHUNK_BYTES;
         let position = self.0.iter().position(|stream| stream.blob == blob.hash);
         let previous = position.map(|position| self.0.remove(position));
@@ -89,6 +101,7 @@ impl ChunkReader {
             loaded: VecDeque::new(),
             pending: VecDeque::new(),
             requested_end: index,
+            is_kept: reuse == Reuse::Frequent,
         }));
         let stream = self.0.last_mut()?;
 
@@ -105,16 +118,18 @@ impl ChunkReader {
         {
             return None;
         }
-        match node.store.locate_chunk(&blob.hash, end - 1)? {
+        let tier = node.store.locate_chunk(&blob.hash, end - 1)?;
+        stream.is_kept |= tier == ChunkTier::Device && reuse == Reuse::Rare;
+        match tier {
             ChunkTier::Device if is_idle => {
-                stream.request_chunks(node, limit_end(MAX_DEVICE_CHUNK_COUNT), is_shared);
+                stream.request_chunks(node, limit_end(MAX_DEVICE_CHUNK_COUNT));
                 return Some(
                     join_all(stream.pending.drain(..)).map(|batches| batches.concat()).boxed(),
                 );
             }
-            ChunkTier::Device => stream.request_chunks(node, end, is_shared),
+            ChunkTier::Device => stream.request_chunks(node, end),
             ChunkTier::PageCache if node.worker.state.lock().count_free_slots() > 0 => {
-                stream.request_chunks(node, end, is_shared)
+                stream.request_chunks(node, end)
             }
             ChunkTier::PageCache | ChunkTier::Memory => {}
         }
@@ -140,7 +155,7 @@ impl ChunkReader {
         stream.requested_end = stream.requested_end.max(stream.run.end);
         let chunk = stream.loaded.pop_front().flatten();
         let chunk =
-            chunk.or_else(|| read_chunk(&node.store, &stream.blob, index, request.is_shared))?;
+            chunk.or_else(|| read_chunk(&node.store, &stream.blob, index, stream.is_kept))?;
         Some(chunk.slice(chunk.len().min((request.offset % CHUNK_BYTES) as usize)..))
     }
 }

@@ -1,7 +1,7 @@
 //! What an execution reads and awaits: the local store first, then other nodes.
 
 use super::Task;
-use super::chunk_reader::{ChunkReader, ChunkRequest};
+use super::chunk_reader::{ChunkReader, ChunkRequest, Reuse};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
@@ -205,9 +205,13 @@ impl<'a> NodeHost<'a> {
         length_hint: u64,
     ) -> Result<Option<Bytes>, Abort> {
         // Selections that share a blob usually read different parts of it.
-        let is_shared = self.task.shared_blobs.contains(&blob.hash)
-            && self.continuation.find_procedure().is_some();
-        let request = ChunkRequest { blob, offset, length_hint, is_shared };
+        let is_application = self.continuation.find_procedure().is_some();
+        let reuse = match self.task.reread_blobs.iter().find(|(hash, _)| *hash == blob.hash) {
+            Some((_, true)) if is_application => Reuse::Frequent,
+            Some((_, false)) if is_application => Reuse::Rare,
+            _ => Reuse::None,
+        };
+        let request = ChunkRequest { blob, offset, length_hint, reuse };
         let awaited = match self.chunks.start_read(self.node, &request) {
             Some(pending) => (self.wait_for_data(blob, pending.map(Some)))
                 .inspect_err(|_| self.chunks = ChunkReader::default())?,

@@ -83,8 +83,9 @@ pub struct Task<D: QueueData> {
     pub values: SmallVec<[Value; 5]>,
     /// The holders of each value.
     pub holders: SmallVec<[NodeList; 5]>,
-    /// The arguments of several chunks that other steps will read on this node too.
-    pub shared_blobs: Vec<Hash>,
+    /// The arguments of several chunks that other steps will read on this node too, each with
+    /// whether it has many readers.
+    pub reread_blobs: Vec<(Hash, bool)>,
     pub limits: Limits,
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,

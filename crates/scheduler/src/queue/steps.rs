@@ -419,7 +419,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let edges = &queued.assigned.edges;
         let mut values = SmallVec::with_capacity(edges.len());
         let mut holders = SmallVec::with_capacity(edges.len());
-        let (mut inputs, mut shared_blobs) = (queued.inputs.iter(), Vec::new());
+        let (mut inputs, mut reread_blobs) = (queued.inputs.iter(), Vec::new());
         for edge in edges {
             if let Edge::Lazy(target) = edge {
                 values.push(Value::Thunk(*self.run.lazy_thunks.get(target)?));
@@ -430,7 +430,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 if location.handle.size > CHUNK_BYTES
                     && (slot.is_shared || slot.reference_count > 1)
                 {
-                    shared_blobs.push(location.handle.hash);
+                    reread_blobs.push((location.handle.hash, slot.is_shared));
                 }
                 values.push(Value::substitute(*edge, location.handle));
                 holders.push(NodeList::from_slice(&location.holders));
@@ -443,7 +443,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             operation: queued.operation.clone(),
             values,
             holders,
-            shared_blobs,
+            reread_blobs,
             limits: queued.limits,
             computation,
             mode,
