@@ -167,8 +167,9 @@ impl State {
             let rest = stream::iter(other_packs.to_vec()).then(|pack| self.read_blob_range(pack));
             let body = stream::iter([Ok(first.bytes)]).chain(rest);
             let hash = Some(first.handle.hash);
-            let grant = self.replication.create_restoration_grant(request.tenant);
-            self.replication.store_stream(&grant, first.position, hash, body).await.map(drop)
+            let grants =
+                self.replication.create_restoration_grants(request.tenant, hash.as_slice()).await;
+            self.replication.store_stream(&grants[0], first.position, hash, body).await.map(drop)
         } else {
             let verify = |Piece { handle, position, bytes }| {
                 let object = Object::new(handle.kind, bytes).ok();

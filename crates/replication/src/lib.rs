@@ -17,6 +17,7 @@ mod tests;
 mod transfer;
 mod types;
 
+use objects::ObjectRecord;
 pub use objects::{Grant, GrantState, UNKNOWN_PIN};
 pub use placement::SEARCH_WIDTH;
 pub use transfer::TransferMeter;
@@ -152,8 +153,10 @@ impl Replication {
     /// that a write of such a key returns may lack a write that went to substitutes.
     pub fn list_displaced_records<'a>(&self, keys: impl Iterator<Item = &'a Hash>) -> Vec<usize> {
         let router = self.state.create_router();
+        let now = tokio::time::Instant::now();
+        let bypassed_nodes = self.state.placement_history.lock().bypassed_nodes.list_current(now);
         let mut segments = placement::SegmentCache::new(router.view(), |position| {
-            !router.has_stable_holders(position)
+            !router.has_stable_holders(position, &bypassed_nodes)
         });
         let displaced = keys.enumerate().filter(|(_, key)| *segments.get(key.get_prefix()));
         displaced.map(|(index, _)| index).collect()
@@ -213,9 +216,22 @@ impl Replication {
             .await
     }
 
-    /// The grant for an object of `tenant` that is decoded from a pack.
-    pub fn create_restoration_grant(&self, tenant: TenantId) -> Grant {
-        Grant::for_restoration(tenant, self.state.get_closed_epoch(tenant))
+    /// The grant for each object of `tenant` that is decoded from a pack. A valid grant stays as it
+    /// is, since a description that became an upload would outlast the release of its job.
+    pub async fn create_restoration_grants(&self, tenant: TenantId, hashes: &[Hash]) -> Vec<Grant> {
+        let default = Grant::for_restoration(tenant, self.state.get_closed_epoch(tenant));
+        let records = self.state.search_records::<ObjectRecord>(hashes, |_| false).await;
+        let select_grant =
+            |(hash, (record, status)): (&Hash, (Option<ObjectRecord>, Result<(), _>))| {
+                let is_held = |record: &ObjectRecord| {
+                    let state = self.state.get_grant_state(Some(tenant), *hash, record);
+                    status.is_ok() && state == Ok(GrantState::HeldForRoot)
+                };
+                let grant =
+                    record.filter(is_held).and_then(|record| record.find_grant(tenant).cloned());
+                grant.unwrap_or_else(|| default.clone())
+            };
+        hashes.iter().zip(records).map(select_grant).collect()
     }
 
     /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.
@@ -224,10 +240,21 @@ impl Replication {
         tenant: TenantId,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
-        let offers =
-            objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
-        let (state, grant) = (self.begin_foreground_work(), self.create_restoration_grant(tenant));
-        state.store_offers(&grant, offers.collect(), &Map::default()).await.map(drop)
+        let state = self.begin_foreground_work();
+        let hashes: Vec<Hash> = objects.iter().map(|(object, _)| object.handle().hash).collect();
+        let grants = self.create_restoration_grants(tenant, &hashes).await;
+        let mut batches: Vec<(Grant, Vec<Offer>)> = Vec::new();
+        for ((object, position), grant) in objects.into_iter().zip(grants) {
+            let offer = Offer::from_memory(object, position);
+            match batches.iter_mut().find(|(known, _)| *known == grant) {
+                Some((_, offers)) => offers.push(offer),
+                None => batches.push((grant, vec![offer])),
+            }
+        }
+        for (grant, offers) in batches {
+            state.store_offers(&grant, offers.into(), &Map::default()).await?;
+        }
+        Ok(())
     }
 
     /// Replaces the lost records of objects that were granted to `tenant`, and whose holders have

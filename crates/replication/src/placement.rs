@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 /// A smaller cluster is for development, and acknowledges with the nodes that are live.
 const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
-/// A view that was replaced sooner, as while a cluster starts, received too few writes to matter.
+/// A view that was replaced sooner matters only if this node has data. A starting cluster has none.
 const MIN_VIEW_LIFETIME: Duration = Duration::from_secs(5);
 /// How long the holders of a replaced view are still consulted.
 const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
@@ -43,7 +43,7 @@ impl AvoidedNodes {
         self.0.retain(|(avoided, _)| *avoided != node);
     }
 
-    fn list_current(&mut self, now: Instant) -> NodeList {
+    pub fn list_current(&mut self, now: Instant) -> NodeList {
         self.0.retain(|(_, expiry)| *expiry > now);
         self.0.iter().map(|(node, _)| *node).collect()
     }
@@ -59,6 +59,8 @@ pub struct PlacementHistory {
     pub avoided_nodes: AvoidedNodes,
     /// Reads avoid these, until they answer a read that is late.
     pub stalled_nodes: AvoidedNodes,
+    /// Holders that did not acknowledge a recent write, whose reply therefore lacked their records.
+    pub bypassed_nodes: AvoidedNodes,
 }
 
 impl PlacementHistory {
@@ -69,15 +71,23 @@ impl PlacementHistory {
             previous_views: SmallVec::new(),
             avoided_nodes: AvoidedNodes::default(),
             stalled_nodes: AvoidedNodes::default(),
+            bypassed_nodes: AvoidedNodes::default(),
         }
     }
 
     /// Makes `view` the current view, and returns a router for one batch.
-    pub fn create_router(&mut self, view: &Arc<ClusterView>, transport: Transport) -> Router {
+    pub fn create_router(
+        &mut self,
+        view: &Arc<ClusterView>,
+        transport: Transport,
+        has_data: impl FnOnce() -> bool,
+    ) -> Router {
         let now = Instant::now();
         if !Arc::ptr_eq(view, &self.view) {
             let replaced = std::mem::replace(&mut self.view, view.clone());
-            if now - self.view_changed_at >= MIN_VIEW_LIFETIME {
+            if now - self.view_changed_at >= MIN_VIEW_LIFETIME
+                || !replaced.members().is_empty() && has_data()
+            {
                 if self.previous_views.len() == MAX_PREVIOUS_VIEW_COUNT {
                     // The oldest view placed the most data, so it stays.
                     self.previous_views.remove(1);
@@ -188,15 +198,16 @@ impl Router {
         self.view.is_up(node) && self.is_reachable(node)
     }
 
-    /// Whether each of the first three voters is reachable, and was a live voter with its present
-    /// disk in every recent view.
-    pub fn has_stable_holders(&self, position: Position) -> bool {
+    /// Whether each of the first three voters is reachable and not bypassed, and was a live voter
+    /// with its present disk in every recent view.
+    pub fn has_stable_holders(&self, position: Position, bypassed_nodes: &[NodeIndex]) -> bool {
         let is_stable = |node: NodeIndex| {
             let incarnation = self.view.find_member(node).map(|member| member.incarnation);
             let was_holder = |member: &Member| {
                 member.can_hold_replicas() && Some(member.incarnation) == incarnation
             };
             self.is_live(node)
+                && !bypassed_nodes.contains(&node)
                 && self.iterate_views().all(|view| view.find_member(node).is_some_and(was_holder))
         };
         self.view.select_nodes(position, REPLICA_COUNT, is_voting).into_iter().all(is_stable)

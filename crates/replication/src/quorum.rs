@@ -7,7 +7,13 @@ use crate::placement::{Router, SegmentCache};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
-use std::{collections::BTreeMap, future::Future, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    future::Future,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{sync::Semaphore, time::Instant};
 
 const MAX_MESSAGE_BYTES: u64 = 2 << 20;
@@ -51,6 +57,8 @@ pub struct QuorumWrite {
     router: Router,
     items: Vec<Item>,
     unsent_indexes: BTreeMap<NodeIndex, Vec<u32>>,
+    /// The nodes that were passed over, or did not acknowledge an item.
+    bypassed_nodes: BTreeSet<NodeIndex>,
 }
 
 impl QuorumWrite {
@@ -61,6 +69,7 @@ impl QuorumWrite {
         reaches_recent_holders: bool,
     ) -> Self {
         let view = router.view().clone();
+        let bypassed_nodes = RefCell::new(BTreeSet::new());
         let mut targets = SegmentCache::new(&view, |position| {
             let mut targets = router.select_write_targets(position);
             while targets.len() < REPLICA_COUNT
@@ -70,6 +79,8 @@ impl QuorumWrite {
             }
             if reaches_recent_holders {
                 router.add_recent_holders(position, &mut targets);
+                let holders = view.select_holders(position).into_iter();
+                bypassed_nodes.borrow_mut().extend(holders.filter(|node| !targets.contains(node)));
             }
             targets
         });
@@ -84,7 +95,9 @@ impl QuorumWrite {
             Item { position, size_bytes, tried_nodes, acknowledged_nodes, pending_count }
         });
         let items = items.collect();
-        Self { router, items, unsent_indexes: unsent_indexes.into_iter().collect() }
+        let (unsent_indexes, bypassed_nodes) =
+            (unsent_indexes.into_iter().collect(), bypassed_nodes.take());
+        Self { router, items, unsent_indexes, bypassed_nodes }
     }
 
     /// Calls `send` with a node and the indexes of its items. `send` returns the offsets into
@@ -163,6 +176,9 @@ impl QuorumWrite {
             }
             self.finish_message(&message, rejected_offsets, can_retry);
         }
+        for node in self.bypassed_nodes {
+            state.placement_history.lock().bypassed_nodes.insert(node);
+        }
         let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
         Acknowledgements { items: self.items, required_count }
     }
@@ -194,6 +210,7 @@ impl QuorumWrite {
     ) {
         if rejected_offsets.is_none() {
             self.router.avoid_node(message.node);
+            self.bypassed_nodes.insert(message.node);
         }
         let mut is_accepted = vec![rejected_offsets.is_some(); message.indexes.len()];
         for offset in rejected_offsets.unwrap_or_default() {

@@ -72,7 +72,7 @@ impl State {
 
     pub fn create_router(&self) -> Router {
         let mut history = self.placement_history.lock();
-        history.create_router(&self.get_view(), self.transport.clone())
+        history.create_router(&self.get_view(), self.transport.clone(), || !self.is_empty())
     }
 
     pub fn avoid_node(&self, node: NodeIndex) {

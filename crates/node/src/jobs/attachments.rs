@@ -129,10 +129,17 @@ impl Node {
     ) -> Result<Arc<Graph>, JobError> {
         let attachment = &entry.spec.description;
         let mut result = self.load_attachment(attachment).await;
-        if let (Err(_), Attachment::Stored(handle)) = (&result, attachment)
-            && self.restore_job_objects(entry.id, &[handle.hash]).await
-        {
-            result = self.load_attachment(attachment).await;
+        if let (Err(_), Attachment::Stored(handle)) = (&result, attachment) {
+            // A release may have removed it meanwhile, and nothing would remove it again.
+            let (tenant, hashes) = (entry.spec.tenant, [handle.hash]);
+            if self.control.is_job_released(tenant, entry.id)?
+                && !self.replication.find_deleted_objects(tenant, &hashes).await.is_empty()
+            {
+                return Err(JobError::Released(entry.id));
+            }
+            if self.restore_job_objects(entry.id, &hashes).await {
+                result = self.load_attachment(attachment).await;
+            }
         }
         if result.is_err() && self.is_attachment_lost(entry.id, attachment).await {
             let job = entry.id;

@@ -156,6 +156,8 @@ impl Node {
             Attachment::Inline(_) => None,
         };
         hashes.extend(description_hash);
+        let trees = prepared.driver.progress.list_located_trees();
+        hashes.extend(self.list_checked_entries(guard.tenant, &trees).await?);
         let graph = prepared.driver.progress.graph();
         if graph.labels().len().max(graph.step_count()) as u64 <= MAX_PROVISIONAL_STEP_COUNT {
             prepared.driver.send_assignments(true);

@@ -324,3 +324,26 @@ async fn a_refused_submission_leaves_no_bytes() {
         wait_until("the description is collected", || count_copies(&cluster, &hash) == 0).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_refused_if_the_tree_of_a_failed_upload_has_lost_an_entry() {
+    let mut cluster = Cluster::start(5).await;
+    let node = cluster.get_gateway().clone();
+    let objects = create_directory(&[Object::from_blob("entry")]);
+    let (entry, tree) = (put_objects(&node, &objects[..1]).await, objects[1].clone());
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        json!({"name": "tree", "hash": tree.handle().hash}),
+        create_step("output", "toolbox", "echo 1", &["tree"]),
+    ];
+    // An upload that fails before `AddTrees` leaves this grant.
+    let grant = hashfold_replication::Grant::for_root(TENANT, 0);
+    node.replication().store_granted_objects(&grant, vec![(tree, 0)]).await.unwrap();
+    assert_eq!(delete_object(&node, entry).await, DeletionStatus::Deleted);
+    let description = parse_graph(&lines).encode().into();
+    let result = node.submit_job(TENANT, JobId([1; 16]), description, JobOptions::default()).await;
+    assert!(
+        matches!(&result, Err(JobError::UnknownObjects(hashes)) if *hashes == [entry]),
+        "{result:?}"
+    );
+}

@@ -211,3 +211,20 @@ async fn concurrent_releases_remove_the_result_that_their_jobs_share() {
     tokio::try_join!(release_job(0), release_job(1)).unwrap();
     assert!(!is_readable(cluster.get_gateway(), get_result(&reports[0])).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
+    let mut cluster = Cluster::start(5).await;
+    let (lines, _) = create_graph(&mut cluster, "restored").await;
+    let job = cluster.run_checked(&lines).await.status.job;
+    let (node, description) =
+        (cluster.get_gateway(), Object::from_blob(parse_graph(&lines).encode()));
+    let hash = description.handle().hash;
+    assert!(is_readable(node, hash).await);
+    node.replication()
+        .restore_objects(TENANT, vec![(description, hash.get_prefix())])
+        .await
+        .unwrap();
+    node.release_job(TENANT, job).await.unwrap();
+    assert!(!is_readable(node, hash).await);
+}

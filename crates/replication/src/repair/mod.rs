@@ -169,7 +169,7 @@ impl State {
         DropMarks { repair: &self.repair, hashes }
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         TABLES.into_iter().all(|table| self.get_table(table).populated_ranges.lock().is_empty())
             && self.store.get_usage().durable_count == 0
     }

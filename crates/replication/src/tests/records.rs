@@ -244,3 +244,15 @@ async fn a_write_that_avoids_every_holder_still_meets_a_later_one() {
         .await;
     assert_eq!(merged.unwrap()[0].claims.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_misses_a_holder_with_a_failing_disk_is_displaced() {
+    let cluster = TestCluster::start(7);
+    let (replication, records) = (cluster.get_replication(0), create_step_records(0..1));
+    let key = records[0].0;
+    assert!(replication.list_displaced_records([&key].into_iter()).is_empty());
+    let holder = cluster.list_expected_holders(key.get_prefix())[0];
+    cluster.get_node(holder).disk.fail_next_syncs(u32::MAX);
+    replication.write_step_records(records).await.unwrap();
+    assert_eq!(replication.list_displaced_records([&key].into_iter()), [0]);
+}

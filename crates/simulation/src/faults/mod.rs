@@ -382,10 +382,21 @@ impl FaultInjector {
     /// Heals, and renews the budget for damage once the nodes report full replication.
     async fn wait_for_repair(&mut self) {
         self.wait_for_members().await;
+        // Until the ledger lists a replacement disk, the nodes count its predecessor as a failure.
+        let is_in_ledger = |node: &Node| {
+            let (index, control) = (node.transport().get_local_index(), node.control());
+            let incarnation = control.get_status().incarnation;
+            let holders = control.get_disk_ledger().unwrap_or_default().holders;
+            holders.iter().all(|disk| disk.index != index || disk.incarnation == incarnation)
+                && (incarnation == 0
+                    || self.leaving_nodes.contains(&index)
+                    || holders.iter().any(|disk| disk.index == index))
+        };
         let is_repaired = |node: &Node| {
             let health = node.replication().get_health();
             health.under_replicated_object_count + health.under_replicated_record_segment_count == 0
                 && health.pending_repair_count == 0
+                && is_in_ledger(node)
         };
         // Every node must have seen the last change of the members first.
         sleep(Duration::from_secs(1)).await;

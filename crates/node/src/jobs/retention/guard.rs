@@ -9,7 +9,7 @@ use super::roots::ReachedObjects;
 use crate::{Answer, JobError, Node};
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
 use hashfold_model::{Hash, Outcome, Set, TenantId};
-use hashfold_replication::LocateError;
+use hashfold_replication::{GrantState, LocateError};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -158,6 +158,24 @@ impl Node {
         } else {
             Err(JobError::UnknownObjects(removed_hashes))
         }
+    }
+
+    /// The entries that a job must guard besides its input `trees`. The root of an uploaded tree keeps
+    /// them, but the tree of an upload that failed has no root, and may have lost entries already.
+    pub(in crate::jobs) async fn list_checked_entries(
+        &self,
+        tenant: TenantId,
+        trees: &[Hash],
+    ) -> Result<Vec<Hash>, JobError> {
+        if trees.is_empty() {
+            return Ok(Vec::new());
+        }
+        let objects =
+            self.replication.read_grants(tenant, trees, false).await.into_iter().flatten();
+        let held = objects.filter(|object| object.state == GrantState::HeldForRoot);
+        let mut reached = ReachedObjects::new(tenant);
+        reached.add_hashes(self, &Vec::from_iter(held.map(|object| object.hash))).await?;
+        self.check_tombstones(tenant, &reached.hashes).await.map(|()| reached.hashes)
     }
 
     /// Proposes `commands`, which make a root of `hashes`, unless one of them was removed since

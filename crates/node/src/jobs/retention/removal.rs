@@ -166,19 +166,21 @@ impl Node {
         }
         let objects = self.list_job_objects(entry, InputScope::All).await?;
         let mut hashes: Vec<Hash> = objects.into_iter().map(|(hash, _)| hash).collect();
-        if entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
+        // A job that started again after a new suspect may have succeeded with other outputs.
+        let faults = self.get_faults();
+        if (faults.count() > 0
+            || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded))
             && let Ok(graph) = self.load_any_job_graph(entry).await
         {
             let description = self.hash_description(graph).await;
             let outputs = list_outputs(&description.graph).into_iter();
             let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
-            for record in
-                self.replication.read_step_records(&keys, Effort::Fast).await.into_iter().flatten()
-            {
-                hashes.extend(
-                    record.evidence.iter().filter_map(|item| Some(item.outcome.get_value()?.hash)),
-                );
-            }
+            let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+            let recorded = records.iter().flatten().flat_map(|record| &record.evidence);
+            // A conflict under a resolved key is not recorded under the computation hash.
+            let disputed = keys.iter().filter_map(|key| faults.find(key)).flat_map(|f| &f.evidence);
+            let values = recorded.chain(disputed).filter_map(|item| item.outcome.get_value());
+            hashes.extend(values.map(|value| value.hash));
         }
         Ok(hashes)
     }
