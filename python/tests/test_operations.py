@@ -181,6 +181,20 @@ def test_quantiles_rechunk_in_stages(datasets: Datasets, monkeypatch: pytest.Mon
     assert_agreement(lambda data: data.tas.quantile([0.1, 0.5], "time"), *datasets)
 
 
+@pytest.mark.parametrize("chunks", [{"time": -1}, {"time": -1, "lat": 1}])
+def test_merging_an_axis_decodes_each_block_once(
+    datasets: Datasets, monkeypatch: pytest.MonkeyPatch, chunks: dict[str, int]
+) -> None:
+    def count_decoding_steps(array: xr.DataArray) -> int:
+        return sum("(tas in" in name for name in hashfold.build_graph(array)._definitions)
+
+    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 4000)
+    lazy, eager = (data.tas for data in datasets)
+    result = lazy.chunk(chunks).median("time")
+    assert count_decoding_steps(result) == count_decoding_steps(lazy)
+    xr.testing.assert_allclose(result.compute(), eager.median("time"))
+
+
 def test_rolling_statistics_of_large_blocks_are_staged(
     datasets: Datasets, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -54,7 +54,7 @@ def rechunk_lines(operand: Expression, kept_count: int) -> tuple[Expression, blo
         return split, sum(map(len, split)) > sum(map(len, merged))
 
     boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
-    if not needs_splitting:
+    if not needs_splitting or (operand.is_staged and has_line_functions()):
         return operand, boundaries
     stage = Reduction(operand, (), "copy", operand.dtype)
     while True:
@@ -62,6 +62,27 @@ def rechunk_lines(operand: Expression, kept_count: int) -> tuple[Expression, blo
         if all(len(axis) == 2 for axis in boundaries[kept_count:]):
             return stage, boundaries
         stage = Reduction(stage, (), "copy", operand.dtype, boundaries)
+
+
+def stage_whole_axes(array: LazyArray, boundaries: blocks.Boundaries) -> LazyArray:
+    """An equal array from which blocks with `boundaries` can be read without decoding twice.
+
+    That matters after `.chunk(time=-1)`, where every block would otherwise read every file.
+    """
+    pairs = enumerate(zip(array.expression.boundaries, boundaries, strict=True))
+    axes = [axis for axis, (old, new) in pairs if len(old) > len(new) == 2]
+    sample_count = math.prod(array.shape[axis] for axis in axes)
+    if not (
+        has_line_functions() and 0 < len(axes) < array.ndim and sample_count <= LINE_BLOCK_ELEMENTS
+    ):
+        return array
+    last_axes = range(array.ndim - len(axes), array.ndim)
+    operand = move_axes(array, axes, last_axes).expression
+    stage, _ = rechunk_lines(operand, last_axes.start)
+    if stage is operand:
+        return array
+    stage.is_staged = True
+    return move_axes(LazyArray(stage), last_axes, axes)
 
 
 def reduce_lines(

@@ -11,6 +11,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from hashfold.arrays import blocks, scans, views  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.lines import stage_whole_axes
 from hashfold.arrays.planner import Plan
 from hashfold.arrays.results import Description, describe_variables
 from hashfold.client import Client, get_default_client
@@ -52,7 +53,7 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         return self.rechunk(convert_to_lazy(data), chunks)
 
     def rechunk(self, data: LazyArray, chunks: Any, **_: Any) -> LazyArray:
-        """Sets the blocks that later steps work on. It moves no data by itself."""
+        """Sets the blocks that later steps work on."""
         if not isinstance(chunks, Mapping):
             chunks = dict(
                 enumerate(chunks if isinstance(chunks, tuple | list) else [chunks] * data.ndim)
@@ -61,6 +62,7 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             parse_chunks(data.shape[axis], chunks.get(axis), current)
             for axis, current in enumerate(data.expression.boundaries)
         )
+        data = stage_whole_axes(data, boundaries)
         return LazyArray(views.map_axes(data.expression, range(data.ndim), data.shape, boundaries))
 
     def compute(

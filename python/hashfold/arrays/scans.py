@@ -144,8 +144,6 @@ def compute_gradient(
         refuse_operation("numpy.gradient without one axis and its coordinates")
     if edge_order not in (1, 2) or array.shape[axis] <= edge_order:
         raise ValueError(f"edge_order={edge_order} is invalid for {array.shape[axis]} elements")
-    if array.dtype.kind == "b":
-        raise TypeError("booleans have no gradient")
     axis, steps = axis % array.ndim, np.diff(np.asarray(spacings[0], FLOAT64))
     select: Callable[[slice], Any] = functools.partial(
         take_elements, array.astype(FLOAT64), axis=axis
