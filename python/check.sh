@@ -15,4 +15,7 @@ ruff format --check .
 ruff check .
 mypy --config-file python/pyproject.toml python/{hashfold,tests,examples} bench \
     crates/sandbox/conformance crates/hashfold/tests/upgrade
+XDG_DATA_HOME=$PWD/target/python-data
+export XDG_DATA_HOME
+python -m hashfold install-runtime
 pytest python/tests "$@"

@@ -15,6 +15,7 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
+from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
 from support import PLAIN_OPTIONS
 
@@ -191,7 +192,7 @@ def reduce_with_weights(array: Any, generator: random.Random) -> Any:
 
 def convert_to_finite(array: Any) -> Any:
     """Next to an infinity, NaN depends on the order in which a library evaluates its formula."""
-    return array.where(~np.isinf(array), 1) if array.dtype.kind == "f" else array
+    return array.where(~np.isinf(array), 0) if array.dtype.kind == "f" else array
 
 
 @register_operation
@@ -248,8 +249,8 @@ def interpolate_points(array: Any, generator: random.Random) -> Any:
     points = {}
     for dim in draw_dims(array, generator):
         array = assign_positions(array, dim, generator)
-        if array.sizes[dim] < 2:
-            raise ValueError(f"{dim} has no interval")
+        if array.sizes[dim] < 2 or "site" in array.dims:
+            raise ValueError(f"{dim} has no interval, or the points' dimension exists")
         positions = [generator.randrange(4 * array.sizes[dim]) / 2 for _ in range(3)]
         points[dim] = generator.choice(
             [positions, positions[0], xr.DataArray(positions, dims="site")]
@@ -280,7 +281,9 @@ def compute_weighted_quantiles(array: Any, generator: random.Random) -> Any:
     dims, probabilities = draw_dims(array, generator), generator.choice([0.5, [0, 0.3, 1]])
     weights = xr.DataArray((np.arange(array.sizes[dims[0]]) + 1) % 4 / 2, dims=dims[0])
     weighted = convert_to_finite(array).weighted(weights)
-    return weighted.quantile(probabilities, dim=dims, skipna=generator.choice([None, False]))
+    result = weighted.quantile(probabilities, dim=dims, skipna=generator.choice([None, False]))
+    # The error of xarray's cumulative weights grows with the square of the sample count.
+    return result.astype("f4")
 
 
 def draw_values(generator: np.random.Generator, dtype: np.dtype[Any], shape: Any) -> Any:
@@ -358,7 +361,13 @@ def assert_close(actual: xr.DataArray, expected: xr.DataArray, operand: xr.DataA
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_chain_of_operations_agrees_with_xarray(tmp_path: Path, seed: int) -> None:
+def test_chain_of_operations_agrees_with_xarray(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    if seed % 3 == 0:
+        # These small arrays then pass through stages, as large ones do.
+        monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 200)
+        monkeypatch.setattr(rechunking, "RECHUNK_FAN_IN", 2)
     eager = write_files(tmp_path, seed)
     lazy = hashfold.open_dataset(tmp_path / "*").field
     xr.testing.assert_identical(lazy.compute(), eager)

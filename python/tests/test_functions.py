@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 import scipy.signal
 import xarray as xr
-from hashfold.arrays import lines
+from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
 from hashfold.functions import runtime
 from scipy.stats import linregress
@@ -114,7 +114,7 @@ def test_function_gives_its_local_result(arrays: Arrays, name: str) -> None:
 def test_core_dimension_is_rechunked_in_stages(
     arrays: Arrays, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 1000)
+    monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 1000)
     result, expected = map(OPERATIONS["two outputs"], arrays)
     assert max(result.chunksizes["lon"]) <= 1000 // 90
     xr.testing.assert_equal(result.compute(), expected)

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import scipy.sparse
 import xarray as xr
-from hashfold.arrays import blocks, lines
+from hashfold.arrays import blocks, rechunking
 from support import assert_agreement, create_dataset, write_and_open
 
 pytestmark = [
@@ -57,6 +57,7 @@ EXACT_OPERATIONS: dict[str, Callable[[Any], Any]] = {
     "empty selection": lambda data: data.tas.isel(time=slice(0, 0)),
     "transpose": lambda data: data.tas.transpose("lon", "time", "lat"),
     "stack": lambda data: data.tas.stack(cell=("lat", "lon")),
+    "unstack": lambda data: data.tas.stack(cell=("time", "lon"))[:, 3:].unstack(),
     "roll": lambda data: data.tas.roll(lon=7),
     "pad": lambda data: data.tas.pad(lon=2, mode="wrap").pad(lat=(1, 0)),
     "difference": lambda data: data.tas.diff("time"),
@@ -175,20 +176,36 @@ def test_oversized_blocks_are_split(datasets: Datasets, monkeypatch: pytest.Monk
 
 
 def test_quantiles_rechunk_in_stages(datasets: Datasets, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 4000)
-    monkeypatch.setattr(lines, "RECHUNK_FAN_IN", 2)
+    monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 4000)
+    monkeypatch.setattr(rechunking, "RECHUNK_FAN_IN", 2)
     assert max(datasets[0].tas.quantile(0.5, "time").chunksizes["lon"]) <= 4000 // 500
     assert_agreement(lambda data: data.tas.quantile([0.1, 0.5], "time"), *datasets)
+
+
+def count_decoding_steps(array: xr.DataArray) -> int:
+    return sum("(tas in" in name for name in hashfold.build_graph(array)._definitions)
+
+
+@pytest.mark.parametrize("name", ["median", "cumsum"])
+def test_operand_that_is_cut_in_space_does_not_cut_the_files(
+    datasets: Datasets, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    def compare_values(data: Any) -> Any:
+        return (data.tas - getattr(data.tas.astype("f8"), name)("time")).max("lon")
+
+    monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 4000)
+    monkeypatch.setattr(rechunking, "RECHUNK_FAN_IN", 2)
+    assert count_decoding_steps(compare_values(datasets[0])) == 2 * count_decoding_steps(
+        datasets[0].tas
+    )
+    assert_agreement(compare_values, *datasets)
 
 
 @pytest.mark.parametrize("chunks", [{"time": -1}, {"time": -1, "lat": 1}])
 def test_merging_an_axis_decodes_each_block_once(
     datasets: Datasets, monkeypatch: pytest.MonkeyPatch, chunks: dict[str, int]
 ) -> None:
-    def count_decoding_steps(array: xr.DataArray) -> int:
-        return sum("(tas in" in name for name in hashfold.build_graph(array)._definitions)
-
-    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 4000)
+    monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 4000)
     lazy, eager = (data.tas for data in datasets)
     result = lazy.chunk(chunks).median("time")
     assert count_decoding_steps(result) == count_decoding_steps(lazy)
@@ -198,7 +215,7 @@ def test_merging_an_axis_decodes_each_block_once(
 def test_rolling_statistics_of_large_blocks_are_staged(
     datasets: Datasets, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(lines, "LINE_BLOCK_ELEMENTS", 1000)
+    monkeypatch.setattr(rechunking, "LINE_BLOCK_ELEMENTS", 1000)
     assert max(datasets[0].tas.rolling(time=40).mean().chunksizes["lon"]) < 11
     assert_agreement(lambda data: data.tas.rolling(time=40, min_periods=9).mean(), *datasets)
 

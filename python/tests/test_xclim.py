@@ -21,6 +21,9 @@ INDICATORS: dict[str, Callable[[Any], Any]] = {
     ),
     "heat wave index": lambda data: xclim.atmos.heat_wave_index(data.tasmax, thresh="15 degC"),
     "percentiles": lambda data: percentile_doy(data.tasmax, window=5, per=[10, 90]),
+    "percentiles of yearly blocks": lambda data: percentile_doy(
+        data.tasmax.chunk(time=366) if data.chunks else data.tasmax
+    ),
 }
 
 

@@ -1,8 +1,10 @@
 //! NumPy's element types, and their conversions from and to `f64`.
 
+use crate::operators::holds_for_all;
 use anyhow::{Result, bail, ensure};
 use half::f16;
 use serde::Deserialize;
+use wide::f64x4;
 
 /// An integer of this magnitude or more may already have been rounded.
 const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -105,6 +107,9 @@ impl ElementType {
             Self::Float32 => pairs.for_each(|(value, source)| *value = f64::from(*source as f32)),
             Self::Float16 => pairs.for_each(|(value, source)| *value = round_to_half(*source)),
             Self::Bool => pairs.for_each(|(value, source)| *value = f64::from(*source != 0.0)),
+            _ if self.holds_all(sources) => {
+                pairs.for_each(|(value, source)| *value = source.trunc() + 0.0);
+            }
             _ => {
                 check_integers(sources.iter())?;
                 with_storage_type!(self, Storage => {
@@ -118,6 +123,15 @@ impl ElementType {
         Ok(())
     }
 
+    /// Whether no value is NaN, or outside the type's range or that of exact integers.
+    fn holds_all(self, values: &[f64]) -> bool {
+        let (least, greatest) =
+            with_storage_type!(self, Storage => (Storage::MIN as f64, Storage::MAX as f64));
+        let least = f64x4::splat(least.max(1.0 - MAX_EXACT_INTEGER));
+        let greatest = f64x4::splat(greatest.min(MAX_EXACT_INTEGER - 1.0));
+        holds_for_all(values, |group| group.simd_ge(least) & group.simd_le(greatest))
+    }
+
     pub fn encode_values(self, values: &[f64], bytes: &mut Vec<u8>) -> Result<()> {
         const BLOCK_LENGTH: usize = 1024;
         let start = bytes.len();
@@ -125,6 +139,17 @@ impl ElementType {
         let byte_blocks = bytes[start..].chunks_mut(BLOCK_LENGTH * self.get_size());
         let mut buffer = [0.0; BLOCK_LENGTH];
         for (byte_block, block) in byte_blocks.zip(values.chunks(BLOCK_LENGTH)) {
+            if self == Self::Float32 {
+                let (groups, tail) = block.as_chunks::<8>();
+                let (byte_groups, tail_bytes) = byte_block.as_chunks_mut::<32>();
+                for (bytes, group) in byte_groups.iter_mut().zip(groups) {
+                    bytes.copy_from_slice(group.map(|x| (x as f32).to_le_bytes()).as_flattened());
+                }
+                for (bytes, value) in tail_bytes.as_chunks_mut().0.iter_mut().zip(tail) {
+                    *bytes = (*value as f32).to_le_bytes();
+                }
+                continue;
+            }
             self.cast_values(block, &mut buffer[..block.len()])?;
             match self {
                 Self::Float16 => buffer[..block.len()]
@@ -132,7 +157,7 @@ impl ElementType {
                     .for_each(|value| *value = f16::from_f64(*value).to_bits().into()),
                 Self::Bool | Self::Float32 | Self::Float64 => {}
                 _ => ensure!(
-                    !block.iter().any(|value| value.is_nan()),
+                    holds_for_all(block, |group| group.simd_eq(group)),
                     "a missing value was converted to an integer; call fillna before astype"
                 ),
             }

@@ -3,6 +3,7 @@
 //! Each sum is the unevaluated total of two `f64`, which error-free additions update with SIMD.
 //! That holds about 106 significant bits. What does not fit goes to a sparse map of big integers.
 
+use crate::operators::holds_for_all;
 use crate::partial::{Decoder, encode_bytes, encode_count, encode_plane};
 use anyhow::{Result, ensure};
 use num_bigint::{BigInt, Sign};
@@ -142,6 +143,19 @@ impl ExactSums {
         }
         Ok(())
     }
+}
+
+/// Whether plain additions are exact for any `term_count` of `values`, as is usual for `f32` data.
+///
+/// That holds if all are multiples of one power of two, and no sum exceeds 2^53 times it.
+pub fn are_sums_exact(values: &[f64], term_count: usize) -> bool {
+    let (groups, tail) = values.as_chunks::<LANE_COUNT>();
+    let magnitudes = groups.iter().map(|group| f64x4::from_array(*group).abs());
+    let maxima = magnitudes.fold(f64x4::ZERO, f64x4::fast_max).to_array();
+    let maximum = maxima.iter().chain(tail).fold(0.0, |maximum, value| value.abs().max(maximum));
+    // Adding this rounds a value to a multiple of such a power. NaN and overflow fail the test.
+    let offset = f64x4::splat(4.0 * maximum * term_count as f64);
+    holds_for_all(values, |group| ((group.abs() + offset) - offset).simd_eq(group.abs()))
 }
 
 /// One exact sum from which terms can also be removed. It is `high + low + excess`.

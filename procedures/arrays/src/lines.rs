@@ -1,6 +1,6 @@
 //! Functions of a *line*: all samples of one result, in order. They have no partial form.
 
-use crate::exact_sum::RunningSum;
+use crate::exact_sum::{RunningSum, are_sums_exact};
 use crate::program::Number;
 use crate::quantiles::{append_quantiles, append_weighted_quantiles};
 use serde::Deserialize;
@@ -93,6 +93,9 @@ impl LineFunction {
             Self::First => {
                 results.push(line.iter().copied().find(|x| !x.is_nan()).unwrap_or(f64::NAN));
             }
+            Self::CumulativeSum if are_sums_exact(line, line.len()) => {
+                append_scan(line, 0.0, results, |sum, term| sum + term);
+            }
             Self::CumulativeSum => {
                 let mut sum = RunningSum::default();
                 results.extend(line.iter().map(|&value| {
@@ -158,8 +161,16 @@ fn append_window_sums(line: &mut [f64], length: usize, skips_nan: bool, results:
     if skips_nan {
         line.iter_mut().filter(|value| value.is_nan()).for_each(|value| *value = 0.0);
     }
-    let mut sum = RunningSum::default();
     let (head, tail) = line.split_at(length - 1);
+    if are_sums_exact(line, length) {
+        let mut sum = head.iter().fold(0.0, |sum, term| sum + term);
+        return results.extend(tail.iter().zip(&*line).map(|(newest, oldest)| {
+            let result = sum + newest;
+            sum = result - oldest;
+            result
+        }));
+    }
+    let mut sum = RunningSum::default();
     head.iter().for_each(|term| sum.add_term(*term));
     results.extend(tail.iter().zip(&*line).map(|(newest, oldest)| {
         sum.add_term(*newest);

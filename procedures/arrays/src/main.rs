@@ -22,6 +22,7 @@ mod program;
 mod quantiles;
 mod reader;
 mod reducers;
+mod sample_buffer;
 
 use anyhow::{Context, Result, bail, ensure};
 use program::{Program, Task};
@@ -68,15 +69,15 @@ fn run_program(text: &str) -> Result<()> {
         }
     };
 
-    let mut bytes = Vec::new();
+    let mut stdout = std::io::stdout().lock();
     for (accumulator, output) in accumulators.into_iter().zip(&outputs) {
         if is_final {
-            accumulator.encode_results(output.dtype, &mut bytes)?;
+            accumulator.write_results(output.dtype, &mut stdout)?;
         } else {
+            let mut bytes = Vec::new();
             accumulator.encode_partial(&mut bytes)?;
+            stdout.write_all(&bytes)?;
         }
     }
-    let mut stdout = std::io::stdout();
-    stdout.write_all(&bytes)?;
     Ok(stdout.flush()?)
 }

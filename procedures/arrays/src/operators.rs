@@ -62,6 +62,16 @@ pub enum Operator {
 /// Rows are padded to a multiple of this, since the WebAssembly back end does not unroll loops.
 pub const GROUP_LENGTH: usize = 16;
 
+/// Whether the lane mask that `predicate` returns is set for all `values`.
+#[inline(always)]
+pub fn holds_for_all(values: &[f64], predicate: impl Fn(f64x4) -> f64x4) -> bool {
+    let (groups, tail) = values.as_chunks::<4>();
+    let groups = groups.iter().map(|group| f64x4::from_array(*group));
+    let all_lanes = f64x4::ZERO.simd_eq(f64x4::ZERO);
+    groups.fold(all_lanes, |mask, group| mask & predicate(group)).all()
+        && tail.iter().all(|value| predicate(f64x4::splat(*value)).all())
+}
+
 #[inline(always)]
 fn map_groups<const N: usize>(
     values: &mut [f64],

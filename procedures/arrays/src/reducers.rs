@@ -5,10 +5,9 @@ use crate::exact_sum::ExactSums;
 use crate::lines::LineFunction;
 use crate::partial::{Decoder, encode_plane};
 use crate::program::Reducer;
+use crate::sample_buffer::SampleBuffer;
 use anyhow::{Result, bail};
-
-/// Results of lines are encoded while they are still in the cache.
-const RESULT_BATCH_LENGTH: usize = 4096;
+use std::io::Write;
 
 /// Element `i` of a row belongs to the state's element `start + i * stride`.
 #[derive(Clone, Copy)]
@@ -19,7 +18,12 @@ pub struct Destination {
 
 impl Destination {
     #[inline(always)]
-    fn update_elements(self, state: &mut [f64], row: &[f64], combine: impl Fn(f64, f64) -> f64) {
+    pub fn update_elements(
+        self,
+        state: &mut [f64],
+        row: &[f64],
+        combine: impl Fn(f64, f64) -> f64,
+    ) {
         let state = &mut state[self.start..];
         let update = |(element, value): (&mut f64, &f64)| *element = combine(*element, *value);
         match self.stride {
@@ -31,7 +35,7 @@ impl Destination {
 }
 
 pub enum Accumulator {
-    Copy(Vec<f64>),
+    Copy(SampleBuffer),
     Sum {
         sums: ExactSums,
         /// Present for a mean.
@@ -45,10 +49,9 @@ pub enum Accumulator {
         minima: Vec<f64>,
         sign: f64,
     },
-    /// Holds all `sample_count` samples of each result.
+    /// Holds all samples of each result.
     Lines {
-        samples: Vec<f64>,
-        sample_count: usize,
+        samples: SampleBuffer,
         function: LineFunction,
     },
 }
@@ -62,7 +65,7 @@ impl Accumulator {
     /// Each of the `length` results will receive `sample_count` values in rows.
     pub fn new(reducer: &Reducer, length: usize, sample_count: usize) -> Self {
         match reducer {
-            Reducer::Copy => Self::Copy(vec![0.0; length]),
+            Reducer::Copy => Self::Copy(SampleBuffer::new(length, 1)),
             Reducer::Sum { .. } | Reducer::SumError | Reducer::Mean { .. } => Self::Sum {
                 sums: ExactSums::new(length),
                 counts: matches!(reducer, Reducer::Mean { .. }).then(|| vec![0.0; length]),
@@ -76,8 +79,7 @@ impl Accumulator {
             Reducer::Minimum => Self::Extremum { minima: vec![f64::NAN; length], sign: 1.0 },
             Reducer::Maximum => Self::Extremum { minima: vec![f64::NAN; length], sign: -1.0 },
             Reducer::Lines(function) => Self::Lines {
-                samples: vec![0.0; length * sample_count],
-                sample_count,
+                samples: SampleBuffer::new(length * sample_count, sample_count),
                 function: function.clone(),
             },
         }
@@ -87,7 +89,7 @@ impl Accumulator {
     #[inline(never)]
     pub fn add_row(&mut self, destination: Destination, sample: Destination, row: &[f64]) {
         match self {
-            Self::Copy(values) => destination.update_elements(values, row, |_, value| value),
+            Self::Copy(values) => values.add_row(destination, row),
             Self::Sum { sums, counts, skips_nan, terms, .. } => {
                 let skips_nan = *skips_nan;
                 let is_skipped = |value: f64| skips_nan & value.is_nan();
@@ -120,10 +122,10 @@ impl Accumulator {
                 let combine = |minimum, value| select_minimum(minimum, sign * value);
                 destination.update_elements(minima, row, combine);
             }
-            Self::Lines { samples, sample_count, .. } => {
-                let start = destination.start * *sample_count + sample.start;
-                let stride = destination.stride * *sample_count + sample.stride;
-                Destination { start, stride }.update_elements(samples, row, |_, value| value);
+            Self::Lines { samples, .. } => {
+                let start = destination.start * samples.line_length + sample.start;
+                let stride = destination.stride * samples.line_length + sample.stride;
+                samples.add_row(Destination { start, stride }, row);
             }
         }
     }
@@ -160,9 +162,15 @@ impl Accumulator {
         }
     }
 
-    pub fn encode_results(self, dtype: ElementType, bytes: &mut Vec<u8>) -> Result<()> {
+    pub fn write_results(self, dtype: ElementType, output: &mut impl Write) -> Result<()> {
+        let mut bytes = Vec::new();
+        let mut write_values = |values: &[f64]| {
+            bytes.clear();
+            dtype.encode_values(values, &mut bytes)?;
+            Ok(output.write_all(&bytes)?)
+        };
         let results = match self {
-            Self::Copy(values) => values,
+            Self::Copy(values) => return values.visit_batches(|batch| write_values(batch)),
             Self::Sum { sums, returns_error: true, .. } => sums.compute_errors(),
             Self::Sum { sums, counts, .. } => {
                 let mut results = sums.round_sums();
@@ -173,18 +181,17 @@ impl Accumulator {
             Self::Extremum { minima, sign } => {
                 minima.into_iter().map(|value| sign * value + 0.0).collect()
             }
-            Self::Lines { mut samples, sample_count, function } => {
-                let mut results = Vec::new();
-                for line in samples.chunks_mut(sample_count.max(1)) {
-                    function.append_results(line, &mut results);
-                    if results.len() >= RESULT_BATCH_LENGTH {
-                        dtype.encode_values(&results, bytes)?;
-                        results.clear();
+            Self::Lines { samples, function } => {
+                let (line_length, mut results) = (samples.line_length, Vec::new());
+                return samples.visit_batches(|batch| {
+                    results.clear();
+                    for line in batch.chunks_mut(line_length) {
+                        function.append_results(line, &mut results);
                     }
-                }
-                results
+                    write_values(&results)
+                });
             }
         };
-        dtype.encode_values(&results, bytes)
+        write_values(&results)
     }
 }

@@ -5,6 +5,7 @@
 - `array` and `functions` record NumPy calls as the `expressions` of an array;
 - `reductions`, `lines`, `scans`, `interpolation` and `polynomials` build on those, and `calls`
   holds the expressions of users' own procedures;
+- `rechunking` inserts the copies that change an expression's blocks;
 - `planner` cuts each reduction into `blocks`, and adds one step for each to a graph;
 - `lowering` writes a step's program for the kernels in `procedures/arrays`;
 - `labels` names the steps, and `results` describes the outputs;

@@ -50,9 +50,11 @@ class Expression:
         self.dtype = dtype.newbyteorder("=")
         self.operands = tuple(operands)
         self.reads_files: bool = any(operand.reads_files for operand in operands)
-        # Whether all stored data is read from the tiles of `lines.stage_whole_axes`.
+        # Whether all stored data is read from the tiles of `rechunking.stage_axes`.
         self.is_staged: bool = not is_origin or isinstance(self, View)
         self.is_staged &= all(item.is_staged or not item.origins for item in operands)
+        # By their boundaries, so that the users of this expression share a stage.
+        self.aligned_copies: dict[tuple[bytes, ...], Expression] = {}
         # Such an integer may be compared or selected, as the padding of a rolling maximum is.
         self.has_inexact_integers: bool = dtype.kind in "iu" and any(
             operand.has_inexact_integers for operand in operands

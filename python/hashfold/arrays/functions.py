@@ -19,6 +19,7 @@ from hashfold.arrays.array import (
 )
 from hashfold.arrays.expressions import Elementwise, Expression
 from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.rechunking import align_operands
 from hashfold.errors import UnsupportedOperationError
 
 FLOAT64 = np.dtype(np.float64)
@@ -60,7 +61,9 @@ def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
     check_exactness(ufunc.__name__, expressions, int(ufunc.__name__ in EXACT_OPERATORS))
     # Rounding an f64 result of + - * / or sqrt to f32 gives exactly the f32 operation's result.
     dtype = result_dtype if ufunc.__name__ in EXACT_OPERATORS else FLOAT64
-    return LazyArray(Elementwise(ufunc.__name__, expressions, dtype)).astype(result_dtype)
+    return LazyArray(Elementwise(ufunc.__name__, align_operands(expressions), dtype)).astype(
+        result_dtype
+    )
 
 
 def apply_bitwise(logical_ufunc: np.ufunc, *operands: Any) -> LazyArray:
@@ -158,7 +161,9 @@ def choose_elements(condition: Any, *choices: Any) -> LazyArray:
     choices = tuple(map(convert_objects, choices))
     dtype = find_result_type(*choices)
     operands = [convert_to_lazy(condition), *(convert_to_lazy(item, dtype) for item in choices)]
-    return LazyArray(Elementwise("where", [operand.expression for operand in operands], dtype))
+    return LazyArray(
+        Elementwise("where", align_operands([operand.expression for operand in operands]), dtype)
+    )
 
 
 @register_function(np.isin)

@@ -4,7 +4,7 @@ from hashfold import _native
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "1a8738c80861003b84b2810df9cfc7161f02df6d98058c9ffe81810f13d314fc"
+KERNELS_HASH = "1722d9d0220db9e32687b7a6cf5615bda21478e337aaf10e11706695596ea104"
 # While these are pinned, the package writes the programs that it wrote when they were current.
 FIRST_KERNELS_HASH = "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259"
 SECOND_KERNELS_HASH = "5f62a146230ecaf8f8e72b1b7c60bc29a55f66ead75be2f632fd9be23fb0b651"

@@ -1,13 +1,12 @@
 """Applies the kernels' functions of whole *lines*: all samples along some axes, in order."""
 
-import math
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from hashfold.arrays import blocks, views
+from hashfold.arrays import blocks, rechunking, views
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
 from hashfold.arrays.expressions import (
     Expression,
@@ -19,70 +18,8 @@ from hashfold.arrays.expressions import (
 from hashfold.arrays.functions import FLOAT64, concatenate_arrays, create_filled, move_axes
 from hashfold.arrays.kernels import has_line_functions
 
-# A step holds 8 bytes for each sample of each of its lines.
-LINE_BLOCK_ELEMENTS = 1 << 23
-MAX_LINE_SAMPLES = 1 << 26
-# The most blocks that one stage of a rechunking merges, which bounds its selections a step.
-RECHUNK_FAN_IN = 32
 # A block has at least this many results for each sample that it shares with the next one.
 MIN_RESULTS_PER_OVERLAP = 4
-
-
-def rechunk_lines(operand: Expression, kept_count: int) -> tuple[Expression, blocks.Boundaries]:
-    """Returns an equal expression, and blocks of it that span all axes after the first ones.
-
-    Blocks that span a long time axis cover few cells, so reading the files directly would decode
-    every chunk once for each block. Instead each stage stores its blocks with the kept axes first,
-    and the next selects byte ranges of up to `RECHUNK_FAN_IN` of them.
-    """
-    kept_axes, all_axes = range(kept_count), range(len(operand.shape))
-    if (sample_count := math.prod(operand.shape[kept_count:])) > MAX_LINE_SAMPLES:
-        refuse_operation(
-            f"An operation that needs {sample_count} samples at once",
-            f"The limit is {MAX_LINE_SAMPLES}. ",
-        )
-
-    def merge_reduced_axes(
-        boundaries: blocks.Boundaries, budget: int
-    ) -> tuple[blocks.Boundaries, bool]:
-        merged = list(boundaries)
-        for axis in reversed(all_axes[kept_count:]):
-            block_count = len(merged[axis]) - 1
-            merged[axis] = blocks.merge_blocks(merged[axis], max(1, budget))
-            budget //= block_count
-        split = blocks.split_blocks(tuple(merged), kept_axes, all_axes, LINE_BLOCK_ELEMENTS)
-        return split, sum(map(len, split)) > sum(map(len, merged))
-
-    boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
-    if not needs_splitting or (operand.is_staged and has_line_functions()):
-        return operand, boundaries
-    stage = Reduction(operand, (), "copy", operand.dtype)
-    while True:
-        boundaries, _ = merge_reduced_axes(stage.boundaries, RECHUNK_FAN_IN)
-        if all(len(axis) == 2 for axis in boundaries[kept_count:]):
-            return stage, boundaries
-        stage = Reduction(stage, (), "copy", operand.dtype, boundaries)
-
-
-def stage_whole_axes(array: LazyArray, boundaries: blocks.Boundaries) -> LazyArray:
-    """An equal array from which blocks with `boundaries` can be read without decoding twice.
-
-    That matters after `.chunk(time=-1)`, where every block would otherwise read every file.
-    """
-    pairs = enumerate(zip(array.expression.boundaries, boundaries, strict=True))
-    axes = [axis for axis, (old, new) in pairs if len(old) > len(new) == 2]
-    sample_count = math.prod(array.shape[axis] for axis in axes)
-    if not (
-        has_line_functions() and 0 < len(axes) < array.ndim and sample_count <= LINE_BLOCK_ELEMENTS
-    ):
-        return array
-    last_axes = range(array.ndim - len(axes), array.ndim)
-    operand = move_axes(array, axes, last_axes).expression
-    stage, _ = rechunk_lines(operand, last_axes.start)
-    if stage is operand:
-        return array
-    stage.is_staged = True
-    return move_axes(LazyArray(stage), last_axes, axes)
 
 
 def reduce_lines(
@@ -105,7 +42,7 @@ def reduce_lines(
     def arrange_axes(values: LazyArray) -> Expression:
         return values.transpose([*kept_axes, *sorted(axes)])[..., None].expression
 
-    operand, boundaries = rechunk_lines(arrange_axes(array), len(kept_axes))
+    operand, boundaries = rechunking.rechunk_lines(arrange_axes(array), len(kept_axes))
     if partner is not None:
         partners = views.broadcast_axes(convert_to_lazy(partner, FLOAT64).expression, array.shape)
         pair = [LazyArray(operand), LazyArray(arrange_axes(LazyArray(partners)))]
@@ -154,7 +91,7 @@ def reduce_window(
     read_lengths = np.array([0, np.diff(cuts).max() + length - 1])
     kept_axes, all_axes = range(len(kept_boundaries)), range(len(operand.shape))
     split = blocks.split_blocks(
-        (*kept_boundaries, read_lengths), kept_axes, all_axes, 2 * LINE_BLOCK_ELEMENTS
+        (*kept_boundaries, read_lengths), kept_axes, all_axes, 2 * rechunking.LINE_BLOCK_ELEMENTS
     )
     if operand.reads_files and sum(map(len, split[:-1])) > sum(map(len, kept_boundaries)):
         operand = Reduction(operand, (), "copy", operand.dtype)

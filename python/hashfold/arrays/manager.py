@@ -9,10 +9,10 @@ import xarray as xr
 from xarray.core.dataarray import _THIS_ARRAY
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-from hashfold.arrays import blocks, scans, views  # noqa: F401 (registers NumPy functions)
+from hashfold.arrays import blocks, scans  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
-from hashfold.arrays.lines import stage_whole_axes
 from hashfold.arrays.planner import Plan
+from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import Description, describe_variables
 from hashfold.client import Client, get_default_client
 from hashfold.functions.gufuncs import apply_gufunc
@@ -23,6 +23,9 @@ def parse_chunks(length: int, request: Any, current: blocks.Index) -> blocks.Ind
     """`request` is a block length, all lengths, -1 for one block, or `None` or text to keep."""
     if request is None or isinstance(request, str) or length == 0:
         return current
+    # xclim passes whole numbers as floats.
+    if isinstance(request, float) and request.is_integer():
+        request = int(request)
     if isinstance(request, int | np.integer) and (request > 0 or request == -1):
         return blocks.create_boundaries(length, length if request == -1 else int(request))
     if isinstance(request, tuple | list) and sum(request) == length and min(request, default=0) > 0:
@@ -62,8 +65,7 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             parse_chunks(data.shape[axis], chunks.get(axis), current)
             for axis, current in enumerate(data.expression.boundaries)
         )
-        data = stage_whole_axes(data, boundaries)
-        return LazyArray(views.map_axes(data.expression, range(data.ndim), data.shape, boundaries))
+        return LazyArray(set_boundaries(data.expression, boundaries))
 
     def compute(
         self, *data: Any, client: Client | None = None, descriptions: Sequence[Description] = ()

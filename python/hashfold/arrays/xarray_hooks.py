@@ -110,6 +110,13 @@ def contract_arrays(original: Original, /, *args: Any, **options: Any) -> Any:
     return (np.einsum if is_any_lazy else original)(*args, **options)
 
 
+@install_hook("_unstack_full_reindex", xr.Dataset)
+def unstack_dimension(original: Original, item: Any, dim: Any, *args: Any) -> Any:
+    """Unstacking mixes the blocks of `dim`, so each later block would decode all their files."""
+    is_staged = is_lazy(item) and has_line_functions()
+    return original(item.chunk({dim: -1}) if is_staged else item, dim, *args)
+
+
 @install_hook("push", duck_array_ops, missing)
 def fill_forward(original: Original, array: Any, n: int | None, axis: int, **options: Any) -> Any:
     if isinstance(array, LazyArray):

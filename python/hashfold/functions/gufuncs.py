@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from hashfold.arrays import blocks, lines
+from hashfold.arrays import blocks, rechunking
 from hashfold.arrays.array import IMPLEMENTATIONS, LazyArray, refuse_operation
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
 from hashfold.arrays.expressions import Expression
@@ -79,7 +79,7 @@ def create_call(
     for array, core_count in inputs:
         operand, loop_count = array, array.ndim - core_count
         if isinstance(array, LazyArray):
-            operand, boundaries = lines.rechunk_lines(array.expression, loop_count)
+            operand, boundaries = rechunking.rechunk_lines(array.expression, loop_count)
             for axis in range(-loop_count, 0):
                 candidates[axis].append(boundaries[loop_count + axis])
         operands.append((operand, loop_count))
@@ -87,7 +87,7 @@ def create_call(
     core_size = max(1, *core_sizes, *(math.prod(shape) for _, shape in outputs))
     grid = tuple(map(blocks.unite_boundaries, loop_shape, candidates))
     grid = blocks.split_blocks(
-        grid, loop_axes, loop_axes, max(1, lines.LINE_BLOCK_ELEMENTS // core_size)
+        grid, loop_axes, loop_axes, max(1, rechunking.LINE_BLOCK_ELEMENTS // core_size)
     )
 
     def create_layout(dtype: np.dtype[Any], shape: Sequence[int], loop_count: int) -> Layout:
