@@ -93,7 +93,10 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
     assert_eq!(record, json!({"job": job, "removed_bytes": 7 << 20}));
     assert_eq!(get_stored_bytes(), stored_bytes - (7 << 20));
     cluster.run_command(&["get", result]).expect_status(2);
-    cluster.run_command(&["verify", computation]).expect_status(2);
+    for command in [&["eval"][..], &["verify"], &["receipt"], &["export", "-o", "bundle"]] {
+        let output = cluster.run_command(&[command, &[computation]].concat()).expect_status(2);
+        assert!(output.stderr.contains(&format!("job {job} was released")), "{}", output.stderr);
+    }
     assert_eq!(
         cluster.expect_success(&["lookup", computation]).get_last_record()["result"],
         result
@@ -113,4 +116,21 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
     assert_eq!(hash_blob(workspace.read_file("outputs/tail")), result);
     wait_until("the job expires", || get_stored_bytes() == stored_bytes - (7 << 20));
     cluster.expect_success(&["delete", &input]);
+}
+
+#[test]
+fn export_stores_an_input_again_that_only_a_released_job_had_returned() {
+    let cluster = Cluster::start(5);
+    GraphText::new()
+        .add_step("first", "sum 40", &[])
+        .add_step("second", "increment", &["first"])
+        .write_file(&cluster.workspace, "graph.jsonl");
+    let released = cluster.expect_success(&["run", "graph.jsonl", "--retain", "all"]);
+    let output = cluster.expect_success(&["run", "graph.jsonl"]).find_record("second");
+    cluster.expect_success(&["release", get_text(&released.get_last_record(), "job")]);
+    cluster.run_command(&["get", &hash_blob("40")]).expect_status(2);
+
+    cluster.expect_success(&["export", get_text(&output, "computation"), "-o", "bundle"]);
+    cluster.expect_success(&["replay", "bundle", "-o", "result"]);
+    assert_eq!(cluster.workspace.read_file("result"), b"41");
 }

@@ -67,6 +67,22 @@ fn create_answer_response(
     Ok(formats.create_response(&answer, AnswerRecord::from))
 }
 
+/// [`create_answer_response`] for a step that was searched in the tenant's graphs.
+fn create_step_response(
+    formats: Formats,
+    computation: Hash,
+    result: Result<Answer, JobError>,
+) -> Result<Response> {
+    if result.as_ref().is_ok_and(|answer| answer.status == AnswerStatus::NotFound) {
+        let message = format!(
+            "computation {computation} was not found in the graphs of this token's tenant; \
+             `hashfold hash GRAPH` prints computation hashes, which differ from result hashes"
+        );
+        return Err(ApiError::new(ErrorCode::NotFound, message));
+    }
+    create_answer_response(formats, computation, result)
+}
+
 /// Find one result that was returned before
 #[utoipa::path(
     get, path = "/v1/computations/{computation}", params(("computation" = String, Path)),
@@ -96,7 +112,7 @@ async fn evaluate_step(
 ) -> Result<Response> {
     gateway.write_limiter.admit_request(caller.tenant)?;
     let answer = gateway.node.evaluate_step(caller.tenant, computation).await;
-    create_answer_response(formats, computation, answer)
+    create_step_response(formats, computation, answer)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -123,5 +139,5 @@ async fn verify_step(
     gateway.write_limiter.admit_request(caller.tenant)?;
     let answer =
         gateway.node.verify_step(caller.tenant, computation, ancestry.unwrap_or(false)).await;
-    create_answer_response(formats, computation, answer)
+    create_step_response(formats, computation, answer)
 }

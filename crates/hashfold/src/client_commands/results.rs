@@ -41,10 +41,6 @@ impl Context {
         if result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotFound)) {
             let status = AnswerStatus::NotFound;
             self.output.write_answers(&[Answer { name: None, computation, status }])?;
-            anyhow::bail!(
-                "computation {computation} was not found in the graphs of this token's tenant; \
-                 `hashfold hash GRAPH` prints computation hashes, which differ from result hashes"
-            );
         }
         let answers = [result?];
         self.output.write_answers(&answers)?;

@@ -10,6 +10,7 @@ use hashfold_control::Lookup;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
+use hashfold_replication::LocateError;
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -66,7 +67,7 @@ impl Node {
         }
     }
 
-    /// Returns an answer for each of `steps`, in any order, and publishes those that are not yet.
+    /// Returns an answer for each of `steps`, in any order, and publishes and stores those that are not.
     /// `graph` is the ancestry of the first of `steps`, and `hashes` are its computation hashes.
     pub async fn publish_steps(
         &self,
@@ -81,7 +82,13 @@ impl Node {
             matches!(answer.status, AnswerStatus::NotFound | AnswerStatus::Unconfirmed)
         };
         if !answers.iter().any(is_missing) {
-            return Ok(answers);
+            // A publication outlasts its bytes, which a release may have removed.
+            let results = answers.iter().filter_map(Answer::get_result);
+            let result_hashes: Vec<Hash> = results.map(|result| result.hash).collect();
+            let locations = self.locate_current_objects(tenant, &result_hashes).await;
+            if !locations.contains(&Err(LocateError::NotFound)) {
+                return Ok(answers);
+            }
         }
         let parent = self.locate_step(tenant, keys[0]).await?.job;
         Ok(self
