@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use hashfold_model::{Hash, NodeIndex, Object};
-use hashfold_node::{AnswerStatus, JobOptions};
+use hashfold_node::{AnswerStatus, DeletionStatus, JobOptions};
 use hashfold_replication::LocateError;
 use serde_json::Value;
 use std::time::Duration;
@@ -275,4 +275,24 @@ async fn a_node_that_waited_long_for_its_first_view_proves_absence() {
     wait_until_ok_to_stop(&cluster, None).await;
     let results = cluster.nodes[&0].locate_or_restore_objects(TENANT, &[Hash::default()]).await;
     assert_eq!(results, [Err(LocateError::NotFound)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost() {
+    let mut cluster = Cluster::start(7).await;
+    let (input, hash) = upload_inputs(&mut cluster, 1).await.remove(0);
+    let step = create_step("a", "toolbox", "length", &["input-0"]);
+    let lines = [cluster.upload_module("toolbox").await, input, step];
+    let expected = [(hash, DeletionStatus::UsedByJob(cluster.run_lines(&lines).await.status.job))];
+    let delete_input = async |cluster: &Cluster| {
+        cluster.get_gateway().delete_uploads(TENANT, vec![hash], false, None).await.unwrap()
+    };
+    // This indexes the job, after which only the input's pin leads to it.
+    assert_eq!(delete_input(&cluster).await, expected);
+    wait_until_ok_to_stop(&cluster, None).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    replace_disks(&mut cluster, &view.select_holders(hash.get_prefix())).await;
+    wait_until_repaired(&cluster).await;
+    upload_inputs(&mut cluster, 1).await;
+    assert_eq!(delete_input(&cluster).await, expected);
 }

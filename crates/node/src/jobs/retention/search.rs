@@ -95,8 +95,9 @@ impl<'a> RootSearch<'a> {
 
         let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
         for object in &objects {
-            let pins =
-                if object.is_complete { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
+            // A record that was written again after its loss lacks the pins of earlier roots.
+            let has_all_pins = object.is_complete && !node.was_record_lost(&object.hash);
+            let pins = if has_all_pins { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
             pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
         }
         let mut doubts = Vec::new();
