@@ -10,7 +10,6 @@ import xarray as xr
 from hashfold.arrays.array import LazyArray
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-SHARED_DATA = REPOSITORY.parent / "shared" / "data"
 # Makes xarray compute expected values with NumPy. These libraries have other dtypes and roundings.
 PLAIN_OPTIONS = dict.fromkeys(
     ("use_bottleneck", "use_flox", "use_numbagg", "use_opt_einsum"), False

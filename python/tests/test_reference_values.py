@@ -1,16 +1,19 @@
-"""Reproduces the reference values of four real CMIP files, if `../shared/data` has them."""
+"""Reproduces the reference values of four real CMIP files, from `HASHFOLD_CMIP_DIRECTORY`."""
 
 import json
+import os
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from support import SHARED_DATA
 
-pytestmark = pytest.mark.skipif(not SHARED_DATA.is_dir(), reason=f"{SHARED_DATA} is absent")
+CMIP_DIRECTORY = os.environ.get("HASHFOLD_CMIP_DIRECTORY", "")
+
+pytestmark = pytest.mark.skipif(not CMIP_DIRECTORY, reason="HASHFOLD_CMIP_DIRECTORY is not set")
 
 
 def compute_point_statistics(point: Any) -> dict[str, Any]:
@@ -57,8 +60,8 @@ STATISTICS: dict[str, Callable[[xr.Dataset, Any], dict[str, Any]]] = {
 
 @pytest.mark.parametrize("model", STATISTICS)
 def test_every_reference_value_is_reproduced(cluster: hashfold.Client, model: str) -> None:
-    [path] = SHARED_DATA.glob(f"*{model}*.nc")
-    expected = json.loads((SHARED_DATA / "reference-values.json").read_text())[path.name]
+    [path] = Path(CMIP_DIRECTORY).glob(f"*{model}*.nc")
+    expected = json.loads((path.parent / "reference-values.json").read_text())[path.name]
     data = hashfold.open_dataset(path)
     field = data[expected.pop("variable")].astype(np.float64)
     assert (list(field.dims), list(field.shape)) == (

@@ -1,5 +1,5 @@
 //! Runs graphs over unconverted CMIP files from the command line, and compares the results with
-//! the values that xarray computed. The tests are skipped if `../shared/data` is absent.
+//! the values that xarray computed. The tests are skipped unless `HASHFOLD_CMIP_DIRECTORY` is set.
 //!
 //! The programs are those of `procedures/arrays`, with the byte offsets that the Python package
 //! would find.
@@ -9,7 +9,7 @@ mod common;
 use common::Cluster;
 use common::graph::{GraphText, get_module_path};
 use serde_json::{Value, json};
-use std::path::Path;
+use std::path::PathBuf;
 
 /// Evaluates `instructions` over `shape`, reduces its last two axes, and returns each of `results`.
 struct Reduction {
@@ -23,11 +23,11 @@ struct Reduction {
 impl Reduction {
     /// Returns the results and the file's reference values, or `None` without the data.
     fn run_on_cluster(&self) -> Option<(Vec<Vec<f64>>, Value)> {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data");
-        let Ok(references) = std::fs::read(directory.join("reference-values.json")) else {
-            eprintln!("skipped: {} is absent", directory.display());
+        let Some(directory) = std::env::var_os("HASHFOLD_CMIP_DIRECTORY").map(PathBuf::from) else {
+            eprintln!("skipped: HASHFOLD_CMIP_DIRECTORY is not set");
             return None;
         };
+        let references = std::fs::read(directory.join("reference-values.json")).unwrap();
         let output = json!({"reducer": {self.reducer: {"skips_nan": true}}, "dtype": "float64"});
         let expression = json!({
             "shape": self.shape,
