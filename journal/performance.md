@@ -172,3 +172,17 @@ One of nine runs of `audit` executed and charged 5,894 steps instead of 5,821. T
 the cold run wrote some records only to substitutes of slow holders. Since a write always reaches one
 holder, nine runs over 1 GB at a load average of 40 executed exactly 5,821. The miss was over 5 GB, and
 nine runs cannot exclude a rate of one in nine.
+
+## The first release against `first-version`
+
+The commits alternate, each with its own `hashfold-bench`. At the median, cold graphs take 13% to 21% less
+time, the next night 40% less and a one-step job 22% less. The chain is 4 ms slower.
+
+| command | `first-version` | the first release |
+| --- | --- | --- |
+| `bench statistics --input-size 1KiB` | 1.16, 1.13, 1.11 s | 0.90, 0.90, 1.08 s |
+| `bench audit --data-size 1GB`, cold | 2.27, 2.03, 2.19 s | 1.84, 1.90, 1.92 s |
+| the same, unchanged | 0.412, 0.230, 0.225 s | 0.186, 0.168, 0.194 s |
+| the same, next night | 0.77, 0.51, 0.68 s | 0.39, 0.41, 0.42 s |
+| `bench chain` | 32, 32, 29 ms | 32, 36, 37 ms |
+| `bench latency`, p50 | 6.9, 6.4, 6.7 ms | 5.2, 5.1, 5.5 ms |
