@@ -18,6 +18,8 @@ const MAX_ARBITRATIONS_PER_RUN: usize = 4;
 struct Dispute {
     step: StepIndex,
     key: Hash,
+    /// Under a computation hash, the outcomes may come from different arguments.
+    is_resolved_key: bool,
     evidence: [Evidence; 2],
 }
 
@@ -47,7 +49,8 @@ impl Node {
                 && is_own_key.contains(&Some(fault.key))
                 && disputes.len() < MAX_ARBITRATIONS_PER_RUN
             {
-                disputes.push(Dispute { step, key: fault.key, evidence: [first, second] });
+                let (key, is_resolved_key) = (fault.key, is_own_key[0] == Some(fault.key));
+                disputes.push(Dispute { step, key, is_resolved_key, evidence: [first, second] });
             }
         }
         self.commit_faults(additions).await;
@@ -147,15 +150,20 @@ impl Node {
         };
         // Any other witness does not name all the code that the step executed.
         if let Some(witness) = witness.filter(|w| w.is_self_contained || w.code.is_some()) {
-            let Some(compiler) = witness.find_remote_compiler() else { return Some(executor) };
+            // A healthy node gives a wrong outcome for a wrong argument or awaited value.
+            let has_equal_inputs = witness.is_self_contained && dispute.is_resolved_key;
             let get_checksum = |witness: Witness| witness.code.map(|code| code.checksum);
-            match execute_on_node(compiler, CheckPurpose::Reproduction).await {
-                Some((own, _)) if own.find_remote_compiler().is_some() => {}
-                Some((_, outcome)) if outcome != expected => return Some(compiler),
-                Some((own, _)) if get_checksum(own) == get_checksum(witness) => {
-                    return Some(executor);
-                }
-                _ => {}
+            let has_right_code = match witness.find_remote_compiler() {
+                None => true,
+                Some(compiler) => match execute_on_node(compiler, CheckPurpose::Reproduction).await
+                {
+                    Some((own, _)) if own.find_remote_compiler().is_some() => false,
+                    Some((_, outcome)) if outcome != expected => return Some(compiler),
+                    own => own.is_some_and(|(own, _)| get_checksum(own) == get_checksum(witness)),
+                },
+            };
+            if has_right_code && has_equal_inputs {
+                return Some(executor);
             }
         }
         let (_, outcome) = execute_on_node(executor, CheckPurpose::Requested).await?;

@@ -3,7 +3,7 @@
 use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::{Command, Fault, Faults, ReviewCommand};
-use hashfold_model::{Answer, CodeVariant, Hash, JobId, NodeIndex, Object, TenantId};
+use hashfold_model::{Answer, CodeVariant, Hash, JobId, NodeIndex, Object, Outcome, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, NodeOptions};
 use hashfold_replication::Effort;
 use serde_json::{Value, json};
@@ -312,6 +312,29 @@ async fn resumed_sample_checks_every_step_that_awaited_thunks_on_the_lost_coordi
     let checked = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
     let checked: BTreeSet<String> = checked.collect();
     assert!(expected.iter().all(|command| checked.contains(command)), "{expected:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_was_given_a_wrong_argument_is_not_suspect() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    let lines = create_chains(&mut cluster).await;
+    let key = cluster.run_checked(&lines[..4]).await.outputs[0].computation;
+    // What an earlier run leaves if the records of the wrong argument are lost.
+    let replication = cluster.get_gateway().replication();
+    let mut record =
+        replication.read_step_records(&[key], Effort::Thorough).await.remove(0).unwrap();
+    record.evidence[0].outcome = Outcome::Value(Object::from_blob("wrong").handle());
+    record.witnesses[0].outcome_checksum = record.evidence[0].outcome.compute_checksum();
+    replication.write_step_records(vec![(key, record)]).await.unwrap();
+    assert!(is_faulted(&cluster.run_lines(&lines[..4]).await.outputs[0]));
+
+    let count_checks =
+        || engines.iter().map(|e| e.checked_commands.lock().unwrap().len()).sum::<usize>();
+    let faults = cluster.get_gateway().control().subscribe_faults();
+    // The third execution, and then one on the node that seemed wrong.
+    wait_until(|| count_checks() >= 2 || !faults.borrow().suspects().is_empty()).await;
+    wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    assert_eq!(faults.borrow().suspects(), []);
 }
 
 #[tokio::test(start_paused = true)]
