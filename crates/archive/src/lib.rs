@@ -155,14 +155,14 @@ impl Archive {
         self.state.restore_objects(coverage, tenant, hashes).await
     }
 
-    /// Like [`Self::restore_objects`], and returns those of `hashes` that `coverage` covers.
+    /// Like [`Self::restore_objects`], with `grant`. Returns those of `hashes` that `coverage` covers.
     pub async fn restore_covered_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        grant: hashfold_replication::Grant,
         hashes: &[Hash],
     ) -> Result<Set<Hash>> {
-        self.state.restore_covered_objects(coverage, tenant, hashes).await
+        self.state.restore_covered_objects(coverage, grant, hashes).await
     }
 
     /// Those of `hashes` that `coverage` covers, and that have no record or no reachable replica.

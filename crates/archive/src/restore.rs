@@ -6,6 +6,7 @@ use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::{Coverage, Hash, Kind, Map, Object, Set, TenantId};
+use hashfold_replication::Grant;
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -35,7 +36,7 @@ impl Default for Restorer {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct RestoreObjects {
-    tenant: TenantId,
+    grant: Grant,
     /// As in a [`Listing`].
     packs: Vec<Hash>,
     hashes: Set<Hash>,
@@ -62,7 +63,8 @@ impl State {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<()> {
-        let restored_hashes = self.restore_covered_objects(coverage, tenant, hashes).await?;
+        let grant = self.replication.create_restoration_grant(tenant, false);
+        let restored_hashes = self.restore_covered_objects(coverage, grant, hashes).await?;
         let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
     }
@@ -70,7 +72,7 @@ impl State {
     pub async fn restore_covered_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        grant: Grant,
         hashes: &[Hash],
     ) -> Result<Set<Hash>> {
         let (Coverage::Packs { manifest, .. }, [_, ..]) = (coverage, hashes) else {
@@ -89,7 +91,7 @@ impl State {
         }
 
         let create_request = |(packs, hashes): (&[Hash], _)| RestoreObjects {
-            tenant,
+            grant: grant.clone(),
             packs: packs.to_vec(),
             hashes,
         };
@@ -168,7 +170,7 @@ impl State {
             let body = stream::iter([Ok(first.bytes)]).chain(rest);
             let hash = Some(first.handle.hash);
             let grants =
-                self.replication.create_restoration_grants(request.tenant, hash.as_slice()).await;
+                self.replication.select_restoration_grants(&request.grant, hash.as_slice()).await;
             self.replication.store_stream(&grants[0], first.position, hash, body).await.map(drop)
         } else {
             let verify = |Piece { handle, position, bytes }| {
@@ -178,7 +180,7 @@ impl State {
             let verify_all = move || pieces.into_iter().map(verify).collect::<Option<Vec<_>>>();
             let objects =
                 self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?;
-            self.replication.restore_objects(request.tenant, objects).await
+            self.replication.restore_objects(&request.grant, objects).await
         };
         result.map(|()| hashes).map_err(|error| {
             tracing::warn!(%error, pack = %first_pack, "cannot store restored objects");

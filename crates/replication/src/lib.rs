@@ -216,10 +216,19 @@ impl Replication {
             .await
     }
 
-    /// The grant for each object of `tenant` that is decoded from a pack. A valid grant stays as it
-    /// is, since a description that became an upload would outlast the release of its job.
-    pub async fn create_restoration_grants(&self, tenant: TenantId, hashes: &[Hash]) -> Vec<Grant> {
-        let default = Grant::for_restoration(tenant, self.state.get_closed_epoch(tenant));
+    /// The grant for an object of `tenant` that is decoded from a pack. A description must not become
+    /// an upload, which would outlast the release of its job.
+    pub fn create_restoration_grant(&self, tenant: TenantId, is_description: bool) -> Grant {
+        let epoch = self.state.get_closed_epoch(tenant);
+        match is_description {
+            true => Grant::for_restored_description(tenant, epoch),
+            false => Grant::for_restoration(tenant, epoch),
+        }
+    }
+
+    /// The grant for each restored object: `default`, unless its record shows that it is no upload.
+    pub async fn select_restoration_grants(&self, default: &Grant, hashes: &[Hash]) -> Vec<Grant> {
+        let tenant = default.tenant;
         let records = self.state.search_records::<ObjectRecord>(hashes, |_| false).await;
         let select_grant =
             |(hash, (record, status)): (&Hash, (Option<ObjectRecord>, Result<(), _>))| {
@@ -237,12 +246,12 @@ impl Replication {
     /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.
     pub async fn restore_objects(
         &self,
-        tenant: TenantId,
+        grant: &Grant,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
         let state = self.begin_foreground_work();
         let hashes: Vec<Hash> = objects.iter().map(|(object, _)| object.handle().hash).collect();
-        let grants = self.create_restoration_grants(tenant, &hashes).await;
+        let grants = self.select_restoration_grants(grant, &hashes).await;
         let mut batches: Vec<(Grant, Vec<Offer>)> = Vec::new();
         for ((object, position), grant) in objects.into_iter().zip(grants) {
             let offer = Offer::from_memory(object, position);

@@ -107,6 +107,12 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
             .ok_or("the cluster does not form")
     };
     wait_for_nodes(is_ready_voter).await?;
+    // Until then, the nodes assume that a few of the first members may have the only copies.
+    wait_for_nodes(|node| {
+        let (ledger, view) = (node.control().get_disk_ledger(), node.control().subscribe_view());
+        ledger.is_ok_and(|ledger| ledger.holders.len() == view.borrow().members().len())
+    })
+    .await?;
     for TenantId(id) in &TENANTS[1..] {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
     }

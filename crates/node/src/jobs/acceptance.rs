@@ -5,8 +5,8 @@ use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use crate::Node;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
-use hashfold_control::{Attachment, Command, JobEntry, JobSpec};
-use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
+use hashfold_control::{Attachment, Command, JobEntry};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
 use std::time::Duration;
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
@@ -96,18 +96,34 @@ impl Node {
     /// jobs. It ignores hashes that are in none.
     /// Returns whether any may have been restored.
     pub(super) async fn restore_job_objects(&self, job: JobId, hashes: &[Hash]) -> bool {
-        let Ok(Some(JobEntry { spec: JobSpec { tenant, .. }, coverage, .. })) =
-            self.control.get_job(job)
-        else {
-            return false;
-        };
-        let Some(coverage @ Coverage::Packs { .. }) = coverage else {
-            return self.restore_from_recent_jobs(tenant, hashes).await;
-        };
-        if let Err(error) = self.archive.restore_objects(&coverage, tenant, hashes).await {
-            tracing::debug!(%job, %error, "not every object was restored from packs");
+        let Ok(Some(entry)) = self.control.get_job(job) else { return false };
+        if !matches!(entry.coverage, Some(Coverage::Packs { .. })) {
+            return self.restore_from_recent_jobs(entry.spec.tenant, hashes).await;
         }
+        self.restore_packed_objects(&entry, hashes).await;
         !hashes.is_empty()
+    }
+
+    /// Returns those of `hashes` that were restored from the job's packs.
+    pub(super) async fn restore_packed_objects(
+        &self,
+        entry: &JobEntry,
+        hashes: &[Hash],
+    ) -> Set<Hash> {
+        let mut restored_hashes = Set::default();
+        let Some(coverage) = &entry.coverage else { return restored_hashes };
+        let is_description = |hash: &Hash| matches!(entry.spec.description, Attachment::Stored(d) if d.hash == *hash);
+        let (descriptions, inputs): (Vec<Hash>, Vec<Hash>) =
+            hashes.iter().copied().partition(is_description);
+        for (hashes, is_description) in [(descriptions, true), (inputs, false)] {
+            let grant =
+                self.replication.create_restoration_grant(entry.spec.tenant, is_description);
+            match self.archive.restore_covered_objects(coverage, grant, &hashes).await {
+                Ok(hashes) => restored_hashes.extend(hashes),
+                Err(error) => tracing::debug!(job = %entry.id, %error, "cannot restore from packs"),
+            }
+        }
+        restored_hashes
     }
 
     /// Like [`Self::restore_job_objects`], but only if one of `hashes` is still lost, and then also

@@ -195,7 +195,6 @@ impl Node {
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &lost_hashes).await;
         let lost_count = lost_hashes.len();
         for entry in self.list_packed_jobs(tenant).await {
-            let Some(coverage) = &entry.coverage else { continue };
             // A job that follows an object's last removal proves that it was uploaded again.
             let earlier_epochs = 1..=JobSettings::from_entry(&entry).options.removal_epoch;
             let is_granted = |hash: &Hash| {
@@ -206,10 +205,8 @@ impl Node {
                         .is_ok_and(|epoch| earlier_epochs.contains(&epoch))
             };
             let hashes: Vec<Hash> = lost_hashes.iter().copied().filter(is_granted).collect();
-            match self.archive.restore_covered_objects(coverage, tenant, &hashes).await {
-                Ok(restored) => lost_hashes.retain(|hash| !restored.contains(hash)),
-                Err(error) => tracing::debug!(%error, "cannot read the packs of a recent job"),
-            }
+            let restored_hashes = self.restore_packed_objects(&entry, &hashes).await;
+            lost_hashes.retain(|hash| !restored_hashes.contains(hash));
             if lost_hashes.is_empty() {
                 break;
             }

@@ -221,8 +221,9 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
         (cluster.get_gateway(), Object::from_blob(parse_graph(&lines).encode()));
     let hash = description.handle().hash;
     assert!(is_readable(node, hash).await);
+    let grant = node.replication().create_restoration_grant(TENANT, false);
     node.replication()
-        .restore_objects(TENANT, vec![(description, hash.get_prefix())])
+        .restore_objects(&grant, vec![(description, hash.get_prefix())])
         .await
         .unwrap();
     node.release_job(TENANT, job).await.unwrap();

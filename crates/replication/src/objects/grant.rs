@@ -72,6 +72,10 @@ impl Grant {
         Self { upload_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
     }
 
+    pub(crate) fn for_restored_description(tenant: TenantId, epoch: u64) -> Self {
+        Self { root_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
+    }
+
     pub fn get_upload_epoch(&self) -> Option<u64> {
         self.upload_epoch.or(self.version_1_counter.filter(|counter| counter % 2 == 0).map(|_| 0))
     }

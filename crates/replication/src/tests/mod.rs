@@ -25,7 +25,7 @@ fn require_sendable_futures(replication: crate::Replication) -> impl Send {
         _ = replication
             .store_stream(&crate::Grant::for_upload(tenant, 0), 0, None, futures::stream::empty())
             .await;
-        _ = replication.restore_objects(tenant, Vec::new()).await;
+        _ = replication.restore_objects(&crate::Grant::for_upload(tenant, 0), Vec::new()).await;
         _ = replication.persist_objects(crate::Grant::for_root(tenant, 0), Vec::new()).await;
         _ = replication.fetch_closures(Vec::new(), &meter).await;
         _ = replication.fetch_by_hash(location.handle.hash, Default::default(), &meter).await;

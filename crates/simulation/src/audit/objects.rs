@@ -8,7 +8,7 @@ use crate::dataset::Upload;
 use crate::engine::generate_blob;
 use crate::scenario::TENANTS;
 use hashfold_control::Attachment;
-use hashfold_model::{Hash, TenantId};
+use hashfold_model::{Hash, Set, TenantId};
 use hashfold_oracle::Expectation;
 use std::time::Duration;
 
@@ -97,6 +97,23 @@ impl Audit {
         }
     }
 
+    /// The results that a tenant can read although they were returned only to others. A worker stored
+    /// them for a job that ended without recording them, which `docs/retention.md` lists as a limit.
+    async fn list_unreturned_outputs(&mut self) -> Set<Hash> {
+        let results = self.cluster.checker.list_returned_results();
+        let (mut outputs, node) = (Set::default(), self.list_survivors().remove(0));
+        for tenant in TENANTS {
+            let own = results.iter().filter(|result| result.tenant == tenant);
+            let mut own = Set::from_iter(own.map(|result| result.handle.hash));
+            own.extend(self.cluster.checker.list_sent_objects(tenant));
+            let hashes = results.iter().map(|result| result.handle.hash);
+            let hashes = Vec::from_iter(hashes.filter(|hash| !own.contains(hash)));
+            let locations = node.locate_current_objects(tenant, &hashes).await;
+            outputs.extend(locations.into_iter().flatten().map(|location| location.handle.hash));
+        }
+        outputs
+    }
+
     /// Once every tenant has removed all it has, no survivor may keep a confirmed upload, a returned
     /// result or a description. The copies of an upload that never wrote its record do remain.
     pub(super) async fn check_reclamation(&mut self) -> AuditResult {
@@ -110,13 +127,28 @@ impl Audit {
             Vec::from_iter(checker.list_returned_results().iter().map(|result| result.handle.hash));
         hashes.extend(checker.list_uploaded_objects());
         hashes.extend(checker.list_readable_objects().into_iter().map(|(_, hash)| hash));
+        let mut descriptions = Vec::new();
         for tenant in TENANTS {
-            self.wait_for_all_jobs().await?;
-            let removal = self.remove_everything(tenant).await;
-            hashes.extend(removal.map_err(|error| {
+            // A submission that its client gave up may start a job at any time.
+            let removal = loop {
+                let count_jobs = |audit: &Self| {
+                    let node = audit.cluster.find_most_current_node()?;
+                    Some(node.control().get_tenant(tenant)?.job_count)
+                };
+                let job_count = count_jobs(self);
+                self.wait_for_all_jobs().await?;
+                let removal = self.remove_everything(tenant).await;
+                if count_jobs(self) == job_count {
+                    break removal;
+                }
+            };
+            descriptions.extend(removal.map_err(|error| {
                 (Promise::Deletion, format!("{tenant:?} cannot remove everything: {error}"))
             })?);
         }
+        hashes.extend(&descriptions);
+        let unreturned_hashes = self.list_unreturned_outputs().await;
+        hashes.retain(|hash| !unreturned_hashes.contains(hash));
         let survivors = self.list_survivors();
         let find_copy = || {
             let mut copies =
@@ -131,9 +163,12 @@ impl Audit {
             owners.extend(location.is_ok().then_some(tenant));
         }
         let index = node.transport().get_local_index();
+        let kind = if descriptions.contains(&hash) { "description" } else { "object" };
         Err((
             Promise::Deletion,
-            format!("node {index} keeps {hash}, which nothing needs, and {owners:?} can read it"),
+            format!(
+                "node {index} keeps {kind} {hash}, which nothing needs, and {owners:?} can read it"
+            ),
         ))
     }
 }

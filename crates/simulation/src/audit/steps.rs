@@ -26,6 +26,13 @@ impl Audit {
                     Ok(AnswerStatus::Failed(_)) if Instant::now() < deadline => {
                         sleep(RETRY_DELAY).await
                     }
+                    // Its job may have expired since the list was made.
+                    _ if !self.cluster.checker.list_retained_results().iter().any(|other| {
+                        (other.tenant, other.computation) == (result.tenant, result.computation)
+                    }) =>
+                    {
+                        break;
+                    }
                     reply => {
                         let description = format!(
                             "returned {} cannot be verified: {reply:?}",

@@ -97,7 +97,8 @@ impl History {
         let max_hit_count =
             demanded_steps.difference(&exclusive_steps).filter(is_application).count();
         let is_plausible = minimum.is_at_most(convert_totals(totals))
-            && totals.memo_hit_count <= max_hit_count as u64;
+            && totals.memo_hit_count <= max_hit_count as u64
+            || self.tenants[job.tenant.0 as usize].billing.may_omit_charges;
         (report.status.state == JobState::Succeeded && !is_plausible).then(|| {
             format!("steps of no other job of the tenant cost {minimum:?}, and leave {max_hit_count} memo hits")
         })
