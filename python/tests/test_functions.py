@@ -66,6 +66,13 @@ OPERATIONS: dict[str, Callable[[Any], Any]] = {
         input_core_dims=[["time"]],
         output_core_dims=[["time"]],
     ),
+    # The runtime's single-precision LAPACK prints to descriptor 1.
+    "library that prints": lambda array: apply_function(
+        lambda x: x + 0 * scipy.signal.detrend(x),
+        array,
+        input_core_dims=[["time"]],
+        output_core_dims=[["time"]],
+    ),
     "vectorized": lambda array: apply_function(
         fit_slope,
         array,
@@ -136,7 +143,8 @@ def test_function_runs_in_the_sandbox_and_is_memoized_by_content(
 @pytest.mark.parametrize(
     ("function", "message"),
     [
-        (lambda x: x[100], r"(?s)x\[100\].*IndexError"),
+        (lambda x: x[100], r"x\[100\].*IndexError"),
+        (lambda x: [print("from", "print"), 1 / 0], "from print"),
         (lambda x: x[:1], r"a result has shape \(1, "),
         (lambda x: x * 1j, "Cannot cast"),
     ],
@@ -144,7 +152,7 @@ def test_function_runs_in_the_sandbox_and_is_memoized_by_content(
 def test_failed_function_names_its_cause(arrays: Arrays, function: Any, message: str) -> None:
     with pytest.raises(
         hashfold.StepFailedError,
-        match=rf"(?s)lambda> \(from tas in .*{message.removeprefix('(?s)')}",
+        match=rf"(?s)lambda> \(from tas in .*{message}",
     ):
         apply_function(function, arrays[0], output_dtypes=["f4"]).compute()
 

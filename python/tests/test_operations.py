@@ -244,6 +244,14 @@ def test_rolling_and_cumulative_sums_are_exact(tmp_path: Any) -> None:
     assert array.cumsum().values.tolist() == [math.fsum(values[:stop]) for stop in range(1, 301)]
 
 
+def test_assigning_a_scalar_changes_only_that_array(datasets: Datasets) -> None:
+    lazy, eager = (data.tas.copy() for data in datasets)
+    for array in (lazy, eager):
+        array[{"time": [0, 200], "lon": slice(3, 5)}] = -1
+    xr.testing.assert_identical(lazy.compute(), eager)
+    assert float(datasets[0].tas.min()) > 0
+
+
 def test_labels_of_extrema_may_be_times(datasets: Datasets) -> None:
     xr.testing.assert_identical(*(data.tas.idxmax("time") for data in datasets))
     with pytest.raises(hashfold.StepFailedError, match="missing value"):

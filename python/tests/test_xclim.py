@@ -44,8 +44,6 @@ def test_indicator_agrees_with_xclim_in_memory(datasets: Any, name: str, uses_uf
     def compute_indicator(data: xr.Dataset) -> Any:
         with xr.set_options(use_bottleneck=True), set_options(run_length_ufunc=uses_ufunc):
             result = INDICATORS[name](data)
-        result = next(iter(result.values())) if isinstance(result, xr.Dataset) else result
-        # xclim chooses other dtypes and orders of dimensions for arrays with several blocks.
-        return result.astype("f8").transpose(*sorted(result.dims, key=str))
+        return next(iter(result.values())) if isinstance(result, xr.Dataset) else result
 
     assert_agreement(compute_indicator, *datasets)

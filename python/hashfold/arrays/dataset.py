@@ -17,7 +17,7 @@ import xarray as xr
 from fsspec import AbstractFileSystem
 
 from hashfold import _native
-from hashfold.arrays import kernels, xarray_hooks
+from hashfold.arrays import kernels, xarray_hooks, xclim_hooks  # noqa: F401 (installs its hook)
 from hashfold.arrays.cache import FileCache, open_cache
 from hashfold.arrays.combining import Combiner, Part
 from hashfold.arrays.comparison import Comparer

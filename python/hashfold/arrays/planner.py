@@ -219,7 +219,12 @@ class Plan:
         inputs = [self._add_call_input(call, index, position) for index in range(len(call.inputs))]
         input_types = [layout.get_block_type(position) for _, layout in call.inputs]
         output_types = [layout.get_block_type(position) for layout in call.outputs]
-        name, source = self._name_step(call.procedure.name, inputs)
+        roots = [item for item in self._roots if isinstance(item, CallResult) and item.call is call]
+        tile_label = roots and self._label_tile(
+            roots, call.outputs[roots[0].index].find_block(position)
+        )
+        label = f"{tile_label} by {call.procedure.name}" if tile_label else call.procedure.name
+        name, source = self._name_step(label, inputs)
         node = call.procedure.add_step(
             self.graph, Invocation(name, inputs, input_types, output_types)
         )

@@ -1,7 +1,6 @@
 """Functions that run in the sandbox, captured like a user's. Any edit changes users' hashes."""
 
 import json
-import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -16,11 +15,11 @@ def run_invocation(function: Callable[..., Sequence[Any]]) -> None:
     for index, array in enumerate(arrays):
         with open(f"/in/{index}", "rb", buffering=0) as stream:
             stream.readinto(array.reshape(-1).view("u1").data)
-    sys.stdout = sys.stderr
     results = function(*arrays)
     if len(results) != len(output_types):
         raise ValueError(f"the function has {len(results)} results, expected {len(output_types)}")
-    with open(1, "wb", closefd=False) as output:
+    # Standard output is the log, since compiled libraries print to it too.
+    with open("/out/values", "wb") as output:
         for result, (dtype, shape) in zip(results, output_types, strict=True):
             values = np.ma.filled(result, np.nan) if np.ma.is_masked(result) else np.asarray(result)
             if list(values.shape) != shape:

@@ -39,12 +39,14 @@ class PythonFunction:
         inputs["script"] = self._add_script(graph, self._script)
         inputs["types"] = graph.add_bytes(json.dumps(types).encode())
         nodes = runtime.add_runtime(graph)
-        return graph.add_step(
+        step = graph.add_step(
             nodes[runtime.INTERPRETER.name],
             inputs,
             mounts=runtime.mount_libraries(nodes),
-            name=invocation.name,
+            result="directory",
+            name=f"call of {invocation.name}",
         )
+        return graph.select_path(step, "values", name=invocation.name)
 
 
 class WasmFunction:
