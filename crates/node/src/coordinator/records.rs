@@ -139,6 +139,8 @@ impl RunDriver {
             if delegates.is_empty() { 1 } else { count.div_ceil(DELEGATED_BATCH_SIZE) };
         // A key's claim and record share a batch, and a range of keys has few holders.
         let select_batch = |key: &Hash| key.select_range(batch_count);
+        // In key order, a replica reads each block of its table once.
+        queue.records.sort_by_cached_key(|record| record.key().get_prefix());
         let mut batches = vec![(Vec::new(), Vec::new()); batch_count];
         queue
             .records

@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::RunContext;
 use hashfold_model::{
-    Cost, Evidence, Hash, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
+    Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -17,6 +17,9 @@ pub struct ComputationRecord {
     cost: Option<Box<Cost>>,
     diagnostic: String,
     is_settled: bool,
+    /// It repeats a paid hit that has the tenant's origin. It brings no new origin or cache hint, so
+    /// the replicas that have the hit write nothing.
+    is_repeated: bool,
 }
 
 impl ComputationRecord {
@@ -26,11 +29,17 @@ impl ComputationRecord {
 
     pub fn to_step_record(&self, context: &RunContext) -> (Hash, StepRecord) {
         let origin = Origin::new(context.tenant, context.job, self.is_settled);
+        let repeated = self.evidence.first().filter(|_| self.is_repeated);
         let record = StepRecord {
+            latest_producer: repeated
+                .map(|hit| LatestProducer { recorded_at_ms: 0, node: hit.node }),
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
             cost: self.cost.as_deref().cloned(),
-            origins: (context.depth == 0).then_some(origin).into_iter().collect(),
+            origins: (context.depth == 0 && !self.is_repeated)
+                .then_some(origin)
+                .into_iter()
+                .collect(),
             diagnostic: self.diagnostic.clone(),
             ..StepRecord::default()
         };
@@ -41,6 +50,7 @@ impl ComputationRecord {
 impl Progress {
     pub(super) fn queue_computation_record(&mut self, step: StepIndex) {
         let state = &mut self.steps[step as usize];
+        let is_repeated = state.is_unconfirmed && state.is_paid && state.has_origin;
         (state.has_origin, state.is_unconfirmed) = (true, false);
         let evidence = state.get_outcome().zip(state.executor).into_iter();
         // Without demands the key has its execution's cost, and a paid step's record may have none.
@@ -52,6 +62,7 @@ impl Progress {
             cost: has_cost.then(|| Cost::new(None, Vec::new(), self.graph.get_limits(step)).into()),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
+            is_repeated,
         };
         self.new_records.push(record);
     }
