@@ -12,10 +12,13 @@ use cluster::{Cluster, Settings};
 use graphs::{Shape, TimedGraph};
 use situations::Run;
 use std::collections::BTreeMap;
-use std::fmt::Debug;
+use std::{fmt::Debug, ops::Range, time::Duration};
 use trace::{MECHANISM_TARGET, SharedTrace, TraceLayer};
 use tracing::Level;
 use tracing_subscriber::{Layer, filter::Targets, layer::SubscriberExt};
+
+/// In real time.
+const SEED_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Statement {
@@ -118,19 +121,25 @@ pub fn run_seed(seed: u64, log: Option<Targets>) -> Report {
     Report { seed, setup, findings, mechanism_counts }
 }
 
+/// A seed that panics or livelocks is reported as a violation, and its thread is abandoned.
+fn run_guarded_seed(seed: u64, log: Option<Targets>) -> Report {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(run_seed(seed, log)));
+    receiver.recv_timeout(SEED_TIMEOUT).unwrap_or_else(|error| {
+        let findings = vec![Finding::forbid(Statement::Results, "the run does not end", [error])];
+        Report { seed, setup: String::new(), findings, mechanism_counts: BTreeMap::new() }
+    })
+}
+
 /// Returns the reports in the order of their seeds.
-pub fn run_seeds(
-    seeds: std::ops::Range<u64>,
-    threads: usize,
-    log: Option<&Targets>,
-) -> Vec<Report> {
+pub fn run_seeds(seeds: Range<u64>, thread_count: usize, log: Option<&Targets>) -> Vec<Report> {
     let (seeds, reports) = (parking_lot::Mutex::new(seeds), parking_lot::Mutex::new(Vec::new()));
     let take_seed = || seeds.lock().next();
     std::thread::scope(|scope| {
-        for _ in 0..threads {
+        for _ in 0..thread_count {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let report = run_seed(seed, log.cloned());
+                    let report = run_guarded_seed(seed, log.cloned());
                     reports.lock().push(report);
                 }
             });
