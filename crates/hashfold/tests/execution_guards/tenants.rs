@@ -82,6 +82,19 @@ fn a_step_gets_the_memory_that_endless_steps_of_another_tenant_hold() {
 }
 
 #[test]
+fn repeated_preemptions_earn_an_endless_step_no_protection_from_steps_within_their_share() {
+    let cluster = start_cluster("1", &MEMORY);
+    start_endless_steps(&cluster, "endless", "allocate 500000000 spin forever", 1);
+    // Protection that grew each time would last for days.
+    for index in 0.. {
+        expect_echo(&cluster, &format!("small-{index}"), "allocate 200000000", 1);
+        if cluster.sum_metric(PREEMPTIONS) >= 10 {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_step_that_can_never_fit_fails_and_is_not_memoized() {
     let cluster = start_cluster("1", &MEMORY);
     let command = "allocate 700000000 echo done";

@@ -9,7 +9,7 @@ use super::execution::Stop;
 use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
 use crate::Node;
-use hashfold_model::{TenantId, UNRESERVED_MEMORY_BYTES};
+use hashfold_model::{Set, TenantId, UNRESERVED_MEMORY_BYTES};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -63,6 +63,16 @@ impl RunningExecutions {
         self.iter().map(count_bytes).sum::<u64>() <= budget_bytes
     }
 
+    /// Whether `waiter` is a new step that keeps its tenant within an equal share. No protection holds
+    /// against it, or an endless step would make such steps wait ever longer.
+    fn is_entitled(&self, waiter: &RunningExecution, budget_bytes: u64) -> bool {
+        let users = self.iter().filter(|entry| entry.get_demand_bytes() > 0);
+        let tenants: Set<TenantId> = users.map(RunningExecution::get_tenant).collect();
+        let held_bytes = self.sum_reservations(|entry| entry.get_tenant() == waiter.get_tenant());
+        let total_bytes = held_bytes - waiter.reserved_bytes + waiter.get_demand_bytes();
+        waiter.history.expiry_count == 0 && total_bytes <= budget_bytes / tenants.len() as u64
+    }
+
     /// The executions to preempt for `waiter`: none, unless that frees enough.
     fn choose_memory_victims(
         &self,
@@ -81,6 +91,7 @@ impl RunningExecutions {
         let stalled_bytes = self.sum_reservations(|e| remains(e) && e.is_awaiting_memory());
         let is_deadlocked = stalled_bytes + demand_bytes > budget_bytes;
         let takes_turn = wait >= MIN_PROTECTED_TIME && self.is_first_of_tenant(waiter);
+        let is_entitled = self.is_entitled(waiter, budget_bytes);
         // Lower ranks are preempted first.
         let find_rank = |holder: &RunningExecution| {
             let is_younger = holder.cancellation_group > waiter.cancellation_group;
@@ -91,7 +102,11 @@ impl RunningExecutions {
             } else if !self.is_first_of_tenant(holder) {
                 (takes_turn || sum_tenant(holder.get_tenant()) > share_bytes).then_some(1)
             } else {
-                (takes_turn && !holder.is_protected()).then_some(2)
+                // The holder's turn is at least as long as the waiter's will be.
+                let has_had_turn = !holder.is_protected()
+                    && holder.start_time.elapsed() >= waiter.history.compute_protected_time();
+                let exceeds_share = is_entitled && sum_tenant(holder.get_tenant()) > share_bytes;
+                (takes_turn && (has_had_turn || exceeds_share)).then_some(2)
             }
         };
         let holders = self.iter().filter(|entry| remains(entry) && entry.reserved_bytes > 0);
@@ -154,7 +169,8 @@ impl Node {
                 continue;
             }
             has_preempted = true;
-            victims.into_iter().for_each(|victim| executions.preempt(victim));
+            let is_entitled = executions.is_entitled(waiter, budget_bytes);
+            victims.into_iter().for_each(|victim| executions.preempt(victim, !is_entitled));
             executions.take_cancellations().into_iter().for_each(|g| self.engine.cancel(g));
             self.worker.memory_available.notify_all();
         };

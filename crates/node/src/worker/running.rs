@@ -44,9 +44,16 @@ pub(super) enum Phase {
 /// What a step's preempted attempts have shown.
 #[derive(Clone, Copy, Default)]
 pub(super) struct History {
-    /// It grows with each preemption, so that every finite step finishes.
-    protected_time: Duration,
+    /// The executions that outlasted their protection, and were then preempted.
+    pub expiry_count: u32,
     pub memory_bytes: u64,
+}
+
+impl History {
+    /// It grows, so that every finite step finishes.
+    pub fn compute_protected_time(&self) -> Duration {
+        MIN_PROTECTED_TIME.saturating_mul(GROWTH_FACTOR.saturating_pow(self.expiry_count))
+    }
 }
 
 pub(super) struct RunningExecution {
@@ -86,7 +93,7 @@ impl RunningExecution {
     }
 
     pub fn is_protected(&self) -> bool {
-        self.start_time.elapsed() < self.history.protected_time.max(MIN_PROTECTED_TIME)
+        self.start_time.elapsed() < self.history.compute_protected_time()
     }
 }
 
@@ -241,12 +248,11 @@ impl RunningExecutions {
         }
     }
 
-    pub fn preempt(&mut self, cancellation_group: u64) {
+    pub fn preempt(&mut self, cancellation_group: u64, may_extend_protection: bool) {
         let index = self.find_index(cancellation_group);
-        let RunningExecution { history, start_time, await_cancellation, .. } =
-            &mut self.entries[index];
-        history.protected_time = history.protected_time.max(GROWTH_FACTOR * start_time.elapsed());
-        await_cancellation.iter().for_each(CancellationToken::cancel);
+        let entry = &mut self.entries[index];
+        entry.history.expiry_count += u32::from(may_extend_protection && !entry.is_protected());
+        entry.await_cancellation.iter().for_each(CancellationToken::cancel);
         self.interrupt(index, Interruption::Preempted);
     }
 

@@ -70,7 +70,7 @@ impl State {
         if let Some(group) = victim.map(|entry| entry.cancellation_group)
             && !self.executions.iter().any(RunningExecution::is_preempted)
         {
-            self.executions.preempt(group);
+            self.executions.preempt(group, true);
         }
     }
 
