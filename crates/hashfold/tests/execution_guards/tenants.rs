@@ -66,7 +66,10 @@ fn steps_finish_although_more_tenants_than_threads_have_endless_steps() {
 #[test]
 fn steps_that_exceed_the_memory_together_take_turns() {
     let cluster = start_cluster("4", &MEMORY);
-    expect_echo(&cluster, "linear", "allocate 200000000 allocate 200000000 spin 100000000", 6);
+    expect_echo(&cluster, "linear", "allocate 400000000 spin 500000000", 6);
+    // All four start, and then none has room for its result.
+    let command = "allocate 150000000 spin 1000000000 generate 50000000 1";
+    submit_steps(&cluster, ("growing", "run"), command, 4).expect_status(0);
     let peak_bytes = cluster.read_peak_memory_bytes(0);
     assert!(peak_bytes < 1 << 30, "{peak_bytes}");
 }

@@ -7,7 +7,7 @@
 use super::running::{Phase, RunningExecution};
 use super::{State, Task};
 use hashfold_model::TenantId;
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 /// An execution is long from this age.
 pub(super) const QUANTUM: Duration = Duration::from_millis(40);
@@ -86,10 +86,11 @@ impl State {
         if let Some(entry) = surplus.max_by_key(|e| (count_slots(e), e.cancellation_group)) {
             return (entry.start_time.elapsed() >= QUANTUM).then_some(entry);
         }
-        // There are more tenants than threads. If all executions are protected, the youngest one
-        // yields anyway, so that one thread stays available for short steps.
-        let entry = (candidates.filter(|_| share == 0))
-            .min_by_key(|entry| (entry.is_protected(), Reverse(entry.cancellation_group)))?;
+        // There are more tenants than threads. If all executions are protected, one of the longest
+        // steps yields anyway, so that shorter ones do not wait for its whole turn.
+        let entry = candidates.filter(|_| share == 0).max_by_key(|entry| {
+            (!entry.is_protected(), entry.history.expiry_count, entry.cancellation_group)
+        })?;
         (entry.start_time.elapsed() >= MIN_PROTECTED_TIME).then_some(entry)
     }
 }
