@@ -97,17 +97,17 @@ impl Audit {
         }
     }
 
-    /// The results that a tenant can read although they were returned only to others. A worker stored
+    /// Those of `hashes` that a tenant can read although they were returned only to others. A worker stored
     /// them for a job that ended without recording them, which `docs/retention.md` lists as a limit.
-    async fn list_unreturned_outputs(&mut self) -> Set<Hash> {
-        let results = self.cluster.checker.list_returned_results();
-        let (mut outputs, node) = (Set::default(), self.list_survivors().remove(0));
+    async fn list_unreturned_outputs(&self, hashes: &[Hash]) -> Set<Hash> {
+        let (checker, node) = (&self.cluster.checker, self.list_survivors().remove(0));
+        let (results, mut outputs) = (checker.list_returned_results(), Set::default());
         for tenant in TENANTS {
-            let own = results.iter().filter(|result| result.tenant == tenant);
-            let mut own = Set::from_iter(own.map(|result| result.handle.hash));
-            own.extend(self.cluster.checker.list_sent_objects(tenant));
-            let hashes = results.iter().map(|result| result.handle.hash);
-            let hashes = Vec::from_iter(hashes.filter(|hash| !own.contains(hash)));
+            let returned = results.iter().filter(|result| result.tenant == tenant);
+            let mut roots = Vec::from_iter(returned.map(|result| result.handle.hash));
+            roots.extend(checker.list_sent_objects(tenant));
+            let own = checker.update_retention(tenant, |oracle, _| oracle.expand_closure(&roots));
+            let hashes = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
             let locations = node.locate_current_objects(tenant, &hashes).await;
             outputs.extend(locations.into_iter().flatten().map(|location| location.handle.hash));
         }
@@ -146,9 +146,9 @@ impl Audit {
                 (Promise::Deletion, format!("{tenant:?} cannot remove everything: {error}"))
             })?);
         }
-        hashes.extend(&descriptions);
-        let unreturned_hashes = self.list_unreturned_outputs().await;
+        let unreturned_hashes = self.list_unreturned_outputs(&hashes).await;
         hashes.retain(|hash| !unreturned_hashes.contains(hash));
+        hashes.extend(&descriptions);
         let survivors = self.list_survivors();
         let find_copy = || {
             let mut copies =
@@ -159,15 +159,16 @@ impl Audit {
         let Some((node, hash)) = find_copy() else { return Ok(()) };
         let mut owners = Vec::new();
         for tenant in TENANTS {
-            let location = node.locate_current_objects(tenant, &[hash]).await.remove(0);
-            owners.extend(location.is_ok().then_some(tenant));
+            let object = node.replication().read_grants(tenant, &[hash], true).await.remove(0);
+            owners
+                .extend(object.ok().map(|o| (o.get_location().handle.kind, o.get_grant().clone())));
         }
         let index = node.transport().get_local_index();
         let kind = if descriptions.contains(&hash) { "description" } else { "object" };
         Err((
             Promise::Deletion,
             format!(
-                "node {index} keeps {kind} {hash}, which nothing needs, and {owners:?} can read it"
+                "node {index} keeps {kind} {hash}, which nothing needs, with the grants {owners:?}"
             ),
         ))
     }
