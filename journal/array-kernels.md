@@ -15,6 +15,7 @@ Indexing, transposing, broadcasting, reshaping and windows are all one expressio
 arrays, which the client composes down to the stored chunks. So `groupby`, `resample`, `coarsen`,
 `rolling` and sparse regridding need no code in the kernels. The cost is that a rolling mean does
 work in proportion to its window, and decodes a chunk once for each block whose windows overlap it.
+`array-lines.md` replaces that for sums and extrema.
 
 ## Exact sums
 

@@ -95,7 +95,7 @@ def create_initializer(module: bytes) -> bytes:
 
 
 def create_interpreter(module: bytes, memory: bytes) -> bytes:
-    """`memory` is the initializer's result. A node maps one dense segment instead of copying it."""
+    """`memory` is the initializer's result. Wasmtime can map only a dense segment."""
     sections = read_sections(module)
     sections[MEMORY] = b"\1\0" + encode_integer((DATA_ADDRESS + len(memory)) >> PAGE_BITS)
     sections[DATA] = b"\1\0" + push_constant(DATA_ADDRESS) + END + add_length(memory.rstrip(b"\0"))
