@@ -1,13 +1,17 @@
 //! Chooses the placement keys of an upload.
 //!
-//! Objects arrive in order of first use. A run of consecutive objects gets one key, so that a
-//! step's inputs and those of neighbouring steps share holders. Each run goes to the least loaded
-//! node, so that the bytes, and the steps that follow them, are spread evenly.
+//! An input of a graph goes to its *home*: the node on which the planner would run its first consumer.
+//! Other objects arrive in order of first use, and go to the least loaded node a *run* at a time. A
+//! run has one key, so that a step's inputs and those of neighbouring steps share all their holders.
 
 use crate::LocalObject;
-use hashfold_model::{ClusterView, Map, NodeIndex, Position};
-use std::{cmp::Reverse, collections::BinaryHeap};
+use hashfold_model::{ClusterView, Graph, Hash, Location, Map, NodeIndex, NodeList, Position};
+use hashfold_scheduler::{Planner, PlanningState, Topology, ValueId, WorkerCapacity};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
+/// A home takes this much, or a quarter more than its share. The inputs of a wider step spread.
+const MIN_HOME_WEIGHT: u64 = 16 << 20;
 /// More runs balance the load better. Fewer runs keep more of a reduction on one node.
 const RUNS_PER_NODE: u64 = 16;
 /// What an object costs besides its bytes.
@@ -20,60 +24,142 @@ fn get_weight(object: &LocalObject) -> u64 {
     object.handle.size + OBJECT_WEIGHT
 }
 
-/// Returns each run's object count and weight.
-fn split_runs(objects: &[LocalObject], node_count: u64) -> Vec<(usize, u64)> {
-    let node_weight = objects.iter().map(get_weight).sum::<u64>() / node_count;
-    let run_weight = MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE);
-    let mut runs: Vec<(usize, u64)> = Vec::new();
-    let is_same_step = |first: &LocalObject, second: &LocalObject| {
-        first.consumer.is_some() && first.consumer == second.consumer
+/// Separate uploads start at different nodes. The first object is often a shared procedure.
+fn draw_seed(objects: &[LocalObject]) -> u64 {
+    let get_prefix = |index: usize| objects.get(index).map_or(0, |o| o.handle.hash.get_prefix());
+    get_prefix(0).rotate_left(1) ^ get_prefix(objects.len() / 2)
+}
+
+/// The sizes of a graph's objects, which have no holders yet.
+struct UnplacedObjects(Vec<Option<Location>>);
+
+impl PlanningState for UnplacedObjects {
+    fn find_location(&self, value: ValueId) -> Option<&Location> {
+        let ValueId::Object(index) = value else { return None };
+        self.0[index as usize].as_ref()
+    }
+}
+
+/// The homes of those of `objects` that few steps of `graph` name.
+pub fn plan_homes(
+    graph: &Graph,
+    objects: &[LocalObject],
+    view: &ClusterView,
+) -> Map<Hash, NodeIndex> {
+    let members = view.members().iter().filter(|m| m.can_hold_replicas() && m.can_execute());
+    let workers: Vec<_> =
+        members.map(|m| WorkerCapacity { node: m.index, slot_count: m.slot_count }).collect();
+    let mut homes = Map::default();
+    if workers.is_empty() {
+        return homes;
+    }
+    let handles: Map<Hash, _> = objects.iter().map(|o| (o.handle.hash, o.handle)).collect();
+    let describe = |hash| Some(Location { handle: *handles.get(hash)?, holders: NodeList::new() });
+    let state = UnplacedObjects(graph.objects().iter().map(describe).collect());
+    let outputs = graph.labels().iter().filter(|label| label.is_output).map(|label| label.step);
+    let topology = Topology::new(graph, &outputs.collect::<Vec<_>>());
+    let planner = Planner {
+        graph,
+        topology: &topology,
+        state: &state,
+        workers: &workers,
+        first_node: workers[(draw_seed(objects) % workers.len() as u64) as usize].node,
+        policy: Default::default(),
     };
-    for inputs in objects.chunk_by(is_same_step) {
-        // The inputs of a step stay together unless they exceed one node's share.
-        let is_divisible = inputs.iter().map(get_weight).sum::<u64>() > node_weight;
-        for (index, object) in inputs.iter().enumerate() {
-            let may_start_run = index == 0 || is_divisible;
-            match runs.last_mut() {
-                Some(run) if run.1 < run_weight || !may_start_run => {
-                    *run = (run.0 + 1, run.1 + get_weight(object));
-                }
-                _ => runs.push((1, get_weight(object))),
+    for (step, node) in topology.order().iter().zip(planner.plan_steps(topology.order()).nodes) {
+        for value in graph.get_edges(*step).iter().filter_map(|edge| ValueId::from_edge(*edge)) {
+            if let Some(location) =
+                state.find_location(value).filter(|_| !topology.is_shared(value))
+            {
+                homes.entry(location.handle.hash).or_insert(node);
             }
         }
     }
-    runs
+    homes
+}
+
+/// Splits `indexes` into runs, each with its weight.
+fn split_runs<'a>(
+    objects: &[LocalObject],
+    mut indexes: &'a [usize],
+    node_weight: u64,
+) -> Vec<(&'a [usize], u64)> {
+    let run_weight = MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE);
+    let mut runs: Vec<(usize, u64)> = Vec::new();
+    let is_same_step = |first: &usize, second: &usize| {
+        objects[*first].consumer.is_some() && objects[*first].consumer == objects[*second].consumer
+    };
+    for inputs in indexes.chunk_by(is_same_step) {
+        let weights = inputs.iter().map(|index| get_weight(&objects[*index]));
+        // The inputs of a step stay together unless they exceed one node's share.
+        let is_divisible = weights.clone().sum::<u64>() > node_weight;
+        for (offset, weight) in weights.enumerate() {
+            let may_start_run = offset == 0 || is_divisible;
+            match runs.last_mut() {
+                Some(run) if run.1 < run_weight || !may_start_run => {
+                    *run = (run.0 + 1, run.1 + weight)
+                }
+                _ => runs.push((1, weight)),
+            }
+        }
+    }
+    let take_run = |(count, weight)| Some((indexes.split_off(..count)?, weight));
+    runs.into_iter().filter_map(take_run).collect()
 }
 
 /// Returns a position for each of `objects`, which are blobs.
-pub fn plan_positions(objects: &[LocalObject], view: &ClusterView) -> Vec<Position> {
+pub fn plan_positions(
+    objects: &[LocalObject],
+    homes: &Map<Hash, NodeIndex>,
+    view: &ClusterView,
+) -> Vec<Position> {
     let holders = view.members().iter().filter(|member| member.can_hold_replicas());
-    let nodes: Vec<NodeIndex> = holders.map(|member| member.index).collect();
-    let (Some(first_object), 1..) = (objects.first(), nodes.len()) else {
-        return objects.iter().map(|object| object.handle.hash.get_prefix()).collect();
+    let mut nodes: Vec<NodeIndex> = holders.map(|member| member.index).collect();
+    let mut positions: Vec<Position> = objects.iter().map(|o| o.handle.hash.get_prefix()).collect();
+    let Some(rotation) = draw_seed(objects).checked_rem(nodes.len() as u64) else {
+        return positions;
     };
-    // Separate uploads start at different nodes. The first object is often a shared procedure.
-    let seed = first_object.handle.hash.get_prefix().rotate_left(1)
-        ^ objects[objects.len() / 2].handle.hash.get_prefix();
-    let rotation = (seed % nodes.len() as u64) as usize;
-    let mut first_holder_loads: BinaryHeap<_> =
-        (0..nodes.len()).map(|rank| Reverse((0, rank))).collect();
+    nodes.rotate_left(rotation as usize);
+    let node_weight = objects.iter().map(get_weight).sum::<u64>() / nodes.len() as u64;
+    let home_weight = MIN_HOME_WEIGHT.max(node_weight + node_weight / 4);
+
+    let mut residents: BTreeMap<NodeIndex, (Vec<usize>, u64)> = BTreeMap::new();
+    let mut others = Vec::new();
+    for (index, object) in objects.iter().enumerate() {
+        match homes.get(&object.handle.hash).map(|home| residents.entry(*home).or_default()) {
+            Some((indexes, weight)) if *weight < home_weight => {
+                indexes.push(index);
+                *weight += get_weight(object);
+            }
+            _ => others.push(index),
+        }
+    }
     let mut replica_loads: Map<NodeIndex, u64> = Map::default();
-    let mut positions = Vec::with_capacity(objects.len());
-    for (object_count, weight) in split_runs(objects, nodes.len() as u64) {
-        let mut least_loaded = first_holder_loads.peek_mut().expect("there is a node");
-        let Reverse((load, rank)) = &mut *least_loaded;
-        *load += weight;
-        let node = nodes[(*rank + rotation) % nodes.len()];
-        let run_seed = objects[positions.len()].handle.hash.get_prefix();
+    let mut place_run = |node, (indexes, weight): (&[usize], u64)| {
+        let run_seed = objects[indexes[0]].handle.hash.get_prefix();
         let (position, holders) = (0..CANDIDATE_COUNT)
             .map(|index| ClusterView::find_owned_position(node, run_seed.wrapping_add(index)))
             .map(|position| (position, view.select_holders(position)))
             .min_by_key(|(_, holders)| {
-                holders.iter().filter_map(|holder| replica_loads.get(holder)).sum::<u64>()
+                holders.iter().skip(1).filter_map(|holder| replica_loads.get(holder)).sum::<u64>()
             })
             .expect("there is a candidate");
-        holders.iter().for_each(|holder| *replica_loads.entry(*holder).or_default() += weight);
-        positions.resize(positions.len() + object_count, position);
+        // The first holders are balanced already.
+        for holder in holders.iter().skip(1) {
+            *replica_loads.entry(*holder).or_default() += weight;
+        }
+        indexes.iter().for_each(|index| positions[*index] = position);
+    };
+    for (node, (indexes, _)) in &residents {
+        split_runs(objects, indexes, node_weight).into_iter().for_each(|run| place_run(*node, run));
+    }
+    let get_load = |node| residents.get(node).map_or(0, |(_, weight)| *weight);
+    let mut loads: BinaryHeap<_> = nodes.iter().map(get_load).zip(0..).map(Reverse).collect();
+    for run in split_runs(objects, &others, node_weight) {
+        let Reverse((load, rank)): &mut Reverse<(u64, usize)> =
+            &mut loads.peek_mut().expect("there is a node");
+        *load += run.1;
+        place_run(nodes[*rank], run);
     }
     positions
 }
@@ -82,10 +168,15 @@ pub fn plan_positions(objects: &[LocalObject], view: &ClusterView) -> Vec<Positi
 mod tests {
     use super::*;
     use crate::Source;
-    use hashfold_model::{Handle, Kind, Member};
+    use hashfold_model::{Application, Edge, GraphBuilder, Handle, Kind, Label, Member, Operation};
 
     fn create_view(node_count: u32) -> ClusterView {
-        ClusterView::new(1, (0..node_count).map(Member::new_voter).collect())
+        ClusterView::new(
+            1,
+            (0..node_count)
+                .map(|index| Member { slot_count: 1, ..Member::new_voter(index) })
+                .collect(),
+        )
     }
 
     fn create_objects(count: u32, size: u64, inputs_per_step: u32) -> Vec<LocalObject> {
@@ -112,7 +203,8 @@ mod tests {
     fn inputs_of_a_step_share_holders_and_the_load_is_even() {
         for node_count in [5, 8, 50] {
             let view = create_view(node_count);
-            let positions = plan_positions(&create_objects(24_000, 64 << 10, 12), &view);
+            let positions =
+                plan_positions(&create_objects(24_000, 64 << 10, 12), &Map::default(), &view);
             assert!(positions.chunks(12).all(|inputs| inputs.iter().all(|at| *at == inputs[0])));
             let run_count = positions.chunk_by(|first, second| first == second).count();
             assert!(run_count <= 16 * node_count as usize, "{run_count} runs");
@@ -125,15 +217,42 @@ mod tests {
     #[test]
     fn inputs_of_a_wide_step_spread_over_all_nodes() {
         let view = create_view(100);
-        let positions = plan_positions(&create_objects(2000, 64 << 20, 2000), &view);
+        let positions =
+            plan_positions(&create_objects(2000, 64 << 20, 2000), &Map::default(), &view);
         assert!(count_replicas(&positions, &view).iter().all(|count| (40..80).contains(count)));
+    }
+
+    /// Each of eight chains reads a new input at each of 50 steps, and the inputs arrive by level.
+    #[test]
+    fn inputs_of_a_chain_share_their_first_holder() {
+        let (view, objects) = (create_view(8), create_objects(400, 1 << 20, 1));
+        let (mut builder, mut steps) = (GraphBuilder::default(), Vec::new());
+        let module = Edge::Object(builder.add_literal("module".into()));
+        for (index, object) in objects.iter().enumerate() {
+            let mut edges = vec![module, Edge::Object(builder.add_object(object.handle.hash))];
+            edges.extend(index.checked_sub(8).map(|previous| Edge::Strict(steps[previous])));
+            let paths = (1..edges.len()).map(|input| format!("/in/{input}")).collect();
+            let operation = Operation::Apply(Application { paths, ..Application::default() });
+            steps.push(builder.add_step(&operation, &edges, Default::default()).unwrap());
+            builder.add_label(Label {
+                name: index.to_string(),
+                step: steps[index],
+                is_output: index >= 392,
+            });
+        }
+        let positions =
+            plan_positions(&objects, &plan_homes(&builder.finish().0, &objects, &view), &view);
+        let mut holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
+        assert_eq!(holders[8..], holders[..392]);
+        holders[..8].sort_unstable();
+        assert_eq!(holders[..8], [0, 1, 2, 3, 4, 5, 6, 7]);
     }
 
     #[test]
     fn an_empty_view_falls_back_to_content_hashes() {
         let objects = create_objects(1, 10, 1);
         assert_eq!(
-            plan_positions(&objects, &create_view(0)),
+            plan_positions(&objects, &Map::default(), &create_view(0)),
             [objects[0].handle.hash.get_prefix()]
         );
     }

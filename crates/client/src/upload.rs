@@ -7,9 +7,9 @@ use crate::api::binary::{self, MAX_HASH_COUNT};
 use crate::api::{ErrorCode, MAX_BATCHED_BLOB_BYTES, UploadEntry};
 use crate::client::{run_blocking, run_concurrently};
 use crate::connection::{AttemptError, Body, Request, read_body};
-use crate::graph_file::GraphFile;
+use crate::graph_file::{GraphFile, Retention};
 use crate::local_object::{HashedPath, convert_read_error, hash_paths};
-use crate::placement::plan_positions;
+use crate::placement::{plan_homes, plan_positions};
 use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -26,6 +26,8 @@ const BATCH_BYTES: u64 = 4 << 20;
 const BATCH_LENGTH: usize = 4096;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
+/// Moving fewer bytes takes less time than planning a large graph.
+const MIN_PLANNED_BYTES: u64 = 1 << 20;
 const STREAM_CHUNK_BYTES: u64 = 1 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 3;
 
@@ -147,7 +149,7 @@ impl Client {
             run_blocking(|| blobs.into_iter().map(|blob| Object::from_blob(blob).into()).collect())
                 .await;
         let handles = objects.iter().map(|object| object.handle).collect();
-        self.store_objects(objects, confirms_copies).await?;
+        self.store_objects(objects, confirms_copies, None).await?;
         Ok(handles)
     }
 
@@ -169,6 +171,7 @@ impl Client {
         self.store_objects(
             paths.into_iter().flat_map(|path| path.objects).collect(),
             confirms_copies,
+            None,
         )
         .await?;
         Ok(handles)
@@ -193,27 +196,28 @@ impl Client {
             return Ok(Vec::new());
         }
         let (hashes, objects) = resolve_files(graph, self.hash_paths(paths).await)?;
-        self.upload_objects(objects).await?;
+        self.store_objects(objects, false, Some(graph)).await?;
         Ok(hashes)
     }
 
     /// Stores those of `objects` that the tenant lacks. They should be in order of first use, and
     /// each tree must follow its entries.
     pub async fn upload_objects(&self, objects: Vec<LocalObject>) -> Result<()> {
-        self.store_objects(objects, false).await
+        self.store_objects(objects, false, None).await
     }
 
     /// With `confirms_copies`, an object that is already stored gets three live copies too. A job
-    /// does not wait for that, since its acceptance protects its inputs.
+    /// does not wait for that, since its acceptance protects its inputs. `graph` reads the objects.
     async fn store_objects(
         &self,
         mut objects: Vec<LocalObject>,
         confirms_copies: bool,
+        graph: Option<&GraphFile<'_>>,
     ) -> Result<()> {
         let mut hashes = Set::default();
         objects.retain(|object| hashes.insert(object.handle.hash));
         for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
-            match self.store_missing_objects(&objects, confirms_copies).await {
+            match self.store_missing_objects(&objects, confirms_copies, graph).await {
                 // A deletion took an entry before its tree was stored.
                 Err(ClientError::Rejected(body))
                     if body.code == ErrorCode::UnknownObjects
@@ -221,13 +225,14 @@ impl Client {
                 result => return result,
             }
         }
-        self.store_missing_objects(&objects, confirms_copies).await
+        self.store_missing_objects(&objects, confirms_copies, graph).await
     }
 
     async fn store_missing_objects(
         &self,
         objects: &[LocalObject],
         confirms_copies: bool,
+        graph: Option<&GraphFile<'_>>,
     ) -> Result<()> {
         let hashes: Vec<_> = objects.iter().map(|object| object.handle.hash).collect();
         let missing_hashes = self.query_missing_objects(&hashes, confirms_copies).await?;
@@ -244,7 +249,11 @@ impl Client {
         self.report_progress(Progress::UploadStarted { total_bytes });
         let (blobs, trees): (Vec<_>, Vec<_>) =
             objects.iter().cloned().partition(|object| object.handle.kind == Kind::Blob);
-        let positions = plan_positions(&blobs, &view);
+        let graph = graph.filter(|_| total_bytes >= MIN_PLANNED_BYTES);
+        // An error in the graph is reported when it is submitted.
+        let graph = graph.and_then(|file| file.clone().into_graph(Retention::Outputs).ok());
+        let homes = graph.map(|graph| plan_homes(&graph, &blobs, &view)).unwrap_or_default();
+        let positions = plan_positions(&blobs, &homes, &view);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
         let batches = create_batches(blobs, &view, reaches_members);
         self.send_batches(batches, CONCURRENT_REQUEST_COUNT).await?;

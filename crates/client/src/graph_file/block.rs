@@ -6,6 +6,7 @@ use hashfold_model::{
 };
 use std::{borrow::Cow, collections::HashMap};
 
+#[derive(Clone)]
 pub enum Definition<'a> {
     File(Cow<'a, str>),
     Hash(Hash),
@@ -17,6 +18,7 @@ pub enum Definition<'a> {
     },
 }
 
+#[derive(Clone)]
 pub struct Line<'a> {
     pub name: Cow<'a, str>,
     pub definition: Definition<'a>,
@@ -39,12 +41,13 @@ pub enum Access {
     Lazy,
 }
 
+#[derive(Clone)]
 pub struct Dependency<'a> {
     pub name: Cow<'a, str>,
     pub access: Access,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Block<'a> {
     pub lines: Vec<Line<'a>>,
     pub summaries: Vec<LineSummary>,

@@ -53,6 +53,7 @@ pub struct FileInput<'a> {
 }
 
 /// A valid graph file: its names are unique and defined, and it has no cycle.
+#[derive(Clone)]
 pub struct GraphFile<'a> {
     source: Source<'a>,
     /// Every block except the last has `BLOCK_LENGTH` lines.
@@ -65,6 +66,7 @@ pub struct GraphFile<'a> {
 }
 
 /// The file's bytes, and the offset of each non-blank line.
+#[derive(Clone)]
 struct Source<'a> {
     bytes: &'a [u8],
     line_offsets: Vec<u32>,

@@ -56,12 +56,16 @@ impl Node {
     pub(super) async fn request_steps(self, (from, request): (NodeIndex, StepRequest)) {
         let start_time = Instant::now();
         let reply = match self.can_take_steps() {
-            true => self.transport.call(from, RequestSteps(request), CALL_TIMEOUT).await.ok(),
+            true => {
+                self.transport.call(from, RequestSteps(request.clone()), CALL_TIMEOUT).await.ok()
+            }
             false => None,
         };
         // If a reply with steps is lost, their coordinator finds this node idle and sends them.
         let Some(StepReply { handover, wait }) = reply else {
-            return self.update_worker(|state| state.queue.handle_request_reply(from, false, None));
+            return self.update_worker(|state| {
+                state.queue.handle_request_reply((from, &request), false, None)
+            });
         };
         let (round_trip, has_steps) = (start_time.elapsed(), handover.is_some());
         if let Some(Assign { run, context, assignment }) = handover {
@@ -69,7 +73,7 @@ impl Node {
         }
         self.update_worker(|state| {
             state.queue.record_round_trip(round_trip);
-            state.queue.handle_request_reply(from, has_steps, wait);
+            state.queue.handle_request_reply((from, &request), has_steps, wait);
         });
     }
 

@@ -37,6 +37,7 @@ pub(crate) use holds::{Hold, Release};
 use parking_lot::{Condvar, Mutex};
 use recording::CompletedStep;
 pub(crate) use runs::{WorkerJob, WorkerRun};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
@@ -83,6 +84,8 @@ struct State {
     /// The most executions of all tenants that run at once.
     max_running_count: u32,
     thread_count: usize,
+    /// Threads that watch `step_signal` instead of waiting for `step_available`.
+    polling_count: u32,
     is_closed: bool,
     execution_count: u64,
     executing_time: Duration,
@@ -109,6 +112,7 @@ pub struct WorkerLoad {
 pub(crate) struct Worker {
     state: Mutex<State>,
     step_available: Condvar,
+    step_signal: AtomicU32,
     slot_available: Condvar,
     memory_available: Condvar,
     /// Replaces `step_available` in the simulation, which has no threads.
@@ -150,6 +154,7 @@ impl Worker {
                 executions: Default::default(),
                 max_running_count: options.count_running_threads(),
                 thread_count: 0,
+                polling_count: 0,
                 is_closed: false,
                 execution_count: 0,
                 executing_time: Duration::ZERO,
@@ -158,6 +163,7 @@ impl Worker {
                 relocation_count: 0,
             }),
             step_available: Condvar::new(),
+            step_signal: AtomicU32::new(0),
             slot_available: Condvar::new(),
             memory_available: Condvar::new(),
             simulated_step_available: Notify::new(),

@@ -404,8 +404,17 @@ impl Node {
         for _ in 0..REPORT_ATTEMPT_COUNT {
             let request = ReportSteps { run, report: report.clone() };
             let call = self.transport.call(run.coordinator, request, CALL_TIMEOUT);
+            let start_time = tokio::time::Instant::now();
             match run_with_deferral(is_deferrable, call).await {
-                Ok(true) => return self.worker.state.lock().queue.acknowledge_reports(run, count),
+                Ok(true) => {
+                    let queue = &mut self.worker.state.lock().queue;
+                    if run.coordinator != self.index
+                        && !(is_deferrable && self.transport.has_relays())
+                    {
+                        queue.record_round_trip(start_time.elapsed());
+                    }
+                    return queue.acknowledge_reports(run, count);
+                }
                 Ok(false) => break,
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
             }

@@ -6,9 +6,11 @@ use super::sharing::QUANTUM;
 use super::{State, Task};
 use crate::Node;
 use parking_lot::MutexGuard;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::Instant;
 
+const POLLING_TIME: Duration = Duration::from_micros(500);
 /// Virtual time that one unit of fuel takes in the simulation.
 const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
 
@@ -63,6 +65,8 @@ impl Node {
         }
         if self.tasks.is_simulated() {
             self.worker.simulated_step_available.notify_one();
+        } else if state.polling_count > 0 {
+            self.worker.step_signal.fetch_add(1, Ordering::Relaxed);
         } else if state.executions.iter().len() < state.thread_count {
             self.worker.step_available.notify_one();
         } else if let Err(error) = self.start_thread(state) {
@@ -91,6 +95,7 @@ impl Node {
     /// the graph wakes no other thread of this node.
     fn run_execution_thread(self) {
         let mut state = self.worker.state.lock();
+        let mut has_polled = false;
         while !state.is_closed {
             let next = self.take_slot(&mut state);
             let effects = self.poll_worker(&mut state);
@@ -100,13 +105,37 @@ impl Node {
                     self.execute_task(&mut task, group)
                 });
                 self.release_slot(&mut state, (task, group), attempt);
+                has_polled = false;
             } else if !effects.is_empty() {
                 MutexGuard::unlocked(&mut state, || self.perform_effects(effects));
+            } else if !has_polled && self.may_poll(&state) {
+                has_polled = !self.poll_for_step(&mut state);
             } else {
                 self.worker.step_available.wait(&mut state);
                 self.advance_clock(&mut state);
             }
         }
+    }
+
+    fn may_poll(&self, state: &State) -> bool {
+        state.polling_count < state.count_free_slots() && state.queue.expects_short_step()
+    }
+
+    /// Waits briefly without sleeping, since waking a thread takes as long as a short step.
+    /// Returns whether a step became runnable.
+    fn poll_for_step(&self, state: &mut MutexGuard<State>) -> bool {
+        let signal = &self.worker.step_signal;
+        let (initial_count, deadline) =
+            (signal.load(Ordering::Relaxed), Instant::now() + POLLING_TIME);
+        state.polling_count += 1;
+        MutexGuard::unlocked(state, || {
+            while signal.load(Ordering::Relaxed) == initial_count && Instant::now() < deadline {
+                std::thread::yield_now();
+            }
+        });
+        state.polling_count -= 1;
+        self.advance_clock(state);
+        signal.load(Ordering::Relaxed) != initial_count
     }
 
     async fn run_simulated_slot(self) {

@@ -24,17 +24,26 @@ const MAX_BATCH_STEP_COUNT: u32 = 2048;
 /// The steps whose inputs' holders are told too, at each end of the queue.
 const SAMPLED_STEP_COUNT: usize = 4;
 
+/// The greatest is asked first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Advertisement {
+    /// The worker may have steps whose inputs this one holds.
+    may_need_no_transfer: bool,
+    /// When its last step will start.
+    start_time: Duration,
+}
+
 pub(super) struct Balancer {
     peers: Vec<NodeIndex>,
     round_trip: Duration,
     /// The time from which each node may be told again that steps wait here.
     quiet_until: BTreeMap<NodeIndex, Duration>,
     next_advertisement: Duration,
-    /// The wait that each other worker has advertised, and when it did.
-    advertisements: BTreeMap<NodeIndex, (Duration, Duration)>,
+    advertisements: BTreeMap<NodeIndex, Advertisement>,
     /// When the unanswered request times out.
     request_deadline: Option<Duration>,
-    last_handover: Duration,
+    /// When steps arrived, unless this worker has asked for more since.
+    last_handover: Option<Duration>,
     batch_step_count: u32,
 }
 
@@ -47,7 +56,7 @@ impl Default for Balancer {
             next_advertisement: Duration::ZERO,
             advertisements: BTreeMap::new(),
             request_deadline: None,
-            last_handover: Duration::ZERO,
+            last_handover: None,
             batch_step_count: 0,
         }
     }
@@ -90,7 +99,9 @@ impl<D: QueueData> Queue<D> {
     }
 
     pub fn handle_advertisement(&mut self, node: NodeIndex, wait: Duration) {
-        self.balancer.advertisements.insert(node, (wait, self.shared.now));
+        let start_time = self.shared.now + wait;
+        let advertisement = Advertisement { may_need_no_transfer: true, start_time };
+        self.balancer.advertisements.insert(node, advertisement);
     }
 
     /// Load only adds to a round trip, so the estimate falls quickly and rises slowly.
@@ -106,16 +117,19 @@ impl<D: QueueData> Queue<D> {
     /// Call it after taking the steps of the reply. `wait` is what `node` advertises now.
     pub fn handle_request_reply(
         &mut self,
-        node: NodeIndex,
+        (node, request): (NodeIndex, &StepRequest),
         has_steps: bool,
         wait: Option<Duration>,
     ) {
         self.balancer.request_deadline = None;
         if has_steps {
-            self.balancer.last_handover = self.shared.now;
+            self.balancer.last_handover = Some(self.shared.now);
         }
         if let Some(wait) = wait {
-            self.handle_advertisement(node, wait);
+            let may_need_no_transfer = has_steps && request.bytes_per_second.is_none();
+            let advertisement =
+                Advertisement { may_need_no_transfer, start_time: self.shared.now + wait };
+            self.balancer.advertisements.insert(node, advertisement);
         }
     }
 
@@ -171,20 +185,25 @@ impl<D: QueueData> Queue<D> {
         }
         // Each advertiser believes that this node will ask, so even an old advertisement counts.
         let advertisements = balancer.advertisements.iter();
-        let longest = advertisements.max_by_key(|(_, (wait, time))| *time + *wait);
-        let Some((&node, _)) = longest else { return };
+        let Some((&node, &advertisement)) = advertisements.max_by_key(|(_, entry)| **entry) else {
+            return;
+        };
         balancer.advertisements.remove(&node);
         balancer.request_deadline = Some(now + REQUEST_TIMEOUT_ROUND_TRIPS * balancer.round_trip);
-        let is_short = now - balancer.last_handover < BATCH_ROUND_TRIPS * balancer.round_trip;
-        let step_count = match is_short {
-            true => balancer.batch_step_count * BATCH_GROWTH_FACTOR,
-            false => balancer.batch_step_count / BATCH_GROWTH_FACTOR,
-        };
-        balancer.batch_step_count = step_count.min(MAX_BATCH_STEP_COUNT).max(idle_slot_count);
+        if let Some(time) = balancer.last_handover.take() {
+            balancer.batch_step_count = match now - time < BATCH_ROUND_TRIPS * balancer.round_trip {
+                true => (balancer.batch_step_count * BATCH_GROWTH_FACTOR).min(MAX_BATCH_STEP_COUNT),
+                false => balancer.batch_step_count / BATCH_GROWTH_FACTOR,
+            };
+        }
+        balancer.batch_step_count = balancer.batch_step_count.max(idle_slot_count);
+        // Bytes move only once no other worker can help without that.
+        let moves_bytes = !advertisement.may_need_no_transfer || balancer.advertisements.is_empty();
+        let rate = self.shared.fetcher.estimate_bytes_per_second(balancer.round_trip);
         let request = StepRequest {
             idle_slot_count,
             max_step_count: balancer.batch_step_count,
-            bytes_per_second: self.shared.fetcher.estimate_bytes_per_second(),
+            bytes_per_second: moves_bytes.then_some(rate),
             shared_inputs: self.shared.fetcher.list_shared_inputs(),
         };
         self.shared.effects.step_request = Some((node, request));

@@ -21,8 +21,10 @@ const MAX_LISTED_SHARED_COUNT: usize = 64;
 const STREAMED_BUDGET_DIVISOR: u64 = 16;
 /// With fewer bytes in flight, a transfer's time is mostly latency.
 const MIN_MEASURED_BYTES: u64 = 256 << 10;
-/// The link counts as having moved these bytes in this time, until it is measured.
-const LINK_PRIOR: (u64, Duration) = (4 << 20, Duration::from_millis(10));
+/// Until it is measured, a link moves this much in a round trip, which distinguishes loopback from a
+/// network. That guess counts as a measurement of `PRIOR_BYTES`.
+const BYTES_PER_ROUND_TRIP: u32 = 128 << 10;
+const PRIOR_BYTES: u32 = 4 << 20;
 const LINK_HISTORY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,9 +147,10 @@ impl Fetcher {
     }
 
     /// The rate at which this node has recently received inputs.
-    pub fn estimate_bytes_per_second(&self) -> u64 {
-        let seconds = (LINK_PRIOR.1 + self.measured_time.min(2 * LINK_HISTORY)).as_secs_f64();
-        ((LINK_PRIOR.0 + self.measured_bytes) as f64 / seconds) as u64
+    pub fn estimate_bytes_per_second(&self, round_trip: Duration) -> u64 {
+        let prior_time = round_trip * (PRIOR_BYTES / BYTES_PER_ROUND_TRIP);
+        let seconds = (prior_time + self.measured_time.min(2 * LINK_HISTORY)).as_secs_f64();
+        ((u64::from(PRIOR_BYTES) + self.measured_bytes) as f64 / seconds) as u64
     }
 }
 

@@ -392,6 +392,18 @@ impl<D: QueueData> Queue<D> {
         Some(run.step_time * run.status.queued_count / self.shared.options.slot_count.max(1))
     }
 
+    /// Whether a short step may become runnable at any moment.
+    pub fn expects_short_step(&self) -> bool {
+        const MAX_RUN_COUNT: usize = 4;
+        const MAX_STEP_TIME: Duration = Duration::from_millis(2);
+        self.runs.values().take(MAX_RUN_COUNT).any(|run| {
+            let status = &run.status;
+            status.pending_count > status.suspended_count + status.active_count.min(1)
+                && status.execution_count > 0
+                && run.step_time < MAX_STEP_TIME
+        })
+    }
+
     /// Counts bytes that arrived inside a message.
     pub fn add_transferred_bytes(&mut self, id: RunId, byte_count: u64) {
         self.runs.entry(id).and_modify(|run| run.status.transferred_bytes += byte_count);

@@ -132,7 +132,7 @@ impl Worker {
         receiver.queue.handle_advertisement(0, wait);
         let (_, request) = receiver.poll_at(time_ms).step_request.expect("the receiver is idle");
         let (departure, wait) = self.queue.handle_step_request(1, &request, self.free_slot_count);
-        receiver.queue.handle_request_reply(0, departure.is_some(), wait);
+        receiver.queue.handle_request_reply((0, &request), departure.is_some(), wait);
         let Some(Departure { assignment, .. }) = departure else { return Vec::new() };
         let steps = assignment.steps.iter().map(|assigned| assigned.step).collect();
         receiver.take_assignment(assignment);
@@ -227,7 +227,7 @@ fn a_step_behind_one_of_unknown_length_moves_with_the_successors_that_need_nothi
 
 #[test]
 fn a_step_moves_only_once_it_has_waited_as_long_as_its_transfer_would_take() {
-    for (holders, expected_ms) in [(&[0][..], 90..200), (&[0, 1], 0..10)] {
+    for (holders, expected_ms) in [(&[0][..], 180..400), (&[0, 1], 0..10)] {
         let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
         let input = create_value(ValueId::Object(1), 40 * MEGABYTE, holders);
         busy.take_assignment(create_assignment(&[&[], &[Edge::Object(1)]], vec![input]));
