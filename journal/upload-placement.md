@@ -28,3 +28,5 @@
 | 200,000 files of 1,000 bytes | 1.97 s | 0.75 s | 2.51 s | 347 MB |
 
 **A wrong first version.** An object counted as stored if its record named one live holder. A repeated `put` after two failures was then acknowledged with a single copy, and the next failure could lose it. `put` now confirms three copies. `run` does not, because it would wait for that copying, and the job's acceptance protects its inputs.
+
+**Homes from the planner (2027-01-08).** Runs in depth-first order suit a graph whose steps each read neighbouring inputs once. On the `two-pass` shape, 12 machines, the planner and the upload disagreed, and the first run took 1.74 s against 1.19 s at e766293. The client now runs the planner on the graph before it stores anything, and sends each input to its first consumer's node. Runs remain for `put`, and for inputs that many steps read.

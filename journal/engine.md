@@ -1,0 +1,44 @@
+# The engine: lifetimes, plans and handovers
+
+2027-01-08. This replaces the stealing, straggler copies, drains, rounds and fuel-capped speculation of [scheduling.md](scheduling.md).
+
+## Problem
+
+The first scheduler had a rule for each case of one graph, and a second set of rules above 64 nodes. Intermediates were cache entries, so a small cache made steps recompute their ancestors repeatedly. Every steal took a round trip through the coordinator.
+
+## Choices
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| What keeps a value? | A hold, dropped by its last reader, and a loan across nodes. | Timed pins: no duration suits both a chain and a wide reduce. |
+| Who balances? | Workers, by advertisement and request. | The coordinator: its reports lag by many steps. Random probes: idle workers would never be quiet. |
+| In which order? | The earlier of the depth-first turn and twice the remaining path. | Either alone: one starts long paths last, and the other keeps a whole level live. |
+| When to look up? | Beside the execution, ever more rarely while lookups miss. | A fuel cap: a step just above it ran twice, and then always waited. |
+
+The rejected options were reasoned about, not built.
+
+## Wrong guesses
+
+- Steps that still waited for arguments took the prefetch budget, and starved their own producers. Only steps that can use their inputs take it now.
+- Cancelling any sampled check for a waiting step livelocked: a check that had awaited thunks was cancelled for those thunks. Such a check keeps its slot.
+- The first handover took any step whose wait exceeded its transfer. `two-pass` moved 285 MB, against 116 MB at e766293. Asking first for steps without transfers, and counting a transfer twice, fixed that.
+- Half of a 0.25 ms step's latency was the wake-up of its thread. Polling for 0.5 ms raised the efficiency of a stencil of 1,000 levels from 0.32 to 0.45 (0.26 at e766293; one 8-core machine). On two-core machines the polling is visible in profiles, and gains little.
+
+## Figures of the first version
+
+One idle 8-core machine, 4 nodes of 2 slots, `shapes --scale 0.1`, single runs in seconds:
+
+| shape | e766293 | e8fe742 |
+| --- | --- | --- |
+| wide | 0.99 | 0.87 |
+| stencil | 1.19 | 0.78 |
+| two-pass | 0.97 | 0.98 |
+| shuffle | 2.51 | 1.30 |
+| long steps | 1.86 | 1.75 |
+
+## What remains
+
+- A stencil on 12 machines takes about 11 ms a level, with slots 10% busy. The cause is unknown. Placement of chains, handovers and record traffic are the suspects.
+- The simulation's scheduling checks miss four bounds ([simulation.md](../docs/simulation.md)). Handovers resend bytes that the receiver got as another consumer, and refusals pause requests for too long. After a lost worker, evicted ancestors are found one level at a time.
+- Nothing replaces straggler copies. The engine has not run on more than 13 machines.
+- `Node` and `Progress` are still large types. Staged lookups, delegated writes and the escalation after repeated misses remain special cases.
