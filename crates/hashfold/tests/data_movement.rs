@@ -41,6 +41,41 @@ fn selections_move_only_the_selected_entries() {
     assert!(transferred_bytes < 2 * (SPLIT_COUNT * SLICE_BYTES) as u64, "{transferred_bytes}");
 }
 
+/// Each field is read again once its series' baseline exists, so a whole series is live at once.
+#[test]
+fn live_values_of_many_times_the_caches_are_computed_once() {
+    const SERIES_COUNT: usize = 3;
+    const MONTH_COUNT: usize = 200;
+    let variables = [
+        ("HASHFOLD_MEMORY_CACHE", "1MiB"),
+        ("HASHFOLD_DISK_CACHE", "1MiB"),
+        ("HASHFOLD_CHECK_RATE", "0"),
+    ];
+    let cluster = Cluster::start_with(3, &["--slots", "2"], &variables);
+    let mut graph = GraphText::new();
+    for series in 0..SERIES_COUNT {
+        let baseline = format!("baseline-{series}");
+        let fields = create_names(&format!("field-{series}"), MONTH_COUNT);
+        let anomalies = create_names(&format!("anomaly-{series}"), MONTH_COUNT);
+        for (month, (field, anomaly)) in fields.iter().zip(&anomalies).enumerate() {
+            graph.add_step(
+                field,
+                &format!("generate 200000 {}", series * MONTH_COUNT + month),
+                &[],
+            );
+            graph.add_step(anomaly, "concatenate", &[field, &baseline]);
+        }
+        for (name, inputs) in [(baseline, fields), (format!("trend-{series}"), anomalies)] {
+            graph.add_step(&name, "checksum", &Vec::from_iter(inputs.iter().map(String::as_str)));
+        }
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl"]);
+    check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
+    let step_count = SERIES_COUNT * (2 * MONTH_COUNT + 2);
+    assert_eq!(cluster.sum_metric("hashfold_executions_total"), step_count as u64);
+}
+
 #[test]
 fn byte_ranges_do_not_move_their_blob() {
     const BLOB_BYTES: usize = 64 << 20;
