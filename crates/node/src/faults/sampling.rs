@@ -77,7 +77,12 @@ impl Node {
         for step in driver.progress.outputs().to_vec() {
             driver.progress.request_check(step, CheckPurpose::Sampled, &[]);
         }
-        let checking = driver.drive(|progress| progress.has_lost_run_time_input());
+        let RunContext { tenant, job, .. } = *driver.progress.context();
+        // The inputs of a released job may have been deleted, and then never return.
+        let is_released = || self.control.is_job_released(tenant, job).is_ok_and(|is_set| is_set);
+        let checking = driver.drive(|progress| {
+            progress.has_lost_run_time_input() || progress.is_waiting_for_objects() && is_released()
+        });
         tokio::time::timeout(SAMPLE_TIMEOUT, checking).await.ok();
         driver.flush_records().await;
         driver.apply_faults();
