@@ -93,3 +93,18 @@ then stay for good. It also stops the lost nodes first. Both cases waste space, 
   file, and directed races on new directories were added. The cause was that the new client could not parse the old
   node's status, so that uploads through it failed. With that field made optional for the experiment, the random load found the race too.
 - The list of seeds that once failed was removed. Any change to the load gives a seed another meaning.
+
+## Causes of the failing seeds
+
+| symptom | cause | change |
+| --- | --- | --- |
+| A job succeeded, and an entry of its input tree was not found | A failed upload left the tree granted but in no root, so its entries could be deleted. The job guarded only the tree. | A job guards the entries of each input tree that is not uploaded. Guarding those of all trees would read every directory at each submission. |
+| A description stayed readable after its release | Restoring it from a pack granted it as an upload. | It gets a root's grant, and a valid grant is kept. |
+| A bill was one execution too high with two nodes down | Probably a claim that passed over a holder, just after two joins whose views were too short to be remembered. I inferred that from the log, and the changed code no longer gives the same run. | A write notes the holders that it missed, and a node with data remembers short views. |
+| A healthy node became suspect | Its outcome was wrong because its argument or an awaited value was. | Only an execution with equal inputs is blamed without repeating it. |
+| A deleted object was `unavailable` with two nodes down | The disk ledger still listed only the founder, or a replaced disk's predecessor. | The simulation waits for the ledger, as `ok-to-stop` does. |
+| An output stayed readable after its release | A worker stores a small output before the coordinator records it, so a cancelled job cannot list it. | None, and the audit excuses it. Collecting every root's grant without a pin would also remove reports, which no root lists. |
+
+After these changes 6 of 5,000 seeds failed. In two, a result had become an upload while its record was unreachable. In
+two, a revoked copy was not collected in time. In one, more than nine nodes and a full disk left a deleted object
+`unavailable`, probably because no handoff could complete. In one, a released job's sample waited for a deleted input.
