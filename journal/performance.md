@@ -186,3 +186,31 @@ time, the next night 40% less and a one-step job 22% less. The chain is 4 ms slo
 | the same, next night | 0.77, 0.51, 0.68 s | 0.39, 0.41, 0.42 s |
 | `bench chain` | 32, 32, 29 ms | 32, 36, 37 ms |
 | `bench latency`, p50 | 6.9, 6.4, 6.7 ms | 5.2, 5.1, 5.5 ms |
+
+## The first release against Ray and Dask, loaded
+
+The idle comparison in `docs/performance.md` predates the last fault-tolerance fixes of the first release.
+This one includes them, but shared the machine with builds and tests, at a load average of 10 to 160. Unbatched Dask ran last, at 7 to 18.
+It ran under `nice -n -15` with `--work-directory /dev/shm`, so Hashfold's syncs reached no disk.
+
+| case, loaded | Hashfold | Ray | Dask | against the faster peer |
+| --- | --- | --- | --- | --- |
+| `statistics`, 200,000 steps | 2.16, 2.22, 2.57 | not measured | 119 | 54x |
+| the same, peers batched by hand | as above | 2.18, 4.41, 5.67 | 3.68, 3.18, 3.64 | 1.64x |
+| chain of 500 steps | 0.046, 0.058, 0.036 | 3.33, 3.05, 3.35 | 3.03, 3.14, 3.11 | 68x |
+| reduce of 2,000 x 64 KiB | 0.139, 0.192, 0.188 | 2.19, 1.70, 1.99 | 0.693, 0.683, 0.541 | 3.6x |
+| reduce of 2,000 x 1 MiB | 1.58, 1.46, 0.929 | 4.33, 3.90, 3.23 | 2.96, 2.97, 2.92 | 2.0x |
+| 256 MiB read by 2,000 steps | 0.176, 0.190, 0.175 | 1.45, 1.28, 1.34 | 1.84, 1.87, 1.96 | 7.6x |
+| one-step job, p50 in ms | 5.2, 4.9, 5.6 | 5.9, 5.9, 6.8 | 11.2, 12.2, 13.3 | 1.13x |
+
+Ray's one-step job took twice as long as on the idle machine, so that target still counts as missed.
+
+## The new engine against the first release
+
+`docs/performance.md` has every run. Each round had a timeout of 185 s, which was too short. The first old
+round put the 9.8 GB of `statistics` on the disk and timed out there, so it has no `statistics` or `audit`
+figures. Later rounds had too little free disk space for that case, and used `/dev/shm`. Two new rounds timed out in
+their last command, before the run with `--kill 2` had a result.
+
+The shapes gained 1.1 to 1.9 times. `statistics`, which already moved almost nothing, gained nothing: with 1 KiB
+inputs the nodes used 11.2 to 12.7 s of CPU time, against 9.9 and 10.5 s. That difference was not profiled.
