@@ -57,11 +57,17 @@ impl<R: Records> Transaction<'_, R> {
         let state = &mut *self.state;
         match command {
             ReviewCommand::AddSuspect(suspect @ (node, incarnation)) => {
+                // A disk that was replaced during the arbitration is in the same faulty machine.
+                let is_new = !state.faults.suspects.contains(&suspect);
                 let member = state.edit_member(node)?;
-                member.is_suspect |= member.incarnation == incarnation;
-                if !state.faults.suspects.contains(&suspect) {
+                member.is_suspect |= is_new || member.incarnation == incarnation;
+                let current = (node, member.incarnation);
+                if is_new {
                     let faults = Arc::make_mut(&mut state.faults);
                     faults.suspects.push(suspect);
+                    if !faults.suspects.contains(&current) {
+                        faults.suspects.push(current);
+                    }
                     faults.log_index = state.position.index;
                 }
             }

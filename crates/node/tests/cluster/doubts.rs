@@ -131,6 +131,18 @@ async fn suspect_of_an_earlier_release_is_reviewed_across_restarts_and_stays_dou
 }
 
 #[tokio::test(start_paused = true)]
+async fn replacing_the_disk_during_the_arbitration_does_not_clear_a_node() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.destroy_node(FAULTY_NODE);
+    cluster.start_node(FAULTY_NODE).await;
+    cluster.wait_until_ready().await;
+    add_suspect(&cluster, FAULTY_NODE).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let member = view.find_member(FAULTY_NODE).unwrap();
+    assert_eq!((member.incarnation, member.is_suspect), (1, true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_lookup_after_an_upgrade_doubts_the_marked_suspect() {
     let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
     set_corruption(&engines[4..], |_| true);
