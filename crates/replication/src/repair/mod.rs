@@ -69,6 +69,7 @@ pub struct RepairState {
     unrecorded_copies: Mutex<Map<Hash, Instant>>,
     /// Set by foreground work, and cleared by each pacing decision.
     is_busy: AtomicBool,
+    busy_until: Mutex<Option<Instant>>,
     copied_bytes: TransferMeter,
     /// When this node last found that it had lost records.
     data_lost_at: Mutex<Option<Instant>>,

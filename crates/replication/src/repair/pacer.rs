@@ -10,12 +10,12 @@ const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Pacer {
     next_start: Instant,
-    busy_until: Instant,
+    is_busy: bool,
 }
 
 impl Pacer {
     pub fn new() -> Self {
-        Self { next_start: Instant::now(), busy_until: Instant::now() }
+        Self { next_start: Instant::now(), is_busy: false }
     }
 
     /// Waits until earlier work is paid for, and charges `size_bytes` to the next call.
@@ -24,10 +24,13 @@ impl Pacer {
             sleep_until(self.next_start).await;
         }
         let now = Instant::now();
+        // All pacers share the deadline, since only one of them sees the flag.
+        let mut busy_until = state.repair.busy_until.lock();
         if state.repair.is_busy.swap(false, Relaxed) {
-            self.busy_until = now + Duration::from_secs(1);
+            *busy_until = Some(now + Duration::from_secs(1));
         }
-        let divisor = if self.busy_until > now { BUSY_RATE_DIVISOR } else { 1 };
+        self.is_busy = busy_until.is_some_and(|time| time > now);
+        let divisor = if self.is_busy { BUSY_RATE_DIVISOR } else { 1 };
         let bytes_per_second = (state.options.repair_bytes_per_second / divisor).max(1);
         self.next_start =
             now + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
@@ -36,7 +39,7 @@ impl Pacer {
     /// Limits work that began at `started_at` to the same fraction of a busy node's time. On a slow
     /// machine, even that fraction of the rate would take half of it.
     pub fn charge_duration(&mut self, started_at: Instant) {
-        if self.busy_until > started_at {
+        if self.is_busy {
             let pause = MAX_BUSY_PAUSE.min(started_at.elapsed() * (BUSY_RATE_DIVISOR as u32 - 1));
             self.next_start = self.next_start.max(Instant::now() + pause);
         }
