@@ -254,8 +254,10 @@ impl Assignment {
 pub struct StepRequest {
     pub idle_slot_count: u32,
     pub max_step_count: u32,
-    /// The rate at which the idle worker receives inputs. `None` asks only for steps whose inputs it holds.
-    pub bytes_per_second: Option<u64>,
+    /// The rate at which the idle worker receives inputs.
+    pub bytes_per_second: u64,
+    /// Otherwise it asks only for steps whose missing inputs are cheap to send.
+    pub accepts_any_transfer: bool,
     /// The hash prefixes of large shared inputs that it has fetched.
     pub shared_inputs: Vec<u64>,
 }

@@ -126,7 +126,7 @@ impl<D: QueueData> Queue<D> {
             self.balancer.last_handover = Some(self.shared.now);
         }
         if let Some(wait) = wait {
-            let may_need_no_transfer = has_steps && request.bytes_per_second.is_none();
+            let may_need_no_transfer = has_steps && !request.accepts_any_transfer;
             let advertisement =
                 Advertisement { may_need_no_transfer, start_time: self.shared.now + wait };
             self.balancer.advertisements.insert(node, advertisement);
@@ -197,13 +197,15 @@ impl<D: QueueData> Queue<D> {
             };
         }
         balancer.batch_step_count = balancer.batch_step_count.max(idle_slot_count);
-        // Bytes move only once no other worker can help without that.
-        let moves_bytes = !advertisement.may_need_no_transfer || balancer.advertisements.is_empty();
+        // Costly transfers wait until no other worker can help without one.
+        let accepts_any_transfer =
+            !advertisement.may_need_no_transfer || balancer.advertisements.is_empty();
         let rate = self.shared.fetcher.estimate_bytes_per_second(balancer.round_trip);
         let request = StepRequest {
             idle_slot_count,
             max_step_count: balancer.batch_step_count,
-            bytes_per_second: moves_bytes.then_some(rate),
+            bytes_per_second: rate,
+            accepts_any_transfer,
             shared_inputs: self.shared.fetcher.list_shared_inputs(),
         };
         self.shared.effects.step_request = Some((node, request));

@@ -25,6 +25,8 @@ const MIN_MEASURED_BYTES: u64 = 256 << 10;
 /// network. That guess counts as a measurement of `PRIOR_BYTES`.
 const BYTES_PER_ROUND_TRIP: u32 = 128 << 10;
 const PRIOR_BYTES: u32 = 4 << 20;
+/// A long round trip alone does not mean a link below 100 MB/s.
+const MAX_PRIOR_TIME: Duration = Duration::from_millis(40);
 const LINK_HISTORY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,7 +150,7 @@ impl Fetcher {
 
     /// The rate at which this node has recently received inputs.
     pub fn estimate_bytes_per_second(&self, round_trip: Duration) -> u64 {
-        let prior_time = round_trip * (PRIOR_BYTES / BYTES_PER_ROUND_TRIP);
+        let prior_time = MAX_PRIOR_TIME.min(round_trip * (PRIOR_BYTES / BYTES_PER_ROUND_TRIP));
         let seconds = (prior_time + self.measured_time.min(2 * LINK_HISTORY)).as_secs_f64();
         ((u64::from(PRIOR_BYTES) + self.measured_bytes) as f64 / seconds) as u64
     }

@@ -16,6 +16,8 @@ use std::{cmp::Reverse, time::Duration};
 const MAX_SCANNED_STEP_COUNT: usize = 4096;
 /// Sending takes a busy holder's time too, and the result must usually come back.
 const TRANSFER_FACTOR: f64 = 2.0;
+/// A transfer below this share of its step's time is not worth asking another worker first.
+const CHEAP_TRANSFER_DIVISOR: u32 = 4;
 const MAX_MOVED_STEP_COUNT: usize = 8192;
 /// A shared input that is smaller reaches a worker about as soon as a step does.
 pub(super) const MIN_LISTED_SHARED_BYTES: u64 = 64 << 10;
@@ -68,8 +70,8 @@ impl Receiver<'_> {
     }
 
     fn predict_transfer(&self, size_bytes: u64) -> Duration {
-        let seconds = TRANSFER_FACTOR * size_bytes as f64
-            / self.request.bytes_per_second.unwrap_or(1).max(1) as f64;
+        let seconds =
+            TRANSFER_FACTOR * size_bytes as f64 / self.request.bytes_per_second.max(1) as f64;
         Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
     }
 }
@@ -94,9 +96,8 @@ impl<D: QueueData> Queue<D> {
     ) -> (Option<Departure<D>>, Option<Duration>) {
         let mut receiver = Receiver { node, request, inputs: Set::default() };
         // Steps whose inputs the receiver holds come first.
-        let chosen = [Some(false), request.bytes_per_second.map(|_| true)]
+        let chosen = [false, true]
             .into_iter()
-            .flatten()
             .find_map(|moves_bytes| self.choose_steps(&mut receiver, free_slot_count, moves_bytes));
         let departure = chosen.and_then(|(run, steps, moved_bytes)| {
             self.edit_run(run, |editor| {
@@ -105,8 +106,7 @@ impl<D: QueueData> Queue<D> {
             })?
         });
         let wait = self.find_shareable_wait();
-        let advertised_wait =
-            wait.filter(|_| departure.is_some() || request.bytes_per_second.is_none());
+        let advertised_wait = wait.filter(|_| departure.is_some() || !request.accepts_any_transfer);
         let (now, has_advertisement) = (self.shared.now, advertised_wait.is_some());
         self.balancer.record_request(node, now, wait.unwrap_or_default(), has_advertisement);
         (departure, advertised_wait)
@@ -164,6 +164,12 @@ impl<D: QueueData> Queue<D> {
             };
             if missing_bytes > 0 && (has_slot || !moves_bytes)
                 || has_slot && !queued.iterate_readable_inputs().any(lacks_data)
+            {
+                continue;
+            }
+            let step_time = run.step_time.max(self.shared.now - self.shared.last_start);
+            if !request.accepts_any_transfer
+                && receiver.predict_transfer(missing_bytes) > step_time / CHEAP_TRANSFER_DIVISOR
             {
                 continue;
             }
