@@ -23,6 +23,8 @@ The rejected options were reasoned about, not built.
 - Cancelling any sampled check for a waiting step livelocked: a check that had awaited thunks was cancelled for those thunks. Such a check keeps its slot.
 - The first handover took any step whose wait exceeded its transfer. `two-pass` moved 285 MB, against 116 MB at e766293. Asking first for steps without transfers, and counting a transfer twice, fixed that.
 - Half of a 0.25 ms step's latency was the wake-up of its thread. Polling for 0.5 ms raised the efficiency of a stencil of 1,000 levels from 0.32 to 0.45 (0.26 at e766293; one 8-core machine). On two-core machines the polling is visible in profiles, and gains little.
+- Asking only for steps without transfers left slots idle in 104 of 168 simulated seeds, against 71. Transfers under a quarter of the step's time are now accepted at once, which gave 75.
+- About 1 in 400 seeds of the scheduling simulation never finished: a deep graph with a small cache, after a lost worker or an early cutoff. Marking more ancestors lost did not end it. The cause was on the workers, which kept the locations of dead values, so a recomputation fetched an evicted copy instead of waiting for the new one, and its miss started another wave. A repeated recomputation now forgets those locations, and is planned with its whole ancestry. None of 16,000 further seeds failed to finish.
 
 ## Figures of the first version
 
@@ -38,7 +40,7 @@ One idle 8-core machine, 4 nodes of 2 slots, `shapes --scale 0.1`, single runs i
 
 ## What remains
 
-- A stencil on 12 machines takes about 11 ms a level, with slots 10% busy. The cause is unknown. Placement of chains, handovers and record traffic are the suspects.
-- The simulation's scheduling checks miss four bounds ([simulation.md](../docs/simulation.md)). Handovers resend bytes that the receiver got as another consumer, and refusals pause requests for too long. After a lost worker, evicted ancestors are found one level at a time.
+- On 12 machines, a stencil takes about 7 ms a level with slots 17% busy, and `two-pass` is slower than at e766293 with slots 36% busy. Neither cause is known.
+- The simulation's scheduling checks miss four bounds ([simulation.md](../docs/simulation.md)). Handovers resend bytes that the receiver got as another consumer, and refusals pause requests for too long.
 - Nothing replaces straggler copies. The engine has not run on more than 13 machines.
 - `Node` and `Progress` are still large types. Staged lookups, delegated writes and the escalation after repeated misses remain special cases.

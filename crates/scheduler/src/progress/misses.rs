@@ -21,6 +21,9 @@ const MAX_MISS_INTERVAL: Duration = Duration::from_secs(15);
 pub(super) struct Misses {
     counts: Map<(StepIndex, Hash), u8>,
     retry_times: BTreeMap<StepIndex, Duration>,
+    /// Set once values are evicted faster than misses find them. A step that runs again then has its
+    /// whole ancestry planned with it, so that every value stays live until it is read.
+    pub distrusts_caches: bool,
     irreplaceable_object: Option<Hash>,
     latest_time: Option<Duration>,
 }
@@ -38,7 +41,7 @@ impl Progress {
         self.count_miss(step, missing.object);
         let mut is_intermediate = false;
         let is_recomputation = self.steps[step as usize].is_lost;
-        let mut is_explained = false;
+        let (mut is_explained, mut has_lost_value) = (false, false);
         // The repetition of an input would find it lost, and take that for the explanation.
         let mut seen_values = Set::default();
         let inputs = missing.inputs.into_iter().filter(|(value, _)| seen_values.insert(*value));
@@ -65,6 +68,7 @@ impl Progress {
                     let was_tried = |holder: &NodeIndex| tried_holders.contains(holder);
                     if value.is_some_and(|value| value.holders.first().is_none_or(was_tried)) {
                         self.mark_value_lost(input, is_recomputation);
+                        has_lost_value = true;
                     }
                 }
             }
@@ -74,6 +78,8 @@ impl Progress {
         }
         let state = &mut self.steps[step as usize];
         state.miss_count = state.miss_count.saturating_add(1);
+        let max_miss_count = if is_recomputation { 1 } else { MAX_EXPLAINED_MISS_COUNT };
+        self.misses.distrusts_caches |= has_lost_value && state.miss_count > max_miss_count;
         // The node itself may be unable to keep objects, if its disk is full.
         if state.miss_count > MAX_EXPLAINED_MISS_COUNT && state.check.is_none() {
             let exclusions = self.exclusions.entry(step).or_default();

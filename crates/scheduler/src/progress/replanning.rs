@@ -137,14 +137,18 @@ impl Progress {
                 || state.is_lost && demand == Demand::Bytes;
             let (is_settled, is_assigned) =
                 (state.is_settled, self.dispatcher.find_worker(step).is_some());
-            let is_repeated = must_run && !is_assigned && state.get_outcome().is_some();
+            // Nothing would keep the inputs of a delayed step live.
+            let reads_inputs = must_run && (is_assigned || !self.is_delayed(step));
+            let is_repeated = reads_inputs && !is_assigned && state.get_outcome().is_some();
+            let needs_ancestry = self.misses.distrusts_caches
+                && (is_repeated || reads_inputs && !is_assigned && state.miss_count > 0);
             if state.is_unconfirmed {
                 self.queue_computation_record(step);
             }
             if !must_run && is_settled {
                 continue;
             }
-            let input_demand = if must_run { Demand::Bytes } else { Demand::Outcome };
+            let input_demand = if reads_inputs { Demand::Bytes } else { Demand::Outcome };
             let mut is_blocked = false;
             for edge in self.graph.get_edges(step) {
                 match ValueId::from_edge(*edge) {
@@ -154,6 +158,9 @@ impl Progress {
                         // The first execution was the value's last reader.
                         input_state.is_lost |=
                             is_repeated && std::mem::take(&mut input_state.is_transient);
+                        input_state.is_lost |= needs_ancestry
+                            && !input_state.is_persisted
+                            && input_state.value.is_some();
                         let has_failed = input_state.is_settled && input_state.failure.is_some();
                         if let Some(cause) = input_state.cause.or(has_failed.then_some(input)) {
                             impossible.push((step, cause));
@@ -168,7 +175,7 @@ impl Progress {
                     _ => {}
                 }
             }
-            if must_run && !is_blocked && !is_assigned && !self.is_delayed(step) {
+            if reads_inputs && !is_blocked && !is_assigned {
                 unassigned.push(step);
             }
         }

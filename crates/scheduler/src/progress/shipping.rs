@@ -19,8 +19,10 @@ impl Progress {
         }
         for consumer in self.topology.get_consumers(step) {
             let placement = self.dispatcher.get_placement(*consumer);
+            // A repeated recomputation forgets a value that arrived before it, even on the same node.
+            let is_deep = self.choose_mode(*consumer) == ExecutionMode::Recompute { is_deep: true };
             if let Some(node) = placement.worker
-                && assignee.is_none_or(|other| placement.is_replanned && node != other)
+                && assignee.is_none_or(|other| is_deep || placement.is_replanned && node != other)
             {
                 let forwarded = &mut self.dispatcher.open_outbox(node).forwarded;
                 if forwarded.last() != Some(&step) {
@@ -150,7 +152,7 @@ impl Progress {
 
     fn choose_mode(&self, step: StepIndex) -> ExecutionMode {
         let state = &self.steps[step as usize];
-        let is_deep = state.loss_count > 1;
+        let is_deep = state.loss_count > 1 || state.is_lost && self.misses.distrusts_caches;
         match state.check {
             Some(purpose) if !state.is_lost => {
                 let is_background = purpose == CheckPurpose::Sampled;

@@ -309,6 +309,7 @@ impl<D: QueueData> Queue<D> {
         run.values.reserve(steps.len() + values.len());
         self.edit_run(id, |editor| {
             revoked.into_iter().for_each(|step| editor.revoke_step(step));
+            steps.iter().for_each(|assigned| editor.forget_dead_inputs(assigned));
             // The steps take their references first, or the values would be dead on arrival.
             let added_steps: Vec<StepIndex> = (steps.into_iter())
                 .filter_map(|assigned| {

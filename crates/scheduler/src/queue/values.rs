@@ -2,7 +2,7 @@
 
 use super::fetching::{Locality, Reservation};
 use super::{Delivery, QueueData, RunEditor};
-use crate::{Binding, KnownValue, Route, StepResult, ValueId};
+use crate::{AssignedStep, Binding, ExecutionMode, KnownValue, Route, StepResult, ValueId};
 use hashfold_model::{Location, Map, NodeList, StepIndex};
 use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
@@ -172,6 +172,23 @@ impl<D: QueueData> RunEditor<'_, D> {
         self.release_if_dead(index);
         self.prefetch_value(index);
         self.wake_waiters(index);
+    }
+
+    /// A repeated recomputation waits for the inputs that its assignment does not list. Those are
+    /// recomputed too, so the location of a dead copy would only cause another miss.
+    pub fn forget_dead_inputs(&mut self, assigned: &AssignedStep) {
+        if assigned.mode != (ExecutionMode::Recompute { is_deep: true }) {
+            return;
+        }
+        for input in assigned.edges.iter().filter_map(|edge| edge.get_demand()) {
+            if let Some(index) = self.run.values.find_slot(ValueId::Step(input))
+                && let slot = &mut self.run.values[index]
+                && slot.reference_count == 0
+                && slot.hold.is_none()
+            {
+                slot.location = None;
+            }
+        }
     }
 
     pub fn wake_waiters(&mut self, index: SlotIndex) {

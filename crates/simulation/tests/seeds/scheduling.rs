@@ -36,6 +36,16 @@ fn unmet_statements_do_not_get_worse() {
     }
 }
 
+/// A lost worker, and an early cutoff, on deep graphs whose values the caches evict within a few levels.
+#[test]
+fn recomputation_of_evicted_ancestors_ends() {
+    for seed in [272, 1016] {
+        let findings = run_seed(seed, None).findings;
+        let results = Vec::from_iter(findings.iter().filter(|f| f.statement == Statement::Results));
+        assert!(!results.is_empty() && !results.iter().any(|f| f.is_violation()), "{results:?}");
+    }
+}
+
 #[test]
 fn seeds_reach_every_mechanism() {
     for mechanism in [
