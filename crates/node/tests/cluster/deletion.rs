@@ -326,6 +326,21 @@ async fn a_refused_submission_leaves_no_bytes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_is_refused_if_the_subtree_of_a_failed_upload_has_lost_an_entry() {
+    let cluster = Cluster::start(5).await;
+    let node = cluster.get_gateway();
+    let objects = create_directory(&[Object::from_blob("entry")]);
+    let (entry, subtree) = (put_objects(node, &objects[..1]).await, objects[1].clone());
+    let parent = create_directory(std::slice::from_ref(&subtree)).pop().unwrap();
+    let (grant, expected) = (hashfold_replication::Grant::for_root(TENANT, 0), subtree.handle());
+    node.replication().store_granted_objects(&grant, vec![(subtree, 0)]).await.unwrap();
+    assert_eq!(delete_object(node, entry).await, DeletionStatus::Deleted);
+    let result = node.upload_objects(TENANT, vec![(parent, 0)]).await;
+    use hashfold_replication::StoreError::UnknownEntry;
+    assert!(matches!(result, Err(UnknownEntry { entry, .. }) if entry == expected), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_is_refused_if_the_tree_of_a_failed_upload_has_lost_an_entry() {
     let mut cluster = Cluster::start(5).await;
     let node = cluster.get_gateway().clone();

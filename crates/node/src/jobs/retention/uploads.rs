@@ -7,6 +7,7 @@ use futures::{Stream, TryStreamExt};
 use hashfold_control::{Command, RetentionCommand};
 use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
+    TreeEntry,
 };
 use hashfold_replication::{Grant, LocateError, StoreError};
 
@@ -102,9 +103,18 @@ impl Node {
         let tree_hashes: Vec<Hash> = trees.iter().map(|(tree, _)| tree.handle().hash).collect();
         let mut guarded_hashes = tree_hashes.clone();
         let size_bytes: usize = trees.iter().map(|(tree, _)| tree.bytes().len()).sum();
+        let mut stored_subtrees = Vec::new();
         self.run_in_place(size_bytes / size_of::<Handle>(), || {
-            for tree in trees.iter().filter_map(|(tree, _)| Tree::decode(tree.bytes()).ok()) {
-                guarded_hashes.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+            let sent_hashes = Set::from_iter(tree_hashes.iter().copied());
+            for (hash, (tree, _)) in tree_hashes.iter().zip(&trees) {
+                let Ok(tree) = Tree::decode(tree.bytes()) else { continue };
+                for entry in tree.entries() {
+                    guarded_hashes.push(entry.handle.hash);
+                    if entry.handle.kind == Kind::Tree && !sent_hashes.contains(&entry.handle.hash)
+                    {
+                        stored_subtrees.push((*hash, entry.clone()));
+                    }
+                }
             }
         });
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -115,10 +125,34 @@ impl Node {
             self.replication
                 .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
                 .await?;
-            match self.add_tree_roots(guard, &tree_hashes, &guarded_hashes).await {
+            let mut hashes = self.list_subtree_entries(tenant, &stored_subtrees).await?;
+            hashes.extend(&guarded_hashes);
+            match self.add_tree_roots(guard, &tree_hashes, &hashes).await {
                 Ok(()) => return Ok(()),
                 Err(JobError::UnknownObjects(_)) => {}
                 Err(error) => return Err(convert_error(error)),
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    /// The entries to guard below `subtrees`, which are listed with their parents. A subtree that a
+    /// failed upload left is in no root, and counts as unknown if it has lost an entry.
+    async fn list_subtree_entries(
+        &self,
+        tenant: TenantId,
+        subtrees: &[(Hash, TreeEntry)],
+    ) -> Result<Vec<Hash>, StoreError> {
+        let hashes = Vec::from_iter(subtrees.iter().map(|(_, entry)| entry.handle.hash));
+        match self.list_checked_entries(tenant, &hashes).await {
+            Err(JobError::UnknownObjects(_)) => {}
+            result => return result.map_err(convert_error),
+        }
+        for (tree, TreeEntry { name, handle }) in subtrees {
+            let result = self.list_checked_entries(tenant, &[handle.hash]).await;
+            if matches!(result, Err(JobError::UnknownObjects(_))) {
+                let (tree, name, entry) = (*tree, name.clone(), *handle);
+                return Err(StoreError::UnknownEntry { tree, name, entry });
             }
         }
         Err(StoreError::Unavailable)
