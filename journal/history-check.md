@@ -224,3 +224,7 @@ charges while three nodes are down would make a large cluster free, and would no
 before the loss. So the waiver is for each key: a step is free while the first three voters of its record are all
 down or unreachable. That is one key in 35 with three of seven nodes lost, and almost none with three of 1,000.
 The check itself is unchanged.
+
+## 16 machines, commit e7c0cd1
+
+With power losses, a partition, two full disks and two emptied nodes, 36,757 attempts in 111 s gave no violation. With 7 of 16 machines destroyed at once, 11,156 attempts in 59 s gave one: two jobs paid for one step, before billing searched earlier graphs.

@@ -108,3 +108,15 @@ then stay for good. It also stops the lost nodes first. Both cases waste space, 
 After these changes 6 of 5,000 seeds failed. In two, a result had become an upload while its record was unreachable. In
 two, a revoked copy was not collected in time. In one, more than nine nodes and a full disk left a deleted object
 `unavailable`, probably because no handoff could complete. In one, a released job's sample waited for a deleted input.
+
+## 100,000 seeds from 2,000,000 (2027-01-08)
+
+61 failed. Seeds change their schedule with each commit, so these numbers describe the build before "End the recomputation of evicted ancestors".
+
+- **2091987 was a real loss, now fixed.** A `put` skipped a stored subtree, which was then deleted with its entry. Another upload stored the subtree again and failed, which left it granted but in no root. The first `put` then accepted it as an entry, and succeeded without the blob below it. Jobs already guarded such trees; uploads now use the same check.
+- **2000498 is open.** A returned result was "not found" just after a power loss of all nodes. Its record had reached nodes 0, 2 and 4. Node 0 was lost, and node 4 had damaged files. Either node 2 had not yet answered and node 4 had not noticed its damage, which makes the reply wrong but temporary, or node 2 lost a synced record.
+- **2059092 is open.** An accepted job waited for an input without end.
+- Seven seeds fail an upload "without any fault". In the one examined, a node was joining.
+- The rest keep a copy that nothing needs, do not end a sample or a review, or answer `unavailable` for an absent object. The two examined cases of the last kind had a joining node and a full disk.
+
+An earlier batch found that a node whose disk was replaced during its arbitration was never marked suspect (seed 1009869), and that the sample of a released job waited for its deleted input (715). Both are fixed.
