@@ -120,3 +120,5 @@ two, a revoked copy was not collected in time. In one, more than nine nodes and 
 - The rest keep a copy that nothing needs, do not end a sample or a review, or answer `unavailable` for an absent object. The two examined cases of the last kind had a joining node and a full disk.
 
 An earlier batch found that a node whose disk was replaced during its arbitration was never marked suspect (seed 1009869), and that the sample of a released job waited for its deleted input (715). Both are fixed.
+
+The 100,000 seeds from 3,000,000 are listed in [simulation.md](../docs/simulation.md). Both of their "not found" replies follow damage to a node's files, like 2000498. In 3032133 a node still had the object and its grant at the end, so that reply was temporary. The reports without usage are probably rebuilt by a node that briefly reaches too few others.
