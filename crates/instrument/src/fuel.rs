@@ -10,9 +10,9 @@
 //! The limit check contains no call, because a call in a loop makes Cranelift spill the float
 //! accumulators (`journal/fuel.md`). The positions of checks do not affect the count.
 
-use crate::Options;
 use crate::function::get_catch_label;
 use crate::module::CONTROL_MEMORY_INDEX;
+use crate::{ControlMemory, Options};
 use std::{iter::Peekable, vec};
 use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 use wasmparser::Operator;
@@ -116,7 +116,7 @@ pub(crate) struct Meter {
     counter_local: u32,
     /// Exists if the function has a bulk instruction.
     length_local: Option<u32>,
-    has_shared_control_memory: bool,
+    uses_atomic_load: bool,
 }
 
 impl Meter {
@@ -132,7 +132,7 @@ impl Meter {
             fuel_global,
             counter_local: add_local(ValType::I64),
             length_local: has_bulk_instruction.then(|| add_local(ValType::I32)),
-            has_shared_control_memory: options.has_shared_control_memory,
+            uses_atomic_load: options.control_memory != ControlMemory::UnsharedImport,
         }
     }
 
@@ -173,7 +173,7 @@ impl Meter {
     fn emit_limit_check(&self, sink: &mut InstructionSink) {
         let address = MemArg { offset: 0, align: 3, memory_index: CONTROL_MEMORY_INDEX };
         sink.local_get(self.counter_local).i32_const(0);
-        match self.has_shared_control_memory {
+        match self.uses_atomic_load {
             true => sink.i64_atomic_load(address),
             false => sink.i64_load(address),
         };

@@ -6,9 +6,8 @@
 //!
 //! # Contract with the host
 //!
-//! - The host provides the one-page memory [`CONTROL_MODULE`].[`CONTROL_MEMORY`]. Its first eight
-//!   bytes are the fuel limit, a little-endian `i64`. Another thread cancels the execution by
-//!   storing [`CANCELLED_LIMIT`] there.
+//! - The first eight bytes of the one-page [`ControlMemory`] are the fuel limit, a little-endian
+//!   `i64`. Another thread cancels the execution by storing [`CANCELLED_LIMIT`] there.
 //! - If the export [`START_EXPORT`] exists, the host calls it before any other.
 //! - The global [`FUEL_EXPORT`] is the fuel consumed so far, whenever the host has control.
 //! - The module executes `unreachable` soon after the counter exceeds the limit, but may finish
@@ -27,7 +26,7 @@ pub use module::instrument_module;
 ///
 /// The sizes that version 1 gives with the default options decide [`Error::FunctionTooLarge`], which
 /// is a memoized outcome. A later rewrite must reject exactly the same modules.
-pub const REWRITE_VERSION: u32 = 1;
+pub const REWRITE_VERSION: u32 = 2;
 
 /// The proposals that a procedure may use in semantics version 1.
 pub const FEATURES: WasmFeatures = WasmFeatures::WASM2
@@ -46,19 +45,31 @@ pub const START_EXPORT: &str = "hashfold:start";
 /// A limit that every counter value exceeds.
 pub const CANCELLED_LIMIT: i64 = -1;
 
+/// Where the control memory comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ControlMemory {
+    /// The host provides a shared memory as [`CONTROL_MODULE`].[`CONTROL_MEMORY`].
+    SharedImport,
+    /// The same, but unshared and read with plain loads, for an engine without the threads
+    /// proposal. A compiler may eliminate such loads, so cancellation is unreliable.
+    UnsharedImport,
+    /// The module defines an unshared memory, which is its first export. Wasmtime maps data
+    /// segments copy-on-write only if a module imports no memory. The function bodies are those of
+    /// `SharedImport`. The guest must import no memory.
+    Export,
+}
+
 /// No option changes the fuel that an execution consumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// If false, the engine must canonicalize NaNs itself.
     pub canonicalizes_nans: bool,
-    /// If false, the control memory is unshared and read with plain loads, for an engine without
-    /// the threads proposal. A compiler may eliminate such loads, so cancellation is unreliable.
-    pub has_shared_control_memory: bool,
+    pub control_memory: ControlMemory,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { canonicalizes_nans: true, has_shared_control_memory: true }
+        Self { canonicalizes_nans: true, control_memory: ControlMemory::SharedImport }
     }
 }
 

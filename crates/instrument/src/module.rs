@@ -1,15 +1,19 @@
 //! Validates a module and rewrites its sections.
 //!
-//! Function, table, tag and global indices keep their values. The control memory is imported and
-//! therefore takes memory index 0, which moves the guest's memory to index 1.
+//! Function, table, tag and global indices keep their values. The control memory takes memory
+//! index 0, which moves the guest's memory to index 1.
 
 use crate::function::rewrite_function;
-use crate::{CONTROL_MEMORY, CONTROL_MODULE, Error, FEATURES, FUEL_EXPORT, Options, START_EXPORT};
+use crate::{
+    CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, Error, FEATURES, FUEL_EXPORT, Options,
+    START_EXPORT,
+};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use wasm_encoder::reencode::{self, Reencode};
 use wasm_encoder::{
     CodeSection, ConstExpr, DataSection, ExportKind, ExportSection, GlobalSection, GlobalType,
-    ImportSection, MemoryType, Module, RawSection, SectionId, ValType,
+    ImportSection, MemorySection, MemoryType, Module, RawSection, SectionId, ValType,
 };
 use wasmparser::{
     FuncToValidate, FunctionBody, Parser, Payload, ValidPayload, Validator, ValidatorResources,
@@ -59,6 +63,7 @@ pub fn instrument_module(wasm: &[u8], options: &Options) -> Result<Vec<u8>, Erro
     let parsed = parse_module(wasm)?;
     let fuel_global = parsed.global_count;
     let mut imports = ImportSection::new();
+    let mut memories = MemorySection::new();
     let mut globals = GlobalSection::new();
     let mut exports = ExportSection::new();
     let mut code = CodeSection::new();
@@ -68,14 +73,26 @@ pub fn instrument_module(wasm: &[u8], options: &Options) -> Result<Vec<u8>, Erro
         minimum: 1,
         maximum: Some(1),
         memory64: false,
-        shared: options.has_shared_control_memory,
+        shared: options.control_memory == ControlMemory::SharedImport,
         page_size_log2: None,
     };
-    imports.import(CONTROL_MODULE, CONTROL_MEMORY, control_type);
+    if options.control_memory == ControlMemory::Export {
+        memories.memory(control_type);
+        exports.export(
+            &find_unused_export_name(&parsed)?,
+            ExportKind::Memory,
+            CONTROL_MEMORY_INDEX,
+        );
+    } else {
+        imports.import(CONTROL_MODULE, CONTROL_MEMORY, control_type);
+    }
     for section in &parsed.sections {
         match section {
             Payload::ImportSection(reader) => {
                 MemoryRenumbering.parse_import_section(&mut imports, reader.clone())?
+            }
+            Payload::MemorySection(reader) => {
+                MemoryRenumbering.parse_memory_section(&mut memories, reader.clone())?
             }
             Payload::GlobalSection(reader) => {
                 MemoryRenumbering.parse_global_section(&mut globals, reader.clone())?
@@ -104,6 +121,7 @@ pub fn instrument_module(wasm: &[u8], options: &Options) -> Result<Vec<u8>, Erro
         let mut originals = parsed.sections.iter().filter_map(Payload::as_section);
         match (section_id, originals.find(|(id, _)| *id == section_id as u8)) {
             (SectionId::Import, _) => output.section(&imports),
+            (SectionId::Memory, _) => output.section(&memories),
             (SectionId::Global, _) => output.section(&globals),
             (SectionId::Export, _) => output.section(&exports),
             (_, None) => continue,
@@ -113,6 +131,20 @@ pub fn instrument_module(wasm: &[u8], options: &Options) -> Result<Vec<u8>, Erro
         };
     }
     Ok(output.finish())
+}
+
+/// Reserving another name would make modules invalid that semantics version 1 accepts.
+fn find_unused_export_name(parsed: &ParsedModule<'_>) -> Result<String, Error> {
+    let mut used_names = BTreeSet::new();
+    for section in &parsed.sections {
+        if let Payload::ExportSection(reader) = section {
+            for export in reader.clone() {
+                used_names.insert(export?.name);
+            }
+        }
+    }
+    let mut names = (0..).map(|index: u32| format!("hashfold:control:{index}"));
+    Ok(names.find(|name| !used_names.contains(name.as_str())).expect("the exports are finite"))
 }
 
 fn parse_module(wasm: &[u8]) -> Result<ParsedModule<'_>, Error> {

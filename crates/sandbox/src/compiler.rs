@@ -8,7 +8,7 @@ use crate::limiter::MAX_TABLE_ELEMENT_COUNT;
 use crate::runtime::{MAX_TABLE_COUNT, Runtime};
 use crate::{NanCanonicalization, SandboxOptions, handles, wasi};
 use bytes::Bytes;
-use hashfold_instrument::{Options, REWRITE_VERSION, instrument_module};
+use hashfold_instrument::{ControlMemory, Options, REWRITE_VERSION, instrument_module};
 use hashfold_model::{Hash, Limit, SEMANTICS_VERSION};
 use serde::{Deserialize, Serialize};
 use wasmparser::{ExternalKind, Parser, Payload, TypeRef};
@@ -32,7 +32,7 @@ pub enum Rejection {
 pub type Compilation = Result<Result<Bytes, Rejection>, String>;
 
 pub fn compile_module(wasm: Bytes, runtime: &Runtime, options: &SandboxOptions) -> Compilation {
-    let instrumented = match instrument_command(&wasm, options) {
+    let instrumented = match instrument_command(&wasm, runtime.kind.get_control_memory(), options) {
         Ok(instrumented) => instrumented,
         Err(reason) => return Ok(Err(Rejection::Invalid(reason))),
     };
@@ -66,16 +66,21 @@ pub fn compute_artifact_key(
 }
 
 /// Returns the instrumented module, or the reason why `wasm` is invalid.
-pub fn instrument_command(wasm: &[u8], options: &SandboxOptions) -> Result<Vec<u8>, String> {
-    let instrument = |options| instrument_module(wasm, &options).map_err(|error| error.to_string());
+pub fn instrument_command(
+    wasm: &[u8],
+    control_memory: ControlMemory,
+    options: &SandboxOptions,
+) -> Result<Vec<u8>, String> {
+    let instrument = |canonicalizes_nans| {
+        instrument_module(wasm, &Options { canonicalizes_nans, control_memory })
+            .map_err(|error| error.to_string())
+    };
     // Validity depends on the size after instrumentation, so the default rewrite always decides it.
-    let instrumented = instrument(Options::default())?;
+    let instrumented = instrument(true)?;
     validate_command(wasm).map_err(|error| error.to_string())?;
     match options.nan_canonicalization {
         NanCanonicalization::Deferred => Ok(instrumented),
-        NanCanonicalization::BuiltIn => {
-            instrument(Options { canonicalizes_nans: false, ..Options::default() })
-        }
+        NanCanonicalization::BuiltIn => instrument(false),
     }
 }
 

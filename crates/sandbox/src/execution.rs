@@ -9,7 +9,9 @@ use crate::process::{Process, Termination};
 use crate::runtime::{Runtime, RuntimeKind};
 use crate::slots::SlotGuard;
 use crate::standard_output::SpillOptions;
-use hashfold_instrument::{CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, START_EXPORT};
+use hashfold_instrument::{
+    CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, FUEL_EXPORT, START_EXPORT,
+};
 use hashfold_model::{
     Abort, Completion, Execution, Failure, Host, Limit, Outcome, Request, TrapKind, Usage,
 };
@@ -49,7 +51,9 @@ pub struct Command {
     entry_points: Vec<ModuleExport>,
     memory: Option<ModuleExport>,
     fuel_counter: ModuleExport,
-    /// The module linked to each slot's control memory.
+    /// `None` if the module imports it.
+    control_memory: Option<ModuleExport>,
+    /// The module linked for each slot.
     linked_modules: Box<[OnceLock<Box<InstancePre<State>>>]>,
 }
 
@@ -61,8 +65,14 @@ impl Command {
             return Err(format!("{ENTRY_POINT:?} must have no parameters and no results"));
         }
         let find_export = |name| module.get_export_index(name);
+        let control_memory =
+            (runtime_kind.get_control_memory() == ControlMemory::Export).then(|| {
+                let export = module.exports().next().and_then(|export| find_export(export.name()));
+                export.expect("instrumentation exports the control memory first")
+            });
         Ok(Self {
             runtime_kind,
+            control_memory,
             entry_points: [START_EXPORT, ENTRY_POINT].into_iter().filter_map(find_export).collect(),
             memory: find_export("memory"),
             fuel_counter: find_export(FUEL_EXPORT).expect("instrumentation exports the counter"),
@@ -142,22 +152,31 @@ impl Command {
         fuel_limit: u64,
         store: &mut Store<State>,
     ) -> wasmtime::Result<()> {
-        let control = slot.prepare_control_memory(runtime, fuel_limit)?;
         let cell = &self.linked_modules[slot.index];
         let linked_module = match cell.get() {
             Some(linked_module) => linked_module,
             None => {
                 let mut linker = runtime.linker.clone();
-                linker.define(&*store, CONTROL_MODULE, CONTROL_MEMORY, control.clone())?;
+                if self.control_memory.is_none() {
+                    let memory = slot.get_control_memory(runtime)?.clone();
+                    linker.define(&*store, CONTROL_MODULE, CONTROL_MEMORY, memory)?;
+                }
                 let linked_module =
                     Box::new(linker.instantiate_pre(&self.module).map_err(classify_link_error)?);
                 cell.get_or_init(|| linked_module)
             }
         };
+        store.data_mut().limiter.expects_control_memory = self.control_memory.is_some();
         let instance = linked_module.instantiate(&mut *store)?;
         let mut get_export = |export| instance.get_module_export(&mut *store, export);
         let memory = self.memory.as_ref().and_then(&mut get_export).and_then(Extern::into_memory);
         let fuel_counter = get_export(&self.fuel_counter).and_then(Extern::into_global);
+        let control_memory = match self.control_memory.as_ref().and_then(get_export) {
+            Some(export) => export.into_memory().expect("it is a memory").data_ptr(&*store),
+            None => slot.get_control_memory(runtime)?.data().as_ptr().cast_mut().cast(),
+        };
+        // SAFETY: the store or the slot owns the memory, and both outlive this function.
+        let _limit_guard = unsafe { slot.set_fuel_limit(control_memory, fuel_limit) }?;
         (store.data_mut().memory, store.data_mut().fuel_counter) = (memory, fuel_counter);
         for export in &self.entry_points {
             let function =

@@ -16,13 +16,21 @@ pub struct Limiter {
     /// The largest memory so far. Wasmtime's heap for exception objects is one too.
     pub linear_memory_bytes: u64,
     pub table_bytes: u64,
+    /// The next memory to be created is the control memory, which is no part of the usage.
+    pub expects_control_memory: bool,
     /// Why the host refused to reserve memory.
     refusal: Option<Abort>,
 }
 
 impl Limiter {
     pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, linear_memory_bytes: 0, table_bytes: 0, refusal: None }
+        Self {
+            limit_bytes,
+            linear_memory_bytes: 0,
+            table_bytes: 0,
+            expects_control_memory: false,
+            refusal: None,
+        }
     }
 
     /// Wasmtime discards the limiter's error when it grows the heap for exception objects, so the
@@ -55,6 +63,9 @@ impl ResourceLimiter for State {
         desired: usize,
         maximum: Option<usize>,
     ) -> Result<bool> {
+        if std::mem::take(&mut self.limiter.expects_control_memory) {
+            return Ok(true);
+        }
         if maximum.is_some_and(|maximum| desired > maximum) {
             return Ok(false);
         }

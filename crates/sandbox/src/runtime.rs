@@ -6,6 +6,7 @@ use crate::{
     Backend, FALLBACK_STACK_BYTES, GUEST_STACK_BYTES, NanCanonicalization, SandboxOptions, handles,
     wasi,
 };
+use hashfold_instrument::ControlMemory;
 use serde::{Deserialize, Serialize};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use wasmtime::{
@@ -18,8 +19,9 @@ pub const MAX_TABLE_COUNT: u32 = 8;
 /// Up to this much of a slot's written memory is zeroed in place and reused, which is several
 /// times as fast as faulting in new pages.
 const RESIDENT_MEMORY_BYTES: usize = 4 << 20;
-/// The unused slots that keep their memory. Each has a module's data segments mapped already.
-const WARM_SLOT_COUNT: u32 = 12;
+/// The unused slots that keep their memory. Half are control memories, and each of the others has a
+/// module's data segments mapped already.
+const WARM_SLOT_COUNT: u32 = 24;
 
 pub const RUNTIME_COUNT: usize = 8;
 
@@ -37,6 +39,11 @@ impl RuntimeKind {
         4 * usize::from(self.is_fallback)
             + 2 * usize::from(self.uses_winch)
             + usize::from(self.uses_pool)
+    }
+
+    /// An aliased memory is never copy-on-write, so an import saves it a second memory.
+    pub fn get_control_memory(self) -> ControlMemory {
+        if self.uses_pool { ControlMemory::Export } else { ControlMemory::SharedImport }
     }
 
     pub fn get_stack_bytes(self) -> usize {
@@ -112,8 +119,9 @@ fn create_pool_config(instance_count: u32) -> PoolingAllocationConfig {
     let mut pool = PoolingAllocationConfig::new();
     pool.total_core_instances(instance_count)
         .total_gc_heaps(instance_count)
-        // An instance that throws an exception takes a second memory for its heap.
-        .total_memories(2 * instance_count + WARM_SLOT_COUNT)
+        // The guest's memory, the control memory, and the heap for exception objects.
+        .max_memories_per_module(2)
+        .total_memories(3 * instance_count + WARM_SLOT_COUNT)
         .total_tables(MAX_TABLE_COUNT * instance_count)
         .max_tables_per_module(MAX_TABLE_COUNT)
         .table_elements(MAX_TABLE_ELEMENT_COUNT)

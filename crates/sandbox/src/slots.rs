@@ -1,8 +1,8 @@
 //! The registry of running executions, through which they are cancelled.
 //!
-//! Instrumented code compares its fuel counter with a word in a shared control memory. Each slot
-//! owns one such memory for each runtime, and a cancellation lowers the word. A thread returns to
-//! the slot that it used last, so threads do not contend.
+//! Instrumented code compares its fuel counter with a word in a control memory, and a cancellation
+//! lowers the word. Each slot owns one such memory for each runtime whose modules import it. A thread
+//! returns to the slot that it used last, so threads do not contend.
 
 use crate::runtime::{RUNTIME_COUNT, Runtime};
 use hashfold_instrument::CANCELLED_LIMIT;
@@ -20,6 +20,8 @@ thread_local! {
 struct Occupant {
     cancellation_group: u64,
     is_cancelled: bool,
+    /// Set while a `LimitGuard` exists.
+    limit_word: Option<&'static AtomicI64>,
 }
 
 #[derive(Default)]
@@ -27,11 +29,6 @@ struct Occupant {
 struct Slot {
     occupant: Mutex<Option<Occupant>>,
     control_memories: [OnceLock<SharedMemory>; RUNTIME_COUNT],
-}
-
-fn set_limit_word(memory: &SharedMemory, value: i64) {
-    // SAFETY: the memory is page-aligned, 64 KiB long, and accessed only atomically.
-    unsafe { AtomicI64::from_ptr(memory.data().as_ptr().cast_mut().cast()) }.store(value, Relaxed);
 }
 
 pub struct Slots(Box<[Slot]>);
@@ -46,7 +43,8 @@ impl Slots {
             let Some(slot) = self.0.get(index) else { continue };
             let mut occupant = slot.occupant.lock();
             if occupant.is_none() {
-                *occupant = Some(Occupant { cancellation_group, is_cancelled: false });
+                *occupant =
+                    Some(Occupant { cancellation_group, is_cancelled: false, limit_word: None });
                 LAST_SLOT_INDEX.set(index);
                 return Ok(SlotGuard { slot, index });
             }
@@ -63,8 +61,8 @@ impl Slots {
                 && occupant.cancellation_group == cancellation_group
             {
                 occupant.is_cancelled = true;
-                for memory in slot.control_memories.iter().filter_map(OnceLock::get) {
-                    set_limit_word(memory, CANCELLED_LIMIT);
+                if let Some(limit_word) = occupant.limit_word {
+                    limit_word.store(CANCELLED_LIMIT, Relaxed);
                 }
             }
         }
@@ -77,27 +75,38 @@ pub struct SlotGuard<'a> {
 }
 
 impl SlotGuard<'_> {
-    /// Returns the slot's control memory for `runtime`, set to stop the procedure at `fuel_limit`.
-    pub fn prepare_control_memory(
-        &self,
-        runtime: &Runtime,
-        fuel_limit: u64,
-    ) -> wasmtime::Result<&SharedMemory> {
+    /// The memory that the modules of `runtime` import in this slot.
+    pub fn get_control_memory(&self, runtime: &Runtime) -> wasmtime::Result<&SharedMemory> {
         let cell = &self.slot.control_memories[runtime.kind.get_index()];
-        let memory = match cell.get() {
-            Some(memory) => memory,
-            None => {
-                let memory = SharedMemory::new(&runtime.engine, MemoryType::shared(1, 1))?;
-                cell.get_or_init(|| memory)
-            }
-        };
+        if let Some(memory) = cell.get() {
+            return Ok(memory);
+        }
+        let memory = SharedMemory::new(&runtime.engine, MemoryType::shared(1, 1))?;
+        Ok(cell.get_or_init(|| memory))
+    }
+
+    /// Stops the procedure at `fuel_limit`, or at a cancellation while the returned guard exists.
+    ///
+    /// # Safety
+    ///
+    /// `control_memory` is the base of a control memory that outlives the guard.
+    pub unsafe fn set_fuel_limit(
+        &self,
+        control_memory: *mut u8,
+        fuel_limit: u64,
+    ) -> wasmtime::Result<LimitGuard<'_>> {
         // The lock orders this store before that of a concurrent cancellation.
-        let occupant = self.slot.occupant.lock();
-        if occupant.as_ref().is_some_and(|occupant| occupant.is_cancelled) {
+        let mut occupant = self.slot.occupant.lock();
+        let occupant = occupant.as_mut().expect("the slot is acquired");
+        if occupant.is_cancelled {
             return Err(wasmtime::Error::new(Abort::Cancelled));
         }
-        set_limit_word(memory, fuel_limit.min(i64::MAX as u64 / 2) as i64);
-        Ok(memory)
+        // SAFETY: the memory is page-aligned, never moves, and is accessed only atomically. The guard
+        // removes the reference.
+        let limit_word = unsafe { AtomicI64::from_ptr(control_memory.cast()) };
+        limit_word.store(fuel_limit.min(i64::MAX as u64 / 2) as i64, Relaxed);
+        occupant.limit_word = Some(limit_word);
+        Ok(LimitGuard(self.slot))
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -108,5 +117,13 @@ impl SlotGuard<'_> {
 impl Drop for SlotGuard<'_> {
     fn drop(&mut self) {
         *self.slot.occupant.lock() = None;
+    }
+}
+
+pub struct LimitGuard<'a>(&'a Slot);
+
+impl Drop for LimitGuard<'_> {
+    fn drop(&mut self) {
+        self.0.occupant.lock().as_mut().expect("the slot is acquired").limit_word = None;
     }
 }

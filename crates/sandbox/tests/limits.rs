@@ -4,7 +4,7 @@ mod common;
 
 use common::{SANDBOX, Step, create_sandbox, expect_value, format_command};
 use hashfold_model::{Abort, CodeVariant, Engine, Limit, Limits};
-use hashfold_sandbox::SandboxOptions;
+use hashfold_sandbox::{MemoryAllocator, SandboxOptions};
 
 #[track_caller]
 fn check_exceeds(step: &mut Step, expected: Limit) {
@@ -139,7 +139,16 @@ fn host_calls_are_charged_by_their_length() {
 
 #[test]
 fn cancellation_ends_only_its_group() {
-    let sandbox = create_sandbox(SandboxOptions { instance_count: 2, ..Default::default() });
+    check_cancellation(MemoryAllocator::Aliased);
+    check_cancellation(MemoryAllocator::Pooled);
+}
+
+fn check_cancellation(memory_allocator: MemoryAllocator) {
+    let sandbox = create_sandbox(SandboxOptions {
+        instance_count: 2,
+        memory_allocator,
+        ..Default::default()
+    });
     let mut short_step = Step::from_procedure("toolbox", &["echo", "x"]);
     assert_eq!(short_step.compute_bytes_on(&sandbox), b"x");
     std::thread::scope(|scope| {

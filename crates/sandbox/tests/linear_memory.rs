@@ -187,3 +187,45 @@ fn growth_is_visible_after_an_exception_or_a_tail_call() {
     let step = Step::from_text(&format_command(declarations, body, 2));
     check_every_configuration(|sandbox| assert_eq!(step.clone().compute_bytes_on(sandbox), [5, 5]));
 }
+
+#[test]
+fn allocator_changes_no_usage_and_reserves_no_export_name() {
+    let declarations = r#"(func (export "hashfold:control:0")) (table 3 funcref)"#;
+    for text in [format_command(declarations, "", 4), r#"(module (func (export "_start")))"#.into()]
+    {
+        let expected = Step::from_text(&text).execute();
+        common::expect_value(&expected);
+        check_every_configuration(|sandbox| {
+            let mut step = Step::from_text(&text);
+            step.limits.memory_bytes = expected.usage.memory_bytes;
+            let execution = step.execute_on(sandbox);
+            assert_eq!((&execution.result, execution.usage), (&expected.result, expected.usage));
+        });
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn large_data_segment_is_mapped_and_restored_after_writes() {
+    const DATA_BYTES: usize = 16 << 20;
+    let count_page_faults = || {
+        // SAFETY: the structure consists of integers, and `getrusage` fills it.
+        unsafe {
+            let mut usage = std::mem::zeroed::<libc::rusage>();
+            assert_eq!(libc::getrusage(libc::RUSAGE_THREAD, &mut usage), 0);
+            usage.ru_minflt as usize
+        }
+    };
+    let mut step = Step::from_text(&format!(
+        r#"(module (memory (export "memory") 256) (data (i32.const 0) "{}")
+          (func (export "_start")
+            (if (i32.ne (i32.load8_u (i32.const 9000000)) (i32.const 97)) (then unreachable))
+            (i32.store8 (i32.const 9000000) (i32.const 0))))"#,
+        "a".repeat(DATA_BYTES)
+    ));
+    common::expect_value(&step.execute());
+    let start_count = count_page_faults();
+    common::expect_value(&step.execute());
+    let fault_count = count_page_faults() - start_count;
+    assert!(fault_count < DATA_BYTES / 4096 / 4, "fault_count = {fault_count}");
+}

@@ -1,7 +1,8 @@
 //! Minimal hosts for instrumented modules that export `run`, on each engine.
 
 use hashfold_instrument::{
-    CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, Options, START_EXPORT, instrument_module,
+    CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, FUEL_EXPORT, Options, START_EXPORT,
+    instrument_module,
 };
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -45,7 +46,10 @@ impl Backend {
     pub fn instrument_module(self, wasm: &[u8]) -> Vec<u8> {
         let options = Options {
             canonicalizes_nans: !matches!(self, Self::Reference | Self::Nondeterministic),
-            has_shared_control_memory: self != Self::Wasmi,
+            control_memory: match self {
+                Self::Wasmi => ControlMemory::UnsharedImport,
+                _ => ControlMemory::SharedImport,
+            },
         };
         instrument_module(wasm, &options).unwrap()
     }

@@ -66,7 +66,12 @@ fn winch_compiles_all_but_exceptions_and_tail_calls() {
     names.dedup();
     names.retain(|name| {
         let wasm = wat::parse_file(get_path(name)).unwrap();
-        let instrumented = crate::compiler::instrument_command(&wasm, &options).unwrap();
+        let instrumented = crate::compiler::instrument_command(
+            &wasm,
+            hashfold_instrument::ControlMemory::SharedImport,
+            &options,
+        )
+        .unwrap();
         crate::compiler::compile_artifact(&instrumented, &runtime, &options).is_err()
     });
     assert_eq!(names, ["tail_calls.wat", "exceptions.wat"]);

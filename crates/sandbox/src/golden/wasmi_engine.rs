@@ -8,7 +8,8 @@ use crate::meter::Account;
 use crate::process::{Process, Termination};
 use crate::{handles, wasi};
 use hashfold_instrument::{
-    CONTROL_MEMORY, CONTROL_MODULE, FUEL_EXPORT, Options, START_EXPORT, instrument_module,
+    CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, FUEL_EXPORT, Options, START_EXPORT,
+    instrument_module,
 };
 use hashfold_model::{
     Abort, Engine, Execution, Failure, Handle, Hash, Host, Request, TrapKind, Usage, rules,
@@ -76,7 +77,8 @@ impl Engine for WasmiEngine {
 /// Returns `state` with the guest's fuel charged.
 fn interpret_module(wasm: &[u8], state: State) -> (State, Termination) {
     // wasmi canonicalizes NaNs itself, so the result does not depend on the NaN rewrite.
-    let options = Options { canonicalizes_nans: false, has_shared_control_memory: false };
+    let options =
+        Options { canonicalizes_nans: false, control_memory: ControlMemory::UnsharedImport };
     let engine = wasmi::Engine::default();
     let module = wasmi::Module::new(&engine, instrument_module(wasm, &options).unwrap()).unwrap();
 
