@@ -58,7 +58,7 @@ impl HealthSurvey {
         if let Some((_, reports)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
             return reports.clone();
         }
-        let survey = node.survey_health().await;
+        let survey = node.maintenance.survey_health().await;
         let reports: Vec<_> = survey.reports.into_iter().map(convert_report).collect();
         let member_count = survey.view.members().len() as u32;
         let period = MIN_CACHE_PERIOD.max(CACHE_PERIOD_PER_NODE * member_count);

@@ -128,7 +128,7 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_worker_metrics(registry: &mut Registry, node: &Node) {
-    let load = node.get_worker_load();
+    let load = node.worker.get_worker_load();
     register_gauges(
         registry,
         &[
@@ -137,7 +137,7 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
             ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),
         ],
     );
-    let inexact_charges = node.list_inexact_charges().into_iter();
+    let inexact_charges = node.billing.list_inexact_charges().into_iter();
     let inexact_count =
         inexact_charges.map(|(_, c)| c.unread_cost_count + c.unread_claim_count).sum();
     register_counters(

@@ -2,13 +2,16 @@
 //!
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
-use crate::Node;
+use crate::Services;
+use crate::component::{Component, deref_to_services};
+use crate::jobs::Storage;
 use hashfold_control::{ControlError, StatementState};
 use hashfold_model::{
     Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, Set, StatementId, StepRecord, TenantId,
 };
 use hashfold_replication::{Effort, Unavailable};
 use hashfold_scheduler::{RecordedCost, Standing};
+use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -30,22 +33,22 @@ pub struct InexactCharges {
 
 /// One tenant's payments, as this node's control log has them. It caches, so it is short-lived.
 pub(crate) struct Payments<'a> {
-    node: &'a Node,
+    services: &'a Services,
     tenant: TenantId,
     statements: Map<StatementId, Option<StatementState>>,
     has_paid: Map<JobId, bool>,
 }
 
 impl<'a> Payments<'a> {
-    pub fn new(node: &'a Node, tenant: TenantId) -> Self {
-        Self { node, tenant, statements: Map::default(), has_paid: Map::default() }
+    pub fn new(services: &'a Services, tenant: TenantId) -> Self {
+        Self { services, tenant, statements: Map::default(), has_paid: Map::default() }
     }
 
     pub fn get_state(&mut self, id: StatementId) -> Result<Option<StatementState>, ControlError> {
         if let Some(state) = self.statements.get(&id) {
             return Ok(*state);
         }
-        let state = self.node.control.get_statement_state(self.tenant, id)?;
+        let state = self.services.control.get_statement_state(self.tenant, id)?;
         self.statements.insert(id, state);
         Ok(state)
     }
@@ -62,7 +65,7 @@ impl<'a> Payments<'a> {
         // A job that was running at the upgrade claims its steps like any other.
         for job in &record.version_1_payers {
             if !self.has_paid.contains_key(job) {
-                let entry = self.node.control.get_job(*job)?;
+                let entry = self.services.control.get_job(*job)?;
                 self.has_paid.insert(
                     *job,
                     entry.is_some_and(|e| e.spec.tenant == tenant && e.end.is_some()),
@@ -83,7 +86,26 @@ pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> S
     StepRecord { claims: [Claim { tenant, statement }].into(), ..StepRecord::default() }
 }
 
-impl Node {
+/// Reads the costs of steps, and who has paid for them.
+pub type Billing = Component<BillingParts>;
+
+pub struct BillingParts {
+    services: Services,
+    storage: Storage,
+    inexact_charges: Mutex<Map<TenantId, InexactCharges>>,
+}
+
+deref_to_services!(BillingParts);
+
+impl Billing {
+    pub(crate) fn new(services: &Services, storage: &Storage) -> Self {
+        Self::from(BillingParts {
+            services: services.clone(),
+            storage: storage.clone(),
+            inexact_charges: Mutex::default(),
+        })
+    }
+
     /// The counts since this node started, for each tenant that has any.
     pub fn list_inexact_charges(&self) -> Vec<(TenantId, InexactCharges)> {
         self.inexact_charges.lock().iter().map(|(tenant, counts)| (*tenant, *counts)).collect()
@@ -167,7 +189,8 @@ impl Node {
         }
         let indexes = self.replication.list_displaced_records(claims.iter().map(|(key, _)| key));
         let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
-        let results = self.search_through_partition(&keys, |_| !self.has_three_nodes_down()).await;
+        let results =
+            self.search_through_partition(&keys, |_| !self.storage.has_three_nodes_down()).await;
         let mut doubtful_keys = Set::default();
         for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
             records[index].merge(&found.unwrap_or_default());
@@ -175,7 +198,7 @@ impl Node {
         }
         if !doubtful_keys.is_empty() {
             let doubtful_count = doubtful_keys.len();
-            let paid_keys = self.find_paid_steps(tenant, doubtful_keys).await;
+            let paid_keys = self.storage.find_paid_steps(tenant, doubtful_keys).await;
             let key_count = (doubtful_count - paid_keys.len()) as u64;
             if key_count > 0 {
                 tracing::warn!(?tenant, key_count, "earlier claims may be unreachable");

@@ -65,7 +65,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         run_scenario(cluster.clone(), random).await;
         let nodes = cluster.list_running_nodes();
         (
-            nodes.iter().map(|node| node.get_worker_load()).collect::<Vec<_>>(),
+            nodes.iter().map(|node| node.worker.get_worker_load()).collect::<Vec<_>>(),
             started_at.elapsed(),
             cluster.network.get_packet_count(),
             cluster.network.get_trace_digest(),

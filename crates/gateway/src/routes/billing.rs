@@ -46,7 +46,7 @@ async fn estimate_job(
     let submission = gateway.read_submission(caller.tenant, body, formats, retain).await?;
     let description = submission.description.clone();
     let node::Estimate { answered, estimated_price, unpriced_step_count } =
-        match gateway.node.estimate_job(caller.tenant, description.clone()).await {
+        match gateway.node.jobs.estimate_job(caller.tenant, description.clone()).await {
             Ok(estimate) => estimate,
             Err(error) => return Err(submission.explain_error(&gateway, error, "the graph").await),
         };
@@ -67,7 +67,7 @@ async fn estimate_job(
 async fn load_usage(gateway: &GatewayState, job: Match, has_progress: bool) -> JobUsage {
     let ListedJob { status, ordinal } = gateway.describe_match(&job, has_progress).await;
     let (_, entry) = job;
-    let (items, procedures_error) = match gateway.node.load_job_usage(&entry).await {
+    let (items, procedures_error) = match gateway.node.jobs.load_job_usage(&entry).await {
         _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
         Ok(items) => {
             let itemized_price: u64 = items.iter().map(|item| item.price).sum();

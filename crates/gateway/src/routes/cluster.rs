@@ -70,7 +70,7 @@ async fn get_cluster_status(
     if caller.require_monitor().is_ok() {
         let mut reports = [(status.node, node.get_health_report())].into();
         if survey == Some(true) {
-            let survey = node.survey_health().await;
+            let survey = node.maintenance.survey_health().await;
             (status.members, reports) = (survey.view.members().to_vec(), survey.reports);
         }
         status.health = reports.get(&status.node).map(list_counters).unwrap_or_default();
@@ -95,7 +95,7 @@ async fn check_stop(
     Query(StopParameters { node }): Query<StopParameters>,
 ) -> Result<Json<StopVerdict>> {
     caller.require_monitor()?;
-    let reasons = gateway.node.list_stop_blockers(node).await;
+    let reasons = gateway.node.maintenance.list_stop_blockers(node).await;
     let view = gateway.node.control().subscribe_view().borrow().clone();
     if let Some(node) = node.filter(|node| view.find_member(*node).is_none()) {
         return Err(ApiError::from(ControlError::from(Rejection::UnknownNode(node))));
@@ -110,7 +110,7 @@ async fn check_stop(
 )]
 async fn acknowledge_loss(State(gateway): State<Gateway>, caller: Caller) -> Result<StatusCode> {
     caller.require_operator()?;
-    gateway.node.acknowledge_loss().await.map_err(|error| {
+    gateway.node.maintenance.acknowledge_loss().await.map_err(|error| {
         ApiError::from(error)
             .with_message("the repair after the loss is not complete, or no majority is up")
     })?;

@@ -39,7 +39,7 @@ impl GatewayState {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
-        let results = self.node.locate_current_objects(tenant, hashes).await;
+        let results = self.node.retention.locate_current_objects(tenant, hashes).await;
         let convert_result = |(result, hash)| match result {
             Ok(location) => Ok(Some(location)),
             Err(LocateError::NotFound) => Ok(None),
@@ -57,7 +57,7 @@ impl GatewayState {
         let locations = self.locate_objects(tenant, hashes).await?;
         let unknown = hashes.iter().zip(&locations).filter(|(_, location)| location.is_none());
         let unknown_hashes = unknown.map(|(hash, _)| *hash).collect();
-        if let Some(hash) = self.node.find_lost_grant(tenant, unknown_hashes).await {
+        if let Some(hash) = self.node.storage.find_lost_grant(tenant, unknown_hashes).await {
             let message = format!("object {hash} was never stored, or was lost with three disks");
             return Err(ApiError::new(ErrorCode::Lost, message));
         }
@@ -65,7 +65,7 @@ impl GatewayState {
     }
 
     async fn explain_missing_object(&self, missing @ Missing(hash): Missing) -> ApiError {
-        if self.node.find_lost_objects(&[hash]).await.is_empty() {
+        if self.node.storage.find_lost_objects(&[hash]).await.is_empty() {
             return missing.into();
         }
         let message = format!("object {hash} has no copy left; upload or compute it again");
@@ -82,7 +82,7 @@ impl GatewayState {
         let store = self.node.store().clone();
         let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
         let _pins: Vec<_> = hashes.iter().map(|hash| store.pin(*hash)).collect();
-        if let Err(missing) = self.node.fetch_or_restore_objects(tenant, locations).await {
+        if let Err(missing) = self.node.storage.fetch_or_restore_objects(tenant, locations).await {
             return Err(self.explain_missing_object(missing).await);
         }
         self.run_blocking(move || {
@@ -161,11 +161,11 @@ async fn stream_blob(
     });
     // A failure after the first chunk can only close the connection.
     let (offset, length) = ranges.next().unwrap_or_default();
-    let first_chunk = match gateway.node.read_or_restore_range(tenant, &blob, offset, length).await
-    {
-        Ok(chunk) => chunk,
-        Err(missing) => return Err(gateway.explain_missing_object(missing).await),
-    };
+    let first_chunk =
+        match gateway.node.storage.read_or_restore_range(tenant, &blob, offset, length).await {
+            Ok(chunk) => chunk,
+            Err(missing) => return Err(gateway.explain_missing_object(missing).await),
+        };
     let reads = futures::stream::iter(ranges).map(move |(offset, length)| {
         let (replication, blob) = (gateway.node.replication().clone(), blob.clone());
         async move { replication.read_range(&blob, offset, length, &TransferMeter::default()).await }

@@ -98,7 +98,7 @@ async fn list_faults(
     let search_job = |job: JobId| {
         let (gateway, indexes) = (&gateway, indexes.clone());
         async move {
-            let graph = gateway.node.load_description(caller.tenant, job).await.ok()?;
+            let graph = gateway.node.jobs.load_description(caller.tenant, job).await.ok()?;
             Some(gateway.run_blocking(move || find_affected_outputs(job, &graph, &indexes)).await)
         }
     };

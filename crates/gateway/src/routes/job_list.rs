@@ -161,7 +161,8 @@ impl GatewayState {
     ) -> ListedJob {
         let mut status = JobStatus::from_entry(entry);
         if has_progress && entry.end.is_none() {
-            status = self.node.get_job_status(entry.spec.tenant, entry.id).await.unwrap_or(status);
+            status =
+                self.node.jobs.get_job_status(entry.spec.tenant, entry.id).await.unwrap_or(status);
         }
         ListedJob { status: self.convert_status(status), ordinal: *ordinal }
     }

@@ -163,7 +163,7 @@ impl GatewayState {
     /// Answers an auditor from the tenant's publications. No job is created, so nothing is executed,
     /// stored, kept or charged.
     async fn answer_graph(&self, tenant: TenantId, description: Bytes) -> Result<JobReport> {
-        let result = self.node.lookup_outputs(tenant, description).await;
+        let result = self.node.jobs.lookup_outputs(tenant, description).await;
         let (step_count, outputs) =
             result.map_err(|error| ApiError::from_job_error(error, "the graph"))?;
         if let Some(output) = outputs.iter().find(|answer| answer.status == AnswerStatus::NotFound)
@@ -193,7 +193,11 @@ impl GatewayState {
             submitted_at_ms: now_ms,
             finished_at_ms: Some(now_ms),
         });
-        Ok(JobReport { status, small_results: self.node.find_small_results(&outputs), outputs })
+        Ok(JobReport {
+            status,
+            small_results: self.node.jobs.find_small_results(&outputs),
+            outputs,
+        })
     }
 
     /// Returns the job's report as soon as it reaches `milestone`, or else its status at the timeout.
@@ -208,19 +212,21 @@ impl GatewayState {
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
             status: self.convert_status(report.status),
-            small_results: self.node.find_small_results(&report.outputs),
+            small_results: self.node.jobs.find_small_results(&report.outputs),
             outputs: report.outputs,
         };
         if milestone == Milestone::Accepted {
-            timeout(duration, self.node.wait_until_accepted(tenant, job))
+            timeout(duration, self.node.jobs.wait_until_accepted(tenant, job))
                 .await
                 .unwrap_or(Ok(()))?;
-        } else if let Ok(report) = timeout(duration, self.node.wait_for_report(tenant, job)).await {
+        } else if let Ok(report) =
+            timeout(duration, self.node.jobs.wait_for_report(tenant, job)).await
+        {
             return report.map(convert_report);
         }
-        let status = self.convert_status(self.node.get_job_status(tenant, job).await?);
+        let status = self.convert_status(self.node.jobs.get_job_status(tenant, job).await?);
         if milestone == Milestone::Finished && status.state.is_finished() {
-            return self.node.wait_for_report(tenant, job).await.map(convert_report);
+            return self.node.jobs.wait_for_report(tenant, job).await.map(convert_report);
         }
         Ok(JobReport { status, outputs: Vec::new(), small_results: Vec::new() })
     }
@@ -303,7 +309,8 @@ async fn submit_job(
         let report = gateway.answer_graph(caller.tenant, description).await?;
         return Ok(create_report_response(formats, &report));
     }
-    if let Err(error) = gateway.node.submit_job(caller.tenant, job, description, options).await {
+    if let Err(error) = gateway.node.jobs.submit_job(caller.tenant, job, description, options).await
+    {
         return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
     }
     drop(submission);
@@ -350,7 +357,7 @@ async fn get_job_status(
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
     let tenant = gateway.select_job_tenant(caller, job).await?;
-    let status = gateway.node.get_job_status(tenant, job).await;
+    let status = gateway.node.jobs.get_job_status(tenant, job).await;
     Ok(Json(gateway.convert_status(status.map_err(convert_error(job))?)))
 }
 
@@ -366,7 +373,7 @@ async fn cancel_job(
 ) -> Result<Json<JobStatus>> {
     caller.require_submitter()?;
     let tenant = gateway.select_job_tenant(caller, job).await?;
-    gateway.node.cancel_job(tenant, job).await.map_err(convert_error(job))?;
+    gateway.node.jobs.cancel_job(tenant, job).await.map_err(convert_error(job))?;
     get_job_status(State(gateway), caller, Path(job)).await
 }
 
@@ -399,10 +406,10 @@ async fn get_job_summary(
     Path(job): Path<JobId>,
 ) -> Result<Response> {
     let tenant = gateway.select_job_tenant(caller, job).await?;
-    let status = gateway.node.get_job_status(tenant, job).await.map_err(convert_error(job))?;
+    let status = gateway.node.jobs.get_job_status(tenant, job).await.map_err(convert_error(job))?;
     let (mut outputs, mut usage) = (Vec::new(), Vec::new());
     if status.finished_at_ms.is_some() {
-        let report = gateway.node.wait_for_report(tenant, job).await;
+        let report = gateway.node.jobs.wait_for_report(tenant, job).await;
         node::JobReport { outputs, usage, .. } = report.map_err(convert_error(job))?;
     }
     let summary = JobSummary {

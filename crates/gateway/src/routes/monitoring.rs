@@ -91,7 +91,7 @@ async fn get_job_timeline(
     Path(job): Path<JobId>,
 ) -> Result<Json<Timeline>> {
     let tenant = gateway.select_job_tenant(caller, job).await?;
-    let timeline = gateway.node.get_job_timeline(tenant, job).await;
+    let timeline = gateway.node.jobs.get_job_timeline(tenant, job).await;
     Ok(Json(convert_timeline(timeline.map_err(convert_error(job))?)))
 }
 

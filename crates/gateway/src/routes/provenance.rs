@@ -21,7 +21,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
 
 impl GatewayState {
     async fn load_job_graph(&self, tenant: TenantId, job: JobId) -> Result<Arc<Graph>> {
-        let graph = self.node.load_description(tenant, job).await;
+        let graph = self.node.jobs.load_description(tenant, job).await;
         graph.map_err(|error| ApiError::from_job_error(error, format_args!("job {job}")))
     }
 

@@ -22,7 +22,7 @@ impl GatewayState {
     /// The graph whose last step is `computation`, and whose other steps are its ancestors.
     pub(super) async fn load_ancestry(&self, tenant: TenantId, computation: Hash) -> Result<Graph> {
         let (graph, step) =
-            self.node.describe_step(tenant, computation).await.map_err(|error| {
+            self.node.jobs.describe_step(tenant, computation).await.map_err(|error| {
                 ApiError::from_job_error(error, format_args!("computation {computation}"))
             })?;
         Ok(self.run_blocking(move || extract_ancestry(&graph, step)).await)
@@ -69,7 +69,7 @@ async fn create_receipt(
     let limits = limits.fold(graph.get_limits(step), Limits::combine_maximum);
     // I4: the receipt shows the results of the step's demands, so they are published too.
     let steps: Vec<_> = std::iter::once(step).chain(graph.iterate_demands(step)).collect();
-    let answers = gateway.node.publish_steps(caller.tenant, graph, &steps, &hashes).await;
+    let answers = gateway.node.jobs.publish_steps(caller.tenant, graph, &steps, &hashes).await;
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the receipt"))?;
     let mut values = Map::<Hash, Handle>::default();
     for answer in answers {

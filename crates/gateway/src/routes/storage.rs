@@ -56,7 +56,7 @@ async fn get_removal_epoch(
     State(gateway): State<Gateway>,
     caller: Caller,
 ) -> Result<Json<EpochRecord>> {
-    let epoch = gateway.node.read_removal_epoch(caller.tenant).await;
+    let epoch = gateway.node.retention.read_removal_epoch(caller.tenant).await;
     Ok(Json(EpochRecord { epoch: epoch.map_err(ApiError::from_unavailability)? }))
 }
 
@@ -72,7 +72,7 @@ async fn release_job(
 ) -> Result<Json<ReleaseRecord>> {
     caller.require_submitter()?;
     let removed_bytes =
-        gateway.node.release_job(caller.tenant, job).await.map_err(convert_error(job))?;
+        gateway.node.retention.release_job(caller.tenant, job).await.map_err(convert_error(job))?;
     Ok(Json(ReleaseRecord { job, removed_bytes }))
 }
 
@@ -103,7 +103,8 @@ impl GatewayState {
         hashes: Vec<Hash>,
         DeletionParameters { recursive, epoch }: DeletionParameters,
     ) -> Result<Vec<DeletionRecord>> {
-        let statuses = self.node.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
+        let statuses =
+            self.node.retention.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
         let statuses = statuses.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
         Ok(statuses.into_iter().map(create_record).collect())
     }

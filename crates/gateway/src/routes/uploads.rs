@@ -57,7 +57,7 @@ async fn put_blob(
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
     let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
-    let upload = gateway.node.upload_stream(caller.tenant, position, hash, chunks);
+    let upload = gateway.node.retention.upload_stream(caller.tenant, position, hash, chunks);
     Ok(Json(gateway.run_upload(caller.tenant, size, upload).await?.into()))
 }
 
@@ -96,7 +96,7 @@ async fn upload_objects(
         gateway.read_body(caller.tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
     let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
-    let upload = gateway.node.upload_objects(caller.tenant, objects);
+    let upload = gateway.node.retention.upload_objects(caller.tenant, objects);
     gateway.run_upload(caller.tenant, Some(size), upload).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -157,7 +157,8 @@ async fn find_missing_objects(
         caller.require_submitter()?;
     }
     let mut hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
-    let finding = gateway.node.find_uploaded_objects(caller.tenant, &hashes, confirm == Some(true));
+    let finding =
+        gateway.node.retention.find_uploaded_objects(caller.tenant, &hashes, confirm == Some(true));
     let stored_hashes = finding.await.map_err(ApiError::from_unavailability)?;
     hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))
@@ -178,7 +179,7 @@ async fn protect_objects(
     let hashes = gateway
         .read_hashes(caller.tenant, body, gateway.options.max_batch_bytes / size_of::<Hash>())
         .await?;
-    let results = gateway.node.locate_current_objects(caller.tenant, &hashes).await;
+    let results = gateway.node.retention.locate_current_objects(caller.tenant, &hashes).await;
     let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
     for (hash, result) in hashes.into_iter().zip(results) {
         match result {

@@ -1,8 +1,8 @@
 //! The event loop of one run.
 
+use super::Coordinator;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
-use crate::Node;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::worker::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
@@ -53,7 +53,7 @@ pub(crate) enum RunGoal {
 /// Dropping it ends the run on its workers, and starts its sampled checks.
 pub(crate) struct RunDriver {
     pub progress: Progress,
-    pub(super) node: Node,
+    pub(super) coordinator: Coordinator,
     pub(super) goal: RunGoal,
     pub(super) persistence: PersistenceQueue,
     id: RunId,
@@ -78,16 +78,16 @@ pub(crate) struct RunDriver {
 }
 
 impl RunDriver {
-    pub fn new(node: &Node, progress: Progress, goal: RunGoal) -> Self {
-        let id = RunId { coordinator: node.index, serial: node.runs.create_serial() };
+    pub fn new(coordinator: &Coordinator, progress: Progress, goal: RunGoal) -> Self {
+        let id = RunId { coordinator: coordinator.index, serial: coordinator.create_serial() };
         let (sender, receiver) = mpsc::unbounded_channel();
-        node.runs.senders.lock().insert(id.serial, sender.clone());
+        coordinator.senders.lock().insert(id.serial, sender.clone());
         let now = Instant::now();
         let mut driver = Self {
             progress,
-            node: node.clone(),
+            coordinator: coordinator.clone(),
             goal,
-            persistence: PersistenceQueue::new(node.get_view()),
+            persistence: PersistenceQueue::new(coordinator.get_view()),
             id,
             sender,
             receiver,
@@ -147,7 +147,7 @@ impl RunDriver {
     /// Keeps the outputs of a finished run live until the hold ends.
     pub fn into_hold(mut self) -> Hold {
         self.is_held = true;
-        self.node.worker.loans.create_hold(Release::Run(self.id, self.list_workers()))
+        self.coordinator.loans.create_hold(Release::Run(self.id, self.list_workers()))
     }
 
     fn list_workers(&self) -> NodeList {
@@ -173,12 +173,12 @@ impl RunDriver {
 
     /// Compares the run with the faults that this node knows, and returns their count.
     pub fn apply_faults(&mut self) -> u64 {
-        let faults = self.node.get_faults();
+        let faults = self.coordinator.get_faults();
         if faults.count() != self.fault_count && self.goal != RunGoal::Arbitrate {
             self.fault_count = faults.count();
             let step_count = self.progress.graph().step_count();
             let apply = || self.progress.apply_faults(|key| faults.contains(key));
-            self.node.run_in_place(step_count, apply);
+            self.coordinator.run_in_place(step_count, apply);
         }
         self.fault_count
     }
@@ -186,7 +186,7 @@ impl RunDriver {
     /// Runs `future` until it yields an event or the run ends.
     pub(super) fn spawn_event(&self, future: impl Future<Output = Event> + Send + 'static) {
         let sender = self.sender.clone();
-        self.node.tasks.spawn(async move {
+        self.coordinator.tasks.spawn(async move {
             tokio::select! {
                 biased;
                 event = future => drop(sender.send(event)),
@@ -231,19 +231,21 @@ impl RunDriver {
     }
 
     fn update_workers(&mut self, is_loss_likely: bool) {
-        let view = self.node.get_view();
-        let mut workers = self.node.list_workers(&view);
+        let view = self.coordinator.get_view();
+        let mut workers = self.coordinator.list_workers(&view);
         if workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT
             && self.progress.graph().step_count() >= 16 * workers.len()
         {
-            workers.retain(|worker| worker.node != self.node.index);
+            workers.retain(|worker| worker.node != self.coordinator.index);
         }
         let is_changed = self.progress.set_workers(workers);
         if is_changed {
-            self.progress.discard_unreachable_objects(|node| self.node.is_reachable(&view, node));
+            self.progress
+                .discard_unreachable_objects(|node| self.coordinator.is_reachable(&view, node));
         }
         if is_changed || is_loss_likely {
-            self.progress.discard_unreachable_values(|node| self.node.is_reachable(&view, node));
+            self.progress
+                .discard_unreachable_values(|node| self.coordinator.is_reachable(&view, node));
         }
     }
 
@@ -264,7 +266,7 @@ impl RunDriver {
         }
         let is_small = self.progress.context().depth > 0
             && self.progress.graph().step_count() <= SMALL_RUN_STEP_COUNT;
-        let node_count = self.node.view.borrow().members().len() as u32;
+        let node_count = self.coordinator.view.borrow().members().len() as u32;
         let interval = ((now - self.last_report) / 4).clamp(MINIMUM_TICK, MAXIMUM_TICK);
         self.next_tick = match is_small {
             true => now + SMALL_NESTED_RUN_TICK,
@@ -276,7 +278,7 @@ impl RunDriver {
         if self.progress.needs_replanning() && Instant::now() >= self.next_replanning {
             let step_count = self.progress.graph().step_count();
             let start_time = Instant::now();
-            self.node.run_in_place(step_count, || self.progress.update_plan());
+            self.coordinator.run_in_place(step_count, || self.progress.update_plan());
             let interval =
                 MIN_REPLANNING_INTERVAL.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
             self.next_replanning = start_time + extend_interval(interval, start_time.elapsed());
@@ -292,7 +294,7 @@ impl RunDriver {
             assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
             let request = Assign { run: self.id, context, assignment };
-            let transport = self.node.transport.clone();
+            let transport = self.coordinator.transport.clone();
             self.spawn_event(async move {
                 let reply = transport.call(worker, request, CALL_TIMEOUT).await;
                 Event::AssignmentReply {
@@ -313,15 +315,15 @@ fn extend_interval(interval: Duration, duration: Duration) -> Duration {
 
 impl Drop for RunDriver {
     fn drop(&mut self) {
-        if self.node.tasks.is_shut_down() {
+        if self.coordinator.tasks.is_shut_down() {
             return;
         }
         if !self.is_held {
-            self.node.runs.remove_run(self.id);
-            self.node.transport.multicast(&self.list_workers(), EndRun(self.id));
+            self.coordinator.remove_run(self.id);
+            self.coordinator.transport.multicast(&self.list_workers(), EndRun(self.id));
         }
         if !std::thread::panicking() {
-            self.node.start_sample(&self.progress);
+            self.coordinator.start_sample(&self.progress);
         }
     }
 }

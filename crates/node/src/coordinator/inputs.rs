@@ -1,14 +1,14 @@
 //! Finds what a run starts from: recorded outcomes, and the holders of stored objects.
 
+use super::Coordinator;
 use super::driver::{Event, RunDriver};
-use crate::Node;
 use crate::billing::Payments;
-use futures::future::{BoxFuture, FutureExt, join_all, pending};
-use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex, TenantId};
-use hashfold_replication::{Effort, LocateError};
+use crate::services::PendingParts;
+use futures::future::{FutureExt, join_all};
+use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex};
+use hashfold_replication::Effort;
 use hashfold_scheduler::{Progress, RecordSummary, RunContext, mark_ancestors};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
 
 /// A larger literal is fetched from the coordinator, not repeated in each assignment.
 const INLINE_LITERAL_BYTES: usize = 16 << 10;
@@ -16,16 +16,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_FACTOR: u32 = 20;
 /// The first attempts to locate an object usually succeed, and do not ask whether it is lost.
 const MAX_UNCHECKED_ATTEMPT_COUNT: u32 = 2;
-/// Each part of a lookup contacts every node, so a larger cluster has fewer parts.
-const PART_LENGTH_PER_NODE: usize = 1024;
-const CONCURRENT_PART_COUNT: usize = 4;
 /// For fewer steps, a second round of messages costs more than the keys that it may save.
 const MIN_STAGED_STEP_COUNT: usize = 8192;
 
-/// The results of a batch's parts, each with the index of its key.
-type PendingParts<R> = Vec<BoxFuture<'static, Vec<(u32, R)>>>;
-
-impl Node {
+impl Coordinator {
     pub(crate) fn create_progress(
         &self,
         graph: Arc<Graph>,
@@ -33,7 +27,7 @@ impl Node {
         outputs: Vec<StepIndex>,
         context: RunContext,
     ) -> Progress {
-        let seed = self.runs.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+        let seed = self.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         self.run_in_place(graph.step_count(), || {
             let planning = (self.index, self.options.placement, seed);
             let mut progress =
@@ -102,9 +96,9 @@ impl Node {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
         let context = context.clone();
-        self.start_parts(hashes, steps, move |node, steps, keys| async move {
-            let records = node.replication.read_step_records(&keys, Effort::Fast).await;
-            let mut payments = Payments::new(&node, context.tenant);
+        self.start_parts(hashes, steps, move |services, steps, keys| async move {
+            let records = services.replication.read_step_records(&keys, Effort::Fast).await;
+            let mut payments = Payments::new(&services, context.tenant);
             let mut summaries = Vec::with_capacity(records.iter().flatten().count());
             summaries.extend(steps.into_iter().zip(records).filter_map(|(step, record)| {
                 let is_paid = payments.is_paid(record.as_ref()?);
@@ -130,7 +124,7 @@ impl Node {
         let is_leaf = |step| graph.iterate_demands(step).next().is_none();
         let leaves =
             self.start_lookups(context, hashes, |step| is_needed[step as usize] && is_leaf(step));
-        let (node, graph, hashes, is_needed) =
+        let (coordinator, graph, hashes, is_needed) =
             (self.clone(), graph.clone(), hashes.clone(), is_needed.to_vec());
         let context = context.clone();
         let look_up_consumers = async move {
@@ -143,7 +137,7 @@ impl Node {
                 may_hit[step as usize] |= *is_candidate;
             }
             let consumers =
-                node.start_lookups(&context, &hashes, |step| is_candidate[step as usize]);
+                coordinator.start_lookups(&context, &hashes, |step| is_candidate[step as usize]);
             records.extend(join_all(consumers).await.into_iter().flatten());
             records
         };
@@ -175,59 +169,6 @@ impl Node {
             }
         });
     }
-
-    /// Like `Replication::locate_objects`, in parallel parts.
-    pub(crate) async fn locate_in_parts(
-        &self,
-        tenant: Option<TenantId>,
-        hashes: &[Hash],
-    ) -> Vec<Result<Location, LocateError>> {
-        let locate = move |node: Node, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
-            indexes
-                .into_iter()
-                .zip(node.replication.locate_objects(tenant, &hashes).await)
-                .collect()
-        };
-        let indexes = (0..hashes.len() as u32).collect();
-        let parts = self.start_parts(&Arc::new(hashes.to_vec()), indexes, locate);
-        let mut results = vec![Err(LocateError::Unavailable); hashes.len()];
-        for part in parts {
-            part.await.into_iter().for_each(|(index, result)| results[index as usize] = result);
-        }
-        results
-    }
-
-    /// Spawns `read` for the `indexes` in each of several ranges of `keys`, with those keys in
-    /// ascending order, so that a replica reads each block of its table once. Parts run on several
-    /// threads, and reuse the buffers of earlier ones: new pages cost more than the lookups.
-    fn start_parts<R: Send + 'static, F: Future<Output = Vec<(u32, R)>> + Send>(
-        &self,
-        keys: &Arc<Vec<Hash>>,
-        indexes: Vec<u32>,
-        read: impl FnOnce(Node, Vec<u32>, Vec<Hash>) -> F + Clone + Send + 'static,
-    ) -> PendingParts<R> {
-        let part_length = PART_LENGTH_PER_NODE * self.view.borrow().members().len().max(1);
-        let part_count = indexes.len().div_ceil(part_length);
-        let mut parts = vec![Vec::new(); part_count];
-        for index in indexes {
-            parts[keys[index as usize].select_range(part_count)].push(index);
-        }
-        let permits = Arc::new(Semaphore::new(CONCURRENT_PART_COUNT));
-        let start_part = |mut indexes: Vec<u32>| {
-            let (node, permits, keys, read) =
-                (self.clone(), permits.clone(), keys.clone(), read.clone());
-            let result = self.tasks.spawn_with_result(async move {
-                let _permit = permits.acquire().await;
-                indexes.sort_by_cached_key(|index| keys[*index as usize].get_prefix());
-                let keys = indexes.iter().map(|index| keys[*index as usize]).collect();
-                read(node, indexes, keys).await
-            });
-            // A node that stops must not take a part's absent results for its answers.
-            async { if let Some(results) = result.await { results } else { pending().await } }
-                .boxed()
-        };
-        parts.into_iter().map(start_part).collect()
-    }
 }
 
 impl RunDriver {
@@ -241,7 +182,7 @@ impl RunDriver {
         if missing.is_empty() && indexes.is_empty() {
             return;
         }
-        let (node, graph) = (self.node.clone(), self.progress.graph().clone());
+        let (coordinator, graph) = (self.coordinator.clone(), self.progress.graph().clone());
         let (hashes, context) = (self.progress.hashes().clone(), self.progress.context().clone());
         let delay = RETRY_DELAY * self.location_attempt_count.min(MAX_RETRY_FACTOR);
         self.location_attempt_count += 1;
@@ -250,32 +191,32 @@ impl RunDriver {
         self.is_locating = true;
         self.progress.start_locating();
         for hash in &missing {
-            self.pins.entry(*hash).or_insert_with(|| node.store.pin(*hash));
+            self.pins.entry(*hash).or_insert_with(|| coordinator.store.pin(*hash));
         }
         self.spawn_event(async move {
             tokio::time::sleep(delay).await;
-            node.cache_lazy_thunks(&graph, &hashes);
-            let holders = [node.index][..].into();
+            coordinator.cache_lazy_thunks(&graph, &hashes);
+            let holders = [coordinator.index][..].into();
             let locate_literal = |(index, object): (u32, Object)| {
                 (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })
             };
             let literals: Map<u32, Location> =
-                node.cache_literals(&graph).into_iter().map(locate_literal).collect();
+                coordinator.cache_literals(&graph).into_iter().map(locate_literal).collect();
             indexes.retain(|index| !literals.contains_key(index));
             let keys: Vec<Hash> = indexes.iter().map(|i| graph.objects()[*i as usize]).collect();
 
-            let mut results = node.replication.locate_objects(None, &keys).await;
-            let view = node.get_view();
+            let mut results = coordinator.replication.locate_objects(None, &keys).await;
+            let view = coordinator.get_view();
             let lost = keys.iter().zip(&results).filter(|(_, result)| {
                 let mut holders = result.iter().flat_map(|location| &location.holders);
-                !holders.any(|holder| node.is_reachable(&view, *holder))
+                !holders.any(|holder| coordinator.is_reachable(&view, *holder))
             });
             missing.extend(lost.map(|(key, _)| key));
-            if node.restore_job_inputs(context.job, &graph, &missing).await {
-                results = node.replication.locate_objects(None, &keys).await;
+            if coordinator.storage.restore_job_inputs(context.job, &graph, &missing).await {
+                results = coordinator.replication.locate_objects(None, &keys).await;
             }
             let lost_hashes = match checks_loss {
-                true => node.find_unrecoverable_objects(context.job, &missing).await,
+                true => coordinator.storage.find_unrecoverable_objects(context.job, &missing).await,
                 false => Default::default(),
             };
             let located = (indexes.into_iter().zip(results))

@@ -12,60 +12,80 @@ pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};
 pub(crate) use settlement::sum_payments;
 
-use crate::Node;
+use crate::Services;
+use crate::billing::Billing;
+use crate::component::{Component, deref_to_services};
+use crate::faults::{FaultLog, RunningSamples};
+use crate::jobs::{JobOptions, Storage};
 use crate::rpc::{DelegateRecords, FindEndedRuns, Persist, ReportSpending, ReportSteps};
 use driver::Event;
-use hashfold_model::{ClusterView, Map};
-use hashfold_scheduler::{RunId, WorkerCapacity};
+use hashfold_model::{ClusterView, JobId, Map, TenantId};
+use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::mpsc;
 
-/// The runs that this node coordinates.
-pub(crate) struct RunRegistry {
-    next_serial: AtomicU64,
-    /// A channel holds at most the reports of the run's assigned steps.
+const THUNK_LIMIT: u64 = 1_000_000;
+
+/// Drives the runs of jobs, awaited thunks and checks.
+pub(crate) type Coordinator = Component<CoordinatorParts>;
+
+pub(crate) struct CoordinatorParts {
+    services: Services,
+    storage: Storage,
+    billing: Billing,
+    pub fault_log: FaultLog,
+    /// By the run's serial. A channel holds at most the reports of the run's assigned steps.
     senders: Mutex<Map<u64, mpsc::UnboundedSender<Event>>>,
+    pub samples: RunningSamples,
 }
 
-impl RunRegistry {
-    pub fn new(seed: u64) -> Self {
-        Self { next_serial: AtomicU64::new(seed), senders: Mutex::default() }
+deref_to_services!(CoordinatorParts);
+
+impl Coordinator {
+    pub(crate) fn start(
+        services: &Services,
+        storage: &Storage,
+        billing: &Billing,
+        fault_log: &FaultLog,
+    ) -> Self {
+        let coordinator = Self::from(CoordinatorParts {
+            services: services.clone(),
+            storage: storage.clone(),
+            billing: billing.clone(),
+            fault_log: fault_log.clone(),
+            senders: Mutex::default(),
+            samples: RunningSamples::default(),
+        });
+        coordinator.register_handlers();
+        coordinator
     }
 
-    pub fn remove_run(&self, run: RunId) {
+    pub(crate) fn remove_run(&self, run: RunId) {
         self.senders.lock().remove(&run.serial);
     }
 
-    /// A number that no other call returns, and that varies between processes.
-    pub fn create_serial(&self) -> u64 {
-        self.next_serial.fetch_add(1, Ordering::Relaxed)
-    }
-}
-
-impl Node {
-    pub(crate) fn start_coordinator(&self) {
-        self.register(|node, from, ReportSteps { run, report }| async move {
-            let senders = node.runs.senders.lock();
+    fn register_handlers(&self) {
+        self.register(|coordinator, from, ReportSteps { run, report }| async move {
+            let senders = coordinator.senders.lock();
             // A finished nested run has no receiver, but still keeps its outputs live.
             senders.get(&run.serial).map(|s| s.send(Event::Report(from, report))).is_some()
         });
-        self.register(|node, _, FindEndedRuns(mut runs)| async move {
-            let senders = node.runs.senders.lock();
+        self.register(|coordinator, _, FindEndedRuns(mut runs)| async move {
+            let senders = coordinator.senders.lock();
             runs.retain(|run| !senders.contains_key(&run.serial));
             runs
         });
-        self.register(|node, _, DelegateRecords(records)| async move {
-            node.write_delegated_records(records).await
+        self.register(|coordinator, _, DelegateRecords(records)| async move {
+            coordinator.write_delegated_records(records).await
         });
-        self.register(|node, _, ReportSpending { payer, spending }| async move {
+        self.register(|coordinator, _, ReportSpending { payer, spending }| async move {
             let (senders, event) =
-                (node.runs.senders.lock(), Event::Spending(payer.step, spending));
+                (coordinator.senders.lock(), Event::Spending(payer.step, spending));
             senders.get(&payer.run.serial).is_some_and(|sender| sender.send(event).is_ok())
         });
-        self.register(
-            |node, _, request: Persist| async move { node.persist_values(request).await },
-        );
+        self.register(|coordinator, _, request: Persist| async move {
+            coordinator.persist_values(request).await
+        });
     }
 
     fn list_workers(&self, view: &ClusterView) -> Vec<WorkerCapacity> {
@@ -73,5 +93,20 @@ impl Node {
             .filter(|member| member.can_execute() && self.is_reachable(view, member.index))
             .map(|member| WorkerCapacity { node: member.index, slot_count: member.slot_count })
             .collect()
+    }
+
+    pub(crate) fn create_context(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        options: &JobOptions,
+    ) -> RunContext {
+        RunContext {
+            executes_twice: options.execute_twice,
+            thunk_holders: [self.index][..].into(),
+            budget: options.budget,
+            suspects: self.get_faults().suspects().to_vec(),
+            ..RunContext::new(job, tenant, THUNK_LIMIT)
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Evaluates the thunks that a procedure awaits or demands, as a run of their own.
 
+use super::Coordinator;
 use super::{RunDriver, RunGoal};
-use crate::Node;
 use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending};
 use crate::worker::{Hold, Stop, WorkerJob};
@@ -45,7 +45,7 @@ pub(crate) struct Evaluated {
     pub hold: Option<Hold>,
 }
 
-impl Node {
+impl Coordinator {
     pub(crate) async fn load_thunk(
         &self,
         hash: Hash,

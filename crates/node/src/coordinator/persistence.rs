@@ -1,7 +1,7 @@
 //! Makes a run's outputs durable (I8), at the nodes that produced them.
 
+use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
-use crate::Node;
 use crate::rpc::{Persist, Persistence};
 use hashfold_model::{ClusterView, Member, NodeIndex, StepIndex};
 use hashfold_replication::{Grant, PersistError};
@@ -33,7 +33,7 @@ impl PersistenceQueue {
     }
 }
 
-impl Node {
+impl Coordinator {
     pub(super) async fn persist_values(&self, request: Persist) -> Vec<Persistence> {
         let results = self.replication.persist_objects(request.grant, request.values).await;
         let convert = |result| match result {
@@ -47,7 +47,7 @@ impl Node {
 
 impl RunDriver {
     pub(super) fn record_lost_holders(&mut self) {
-        let (queue, view) = (&mut self.persistence, self.node.get_view());
+        let (queue, view) = (&mut self.persistence, self.coordinator.get_view());
         if view.version() != queue.view.version() {
             let is_intact = |old: &Member| {
                 view.find_member(old.index)
@@ -93,11 +93,11 @@ impl RunDriver {
 
     /// Any node can persist a value by fetching it. The coordinator does if no holder can.
     fn queue_output(&mut self, step: StepIndex, failed_node: Option<NodeIndex>) {
-        let view = self.node.view.borrow();
+        let view = self.coordinator.view.borrow();
         let holders = self.progress.find_value(step).map_or(&[][..], |value| &value.holders);
         let is_usable =
-            |n: &NodeIndex| Some(*n) != failed_node && self.node.is_reachable(&view, *n);
-        let holder = holders.iter().copied().find(is_usable).unwrap_or(self.node.index);
+            |n: &NodeIndex| Some(*n) != failed_node && self.coordinator.is_reachable(&view, *n);
+        let holder = holders.iter().copied().find(is_usable).unwrap_or(self.coordinator.index);
         self.persistence.waiting.entry(holder).or_default().push(step);
     }
 
@@ -105,9 +105,10 @@ impl RunDriver {
         *self.persistence.call_counts.entry(holder).or_default() += 1;
         let values = steps.iter().filter_map(|step| self.progress.find_value(*step).cloned());
         let tenant = self.progress.context().tenant;
-        let grant = Grant::for_root(tenant, self.node.get_closed_epoch(tenant));
+        let grant = Grant::for_root(tenant, self.coordinator.get_closed_epoch(tenant));
         let request = Persist { grant, values: values.collect() };
-        let (transport, mut view) = (self.node.transport.clone(), self.node.view.clone());
+        let (transport, mut view) =
+            (self.coordinator.transport.clone(), self.coordinator.view.clone());
         self.spawn_event(async move {
             // A node whose disk hangs still answers pings, but the control log marks it down.
             let failure = async { drop(view.wait_for(|view| !view.is_up(holder)).await) };

@@ -3,8 +3,8 @@
 //! Every batch goes to nearly every node, three times over. In a large cluster the coordinator
 //! therefore sends each batch once, to a neighbor in the grid, which writes it.
 
+use super::Coordinator;
 use super::driver::{Event, RunDriver};
-use crate::Node;
 use crate::billing::create_claim_record;
 use crate::rpc::{DelegateRecords, RecordBatch};
 use hashfold_model::{Hash, Map, NodeIndex, StatementId, StepRecord};
@@ -67,7 +67,7 @@ impl RecordQueue {
     }
 }
 
-impl Node {
+impl Coordinator {
     pub(super) async fn write_delegated_records(
         &self,
         batch: Arc<RecordBatch>,
@@ -76,7 +76,7 @@ impl Node {
         if records.iter().any(StepRecord::has_conflict) {
             return None;
         }
-        Some(self.list_standings(batch.context.tenant, &batch.claims, records).await)
+        Some(self.billing.list_standings(batch.context.tenant, &batch.claims, records).await)
     }
 
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
@@ -101,7 +101,7 @@ impl Node {
         delegates: &[NodeIndex],
     ) -> Vec<(Hash, Standing)> {
         let batch = Arc::new(batch);
-        let first = self.runs.create_serial() as usize % delegates.len().max(1);
+        let first = self.create_serial() as usize % delegates.len().max(1);
         for delegate in delegates.iter().cycle().skip(first).take(DELEGATE_ATTEMPT_COUNT) {
             let request = DelegateRecords(batch.clone());
             match self.transport.call(*delegate, request, DELEGATE_TIMEOUT).await {
@@ -111,7 +111,7 @@ impl Node {
             }
         }
         let records = self.write_records(|| batch.create_step_records()).await;
-        self.list_standings(batch.context.tenant, &batch.claims, records).await
+        self.billing.list_standings(batch.context.tenant, &batch.claims, records).await
     }
 }
 
@@ -129,12 +129,12 @@ impl RunDriver {
             || count >= BATCH_SIZE
             || now >= queue.last_write + BATCH_DELAY
             || assigned_count == 0
-            || is_near_end && self.node.transport.has_relays();
+            || is_near_end && self.coordinator.transport.has_relays();
         if count == 0 || !is_due {
             return;
         }
         queue.last_write = now;
-        let delegates: Arc<[NodeIndex]> = self.node.list_delegates(count).into();
+        let delegates: Arc<[NodeIndex]> = self.coordinator.list_delegates(count).into();
         let batch_count =
             if delegates.is_empty() { 1 } else { count.div_ceil(DELEGATED_BATCH_SIZE) };
         // A key's claim and record share a batch, and a range of keys has few holders.
@@ -149,10 +149,10 @@ impl RunDriver {
         queue.claims.drain(..).for_each(|claim| batches[select_batch(&claim.0)].1.push(claim));
         for (records, claims) in batches {
             let batch = RecordBatch { context: self.progress.context().clone(), records, claims };
-            let (node, delegates) = (self.node.clone(), delegates.clone());
+            let (coordinator, delegates) = (self.coordinator.clone(), delegates.clone());
             self.records.pending_write_count += 1;
             self.spawn_event(async move {
-                Event::RecordsWritten(node.write_batch(batch, &delegates).await)
+                Event::RecordsWritten(coordinator.write_batch(batch, &delegates).await)
             });
         }
     }

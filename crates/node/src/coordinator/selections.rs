@@ -3,7 +3,7 @@
 //! A stored directory's files are spread over the cluster. Only once a selection is resolved does
 //! the planner know where its consumers should run.
 
-use crate::Node;
+use super::Coordinator;
 use hashfold_model::{Handle, Hash, Kind, Location, Map, StepIndex, Tree};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::Progress;
@@ -15,7 +15,7 @@ struct Descent<'a> {
     path: Option<&'a str>,
 }
 
-impl Node {
+impl Coordinator {
     /// A selection that fails or cannot be read here is left to a worker, which reports why.
     pub(crate) async fn resolve_stored_selections(&self, progress: &mut Progress) {
         let graph = progress.graph().clone();

@@ -11,7 +11,8 @@ const MAX_READ_COUNT: u32 = 4;
 
 impl RunDriver {
     pub(super) fn open_ledger(&mut self) {
-        let fields = (self.progress.context().job, self.node.index, self.node.runs.create_serial());
+        let fields =
+            (self.progress.context().job, self.coordinator.index, self.coordinator.create_serial());
         let has_bill = self.goal == RunGoal::Return;
         self.progress.open_ledger(has_bill.then(|| Kind::Blob.hash_bytes(&wire::encode(&fields))));
         if has_bill {
@@ -34,11 +35,11 @@ impl RunDriver {
         let keys = self.progress.ledger_mut().take_reads();
         if !keys.is_empty() {
             self.records.pending_read_count += 1;
-            let (node, context) = (self.node.clone(), self.progress.context());
+            let (coordinator, context) = (self.coordinator.clone(), self.progress.context());
             // A replica that lacks a payment would stop the job before its budget is spent.
             let (tenant, is_exact) = (context.tenant, context.budget.is_some());
             self.spawn_event(async move {
-                Event::CostsRead(node.read_costs(tenant, keys, is_exact).await)
+                Event::CostsRead(coordinator.billing.read_costs(tenant, keys, is_exact).await)
             });
         }
     }
@@ -47,8 +48,8 @@ impl RunDriver {
     /// for. After a storage error the control log rejects the settlement, and this is called again.
     pub(super) fn renew_statements(&mut self) {
         let context = self.progress.context();
-        let own_payments = self.node.control.list_payments(context.job).unwrap_or_default();
-        let mut payments = Payments::new(&self.node, context.tenant);
+        let own_payments = self.coordinator.control.list_payments(context.job).unwrap_or_default();
+        let mut payments = Payments::new(&self.coordinator, context.tenant);
         let earlier_bill = sum_payments(&own_payments);
         self.progress
             .ledger_mut()

@@ -2,10 +2,10 @@
 
 use super::RETRY_DELAY;
 use super::review::Descendants;
-use crate::Node;
+use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
-use hashfold_control::{Command, ControlError, Fault, Lookup, ReviewCommand};
-use hashfold_model::{DiskId, Evidence, Hash, NodeIndex, Outcome, StepIndex, Witness};
+use hashfold_control::{ControlError, Fault, Lookup};
+use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, StepIndex, Witness};
 use hashfold_replication::Effort;
 use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
 use std::time::Duration;
@@ -23,7 +23,7 @@ struct Dispute {
     evidence: [Evidence; 2],
 }
 
-impl Node {
+impl Coordinator {
     /// Makes the run's faults visible to its tenant on every node, and starts third executions.
     pub(crate) async fn announce_faults(&self, progress: &mut Progress) {
         let steps = progress.list_faulted_steps();
@@ -53,7 +53,7 @@ impl Node {
                 disputes.push(Dispute { step, key, is_resolved_key, evidence: [first, second] });
             }
         }
-        self.commit_faults(additions).await;
+        self.fault_log.commit_faults(additions).await;
         if let Err(error) = self.fault_published_outputs(progress).await {
             tracing::warn!(%error, "cannot fault the published outputs of a run");
         }
@@ -63,10 +63,10 @@ impl Node {
             return;
         }
         let steps = disputes.iter().map(|dispute| dispute.step).collect();
-        let (node, inputs) = (self.clone(), progress.fork_for_checks(steps));
+        let (coordinator, inputs) = (self.clone(), progress.fork_for_checks(steps));
         self.tasks.spawn(async move {
             for dispute in disputes {
-                let arbitration = node.arbitrate_dispute(&inputs, dispute);
+                let arbitration = coordinator.arbitrate_dispute(&inputs, dispute);
                 tokio::time::timeout(ARBITRATION_TIMEOUT, arbitration).await.ok();
             }
         });
@@ -91,7 +91,7 @@ impl Node {
                 descendants.entry(cause).or_default().push(key);
             }
         }
-        self.fault_descendants(tenant, descendants).await
+        self.fault_log.fault_descendants(tenant, descendants).await
     }
 
     /// Executes a faulted step on a third node. The result names a suspect, never a winner.
@@ -123,11 +123,7 @@ impl Node {
             return None;
         }
         tracing::error!(node, "two nodes contradict the node; it is suspect");
-        self.add_suspect((node, view.find_member(node)?.incarnation)).await.ok()
-    }
-
-    pub(super) async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
-        self.control.propose(Command::Review(ReviewCommand::AddSuspect(suspect))).await.map(drop)
+        self.fault_log.add_suspect((node, view.find_member(node)?.incarnation)).await.ok()
     }
 
     /// Tells whether `executor`, which did not give `expected`, or the compiler of its code is at

@@ -4,15 +4,16 @@
 //! control log has its confirmation. So a review that cannot happen withholds a result, and affects
 //! no other. The leader has every job reviewed, and a request has its own jobs reviewed first.
 
+use super::FaultLog;
 use super::RETRY_DELAY;
-use crate::Node;
+use super::Reviewer;
 use crate::jobs::{Answer, AnswerStatus, FAULT_MESSAGE, JobError};
 use futures::{StreamExt, stream};
-use hashfold_control::{Command, ControlError, Doubts, Faults, Lookup, ReviewCommand};
+use hashfold_control::{Command, ControlError, Doubts, Lookup, ReviewCommand};
 use hashfold_model::{Hash, JobId, Outcome, Set, TenantId};
 use hashfold_replication::Effort;
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,11 +29,7 @@ fn is_outcome(answer: &Answer) -> bool {
     matches!(answer.status, AnswerStatus::Ok(_) | AnswerStatus::Failed(_))
 }
 
-impl Node {
-    pub(crate) fn get_faults(&self) -> Arc<Faults> {
-        self.control.subscribe_faults().borrow().clone()
-    }
-
+impl FaultLog {
     /// Returns once the cluster has more than `suspect_count` suspects.
     pub(crate) async fn wait_for_new_suspect(&self, suspect_count: usize) {
         let mut faults = self.control.subscribe_faults();
@@ -59,7 +56,9 @@ impl Node {
         }
         Ok(lookups)
     }
+}
 
+impl Reviewer {
     /// Replaces each earlier answer that is faulted, or that no review confirms. `job` describes all
     /// of them, if it is known.
     pub(crate) async fn apply_doubts(
@@ -231,7 +230,7 @@ impl Node {
             let suspect = (member.index, member.incarnation);
             while !self.get_faults().suspects().contains(&suspect)
                 && self.get_view().find_member(member.index).is_some()
-                && self.add_suspect(suspect).await.is_err()
+                && self.fault_log.add_suspect(suspect).await.is_err()
             {
                 sleep(RETRY_DELAY).await;
             }

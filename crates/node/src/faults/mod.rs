@@ -6,13 +6,14 @@ mod doubts;
 mod review;
 mod sampling;
 
-pub(crate) use review::Reviews;
+pub(crate) use review::Reviewer;
 pub(crate) use sampling::RunningSamples;
 
-use crate::Node;
+use crate::Services;
+use crate::component::{Component, deref_to_services};
 use futures::future::{BoxFuture, join_all};
-use hashfold_control::{Command, Fault};
-use hashfold_model::{Hash, Map, Set, StepRecord};
+use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
+use hashfold_model::{DiskId, Hash, Map, Set, StepRecord};
 use hashfold_replication::{Effort, FaultReporter};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -49,8 +50,24 @@ pub(crate) fn create_reporter() -> (Arc<dyn FaultReporter>, mpsc::Receiver<Confl
     (Arc::new(ChannelReporter(sender)), receiver)
 }
 
-impl Node {
-    pub(crate) async fn commit_conflicts(self, mut receiver: mpsc::Receiver<Conflict>) {
+/// Writes determinism faults and suspects to the control log.
+pub(crate) type FaultLog = Component<FaultLogParts>;
+
+pub(crate) struct FaultLogParts {
+    services: Services,
+}
+
+deref_to_services!(FaultLogParts);
+
+impl FaultLog {
+    pub(crate) fn start(services: &Services, conflicts: mpsc::Receiver<Conflict>) -> Self {
+        let fault_log = Self::from(FaultLogParts { services: services.clone() });
+        services.tasks.spawn(fault_log.clone().commit_conflicts(conflicts));
+        services.tasks.spawn(fault_log.clone().complete_abandoned_faults());
+        fault_log
+    }
+
+    async fn commit_conflicts(self, mut receiver: mpsc::Receiver<Conflict>) {
         let mut conflicts = Vec::new();
         while receiver.recv_many(&mut conflicts, MAX_QUEUED_CONFLICT_COUNT).await > 0 {
             let known = self.get_faults();
@@ -154,7 +171,7 @@ impl Node {
 
     /// The node that committed a fault may stop before it has completed it, so the leader completes
     /// every fault again that is new to this process or has gained related keys.
-    pub(crate) async fn complete_abandoned_faults(self) {
+    async fn complete_abandoned_faults(self) {
         let mut related_key_counts: Map<Hash, usize> = Map::default();
         loop {
             tokio::time::sleep(COMPLETION_INTERVAL).await;
@@ -172,5 +189,9 @@ impl Node {
                 self.clone().complete_faults(batch.to_vec()).await;
             }
         }
+    }
+
+    async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
+        self.control.propose(Command::Review(ReviewCommand::AddSuspect(suspect))).await.map(drop)
     }
 }

@@ -4,8 +4,12 @@
 //! Static edges exist only in descriptions, so a job is the unit. One node reviews each job, and
 //! remembers that until the whole cluster is reviewed. Repeating a review is harmless.
 
-use crate::Node;
+use super::FaultLog;
+use crate::Services;
+use crate::component::{Component, deref_to_services};
+use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
+use crate::jobs::Storage;
 use crate::jobs::{Description, JobError, JobOptions, list_needed_objects};
 use crate::rpc::ReviewJob;
 use hashfold_control::{
@@ -75,7 +79,39 @@ impl Reviews {
     }
 }
 
-impl Node {
+/// Passes faults and suspicions on to published results.
+pub(crate) type Reviewer = Component<ReviewerParts>;
+
+pub(crate) struct ReviewerParts {
+    services: Services,
+    pub(super) storage: Storage,
+    pub(super) fault_log: FaultLog,
+    pub(super) coordinator: Coordinator,
+    pub(super) reviews: Reviews,
+}
+
+deref_to_services!(ReviewerParts);
+
+impl Reviewer {
+    pub(crate) fn start(
+        services: &Services,
+        storage: &Storage,
+        fault_log: &FaultLog,
+        coordinator: &Coordinator,
+    ) -> Self {
+        let reviewer = Self::from(ReviewerParts {
+            services: services.clone(),
+            storage: storage.clone(),
+            fault_log: fault_log.clone(),
+            coordinator: coordinator.clone(),
+            reviews: Reviews::new(),
+        });
+        services.tasks.spawn(reviewer.clone().resume_abandoned_samples());
+        services.tasks.spawn(reviewer.clone().sweep_jobs());
+        reviewer.register(|reviewer, _, request| reviewer.serve_review(request));
+        reviewer
+    }
+
     /// Returns once the job is reviewed for at least `doubts`.
     pub(super) async fn request_review(&self, job: JobId, doubts: Doubts) -> Result<(), JobError> {
         let view = self.get_view();
@@ -92,9 +128,9 @@ impl Node {
 
     /// The review continues if the caller stops waiting.
     pub(crate) async fn serve_review(self, request: ReviewJob) -> Result<(), JobError> {
-        let (node, ReviewJob { job, doubts }) = (self.clone(), request);
+        let (reviewer, ReviewJob { job, doubts }) = (self.clone(), request);
         let reviewing = self.tasks.spawn_with_result(async move {
-            let slot = node.reviews.jobs.lock().entry(job).or_default().clone();
+            let slot = reviewer.reviews.jobs.lock().entry(job).or_default().clone();
             let mut latest = slot.lock().await;
             let usable = latest.as_ref().filter(|review| {
                 review.unconfirmed_key.is_none()
@@ -103,7 +139,7 @@ impl Node {
             if let Some(review) = usable.filter(|review| review.doubts.includes(&doubts)) {
                 return review.create_reply();
             }
-            let review = node.review_job(job).await?;
+            let review = reviewer.review_job(job).await?;
             latest.insert(review).create_reply()
         });
         reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
@@ -116,7 +152,7 @@ impl Node {
     ) -> Result<(JobEntry, Description), JobError> {
         let _permit = self.reviews.loading_permits.acquire().await;
         let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
-        match self.load_job_description(&entry).await {
+        match self.storage.load_job_description(&entry).await {
             Err(JobError::Released(_) | JobError::Lost(_)) => Err(JobError::NotFound),
             result => Ok((entry, result?)),
         }
@@ -150,7 +186,7 @@ impl Node {
         }
         let faults = self.get_faults();
         let find = || find_descendants(&description, &publications, &faults);
-        self.fault_descendants(tenant, self.run_in_place(hashes.len(), find)).await?;
+        self.fault_log.fault_descendants(tenant, self.run_in_place(hashes.len(), find)).await?;
 
         let confirmed = Doubts { suspect_count, ..faults.get_doubts() };
         let faults = self.get_faults();
@@ -171,21 +207,6 @@ impl Node {
         Ok(Review { doubts, unconfirmed_key, finished_at: Instant::now() })
     }
 
-    pub(super) async fn fault_descendants(
-        &self,
-        tenant: TenantId,
-        descendants: Descendants,
-    ) -> Result<(), ControlError> {
-        for (key, descendants) in descendants {
-            for keys in descendants.chunks(MAX_KEYS_PER_COMMAND) {
-                let (related_keys, tenants) = (keys.to_vec(), vec![tenant]);
-                let fault = Fault { key, related_keys, tenants, ..Fault::default() };
-                self.control.propose(Command::Review(ReviewCommand::AddDescendants(fault))).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// One of `steps` that depends on no deleted or lost object, so that a later review may settle it.
     async fn find_step_with_inputs(
         &self,
@@ -199,8 +220,8 @@ impl Node {
         mark_ancestors(graph, &mut is_needed);
         let (indexes, hashes): (Vec<u32>, Vec<Hash>) =
             list_needed_objects(graph, &is_needed).into_iter().unzip();
-        let locations = self.locate_or_restore_objects(tenant, &hashes).await;
-        let lost_hashes = self.find_lost_objects(&hashes).await;
+        let locations = self.storage.locate_or_restore_objects(tenant, &hashes).await;
+        let lost_hashes = self.storage.find_lost_objects(&hashes).await;
         let mut is_gone = vec![false; graph.objects().len()];
         for ((index, hash), location) in indexes.into_iter().zip(hashes).zip(locations) {
             is_gone[index as usize] =
@@ -229,12 +250,14 @@ impl Node {
         let mut is_needed = vec![false; graph.step_count()];
         outputs.iter().for_each(|step| is_needed[*step as usize] = true);
         mark_ancestors(graph, &mut is_needed);
-        let context = self.create_context(entry.spec.tenant, entry.id, &JobOptions::default());
+        let context =
+            self.coordinator.create_context(entry.spec.tenant, entry.id, &JobOptions::default());
         let context = RunContext { is_check: true, ..context };
-        let mut progress = self.create_progress(graph.clone(), hashes.clone(), outputs, context);
+        let mut progress =
+            self.coordinator.create_progress(graph.clone(), hashes.clone(), outputs, context);
         published.iter().for_each(|(step, _)| progress.lift_limits(*step));
-        self.load_records(&mut progress, |step| is_needed[step as usize]).await;
-        let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        self.coordinator.load_records(&mut progress, |step| is_needed[step as usize]).await;
+        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Evaluate);
         let (mut settled_count, mut changed_at) = (0, Instant::now());
         let is_stalled = |progress: &mut Progress| {
             let previous_count =
@@ -247,7 +270,7 @@ impl Node {
         driver.drive(is_stalled).await;
         driver.flush_records().await;
         driver.apply_faults();
-        self.announce_faults(&mut driver.progress).await;
+        self.coordinator.announce_faults(&mut driver.progress).await;
 
         let (mut unsettled_steps, mut conflicts) = (Vec::new(), Vec::new());
         for (step, expected) in published {
@@ -268,6 +291,23 @@ impl Node {
         }
         self.write_records(|| conflicts.clone()).await;
         unsettled_steps
+    }
+}
+
+impl FaultLog {
+    pub(super) async fn fault_descendants(
+        &self,
+        tenant: TenantId,
+        descendants: Descendants,
+    ) -> Result<(), ControlError> {
+        for (key, descendants) in descendants {
+            for keys in descendants.chunks(MAX_KEYS_PER_COMMAND) {
+                let (related_keys, tenants) = (keys.to_vec(), vec![tenant]);
+                let fault = Fault { key, related_keys, tenants, ..Fault::default() };
+                self.control.propose(Command::Review(ReviewCommand::AddDescendants(fault))).await?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,8 @@
 //! stops, the sample is drawn again from the job's records. The steps that awaited thunks on that
 //! node are then checked too, since only executing them finds those thunks.
 
-use crate::Node;
+use super::Reviewer;
+use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions, list_outputs};
 use hashfold_control::{Command, ReviewCommand};
@@ -41,7 +42,7 @@ impl RunningSamples {
     }
 }
 
-impl Node {
+impl Coordinator {
     /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
         let job = progress.context().job;
@@ -60,14 +61,14 @@ impl Node {
         }
         let step_count = progress.graph().step_count();
         let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
-        let (node, job) = (self.clone(), context.job);
+        let (coordinator, job) = (self.clone(), context.job);
         let registration = self.samples.register_job(job);
         self.tasks.spawn(async move {
-            node.check_outputs(checks).await;
+            coordinator.check_outputs(checks).await;
             let is_last = Arc::into_inner(registration).is_some();
-            let entry = node.control.get_job(job).ok().flatten();
-            if is_last && entry.is_some_and(|entry| entry.coordinator == node.index) {
-                node.end_sample(job).await;
+            let entry = coordinator.control.get_job(job).ok().flatten();
+            if is_last && entry.is_some_and(|entry| entry.coordinator == coordinator.index) {
+                coordinator.end_sample(job).await;
             }
         });
     }
@@ -95,7 +96,9 @@ impl Node {
             self.control.propose(Command::Review(ReviewCommand::EndSample(job))).await.ok();
         }
     }
+}
 
+impl Reviewer {
     /// Takes over the samples that this node had before a restart. The leader also takes those of
     /// coordinators that are down.
     pub(crate) async fn resume_abandoned_samples(self) {
@@ -103,7 +106,7 @@ impl Node {
         let mut previous_idle_jobs = Set::default();
         loop {
             tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
-            let (view, running_jobs) = (self.get_view(), self.samples.list_jobs());
+            let (view, running_jobs) = (self.get_view(), self.coordinator.samples.list_jobs());
             let is_leader = self.control.get_status().leader == Some(self.index);
             let mut idle_jobs = self.control.list_sampled_jobs();
             idle_jobs.retain(|job| {
@@ -115,10 +118,13 @@ impl Node {
                     })
             });
             for job in idle_jobs.iter().copied().filter(|job| previous_idle_jobs.contains(job)) {
-                let (node, registration) = (self.clone(), self.samples.register_job(job));
+                let (reviewer, registration) =
+                    (self.clone(), self.coordinator.samples.register_job(job));
                 self.tasks.spawn(async move {
-                    match node.resume_sample(job).await {
-                        Ok(()) | Err(JobError::NotFound) => node.end_sample(job).await,
+                    match reviewer.resume_sample(job).await {
+                        Ok(()) | Err(JobError::NotFound) => {
+                            reviewer.coordinator.end_sample(job).await
+                        }
                         Err(error) => tracing::debug!(%job, %error, "cannot resume a sample"),
                     }
                     drop(registration);
@@ -130,15 +136,16 @@ impl Node {
 
     async fn resume_sample(&self, job: JobId) -> Result<(), JobError> {
         let (entry, Description { graph, hashes }) = self.load_reviewed_job(job).await?;
-        let context = self.create_context(entry.spec.tenant, job, &JobOptions::default());
+        let context =
+            self.coordinator.create_context(entry.spec.tenant, job, &JobOptions::default());
         let (outputs, context) =
             (list_outputs(&graph), RunContext { is_check: true, is_resumed: true, ..context });
-        let mut progress = self.create_progress(graph, hashes, outputs, context);
-        self.load_records(&mut progress, |_| true).await;
+        let mut progress = self.coordinator.create_progress(graph, hashes, outputs, context);
+        self.coordinator.load_records(&mut progress, |_| true).await;
         // The abandoned sample may have found faults that nobody has arbitrated.
         let faults = self.get_faults();
         progress.apply_faults(|key| faults.contains(key));
-        self.announce_faults(&mut progress).await;
+        self.coordinator.announce_faults(&mut progress).await;
         let mut steps = progress.sample_executed_steps();
         steps.extend(progress.list_awaiting_steps(entry.coordinator));
         steps.sort_unstable();
@@ -146,7 +153,7 @@ impl Node {
         let checks =
             self.run_in_place(progress.graph().step_count(), || progress.fork_for_checks(steps));
         drop(progress);
-        self.check_outputs(checks).await;
+        self.coordinator.check_outputs(checks).await;
         Ok(())
     }
 }

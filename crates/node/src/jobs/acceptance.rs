@@ -1,9 +1,10 @@
 //! Accepts a job once its description and inputs survive any minority (I10).
 
 use super::JobError;
+use super::Jobs;
+use super::Storage;
 use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
-use crate::Node;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::{Attachment, Command, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
@@ -16,7 +17,7 @@ const COVERAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-impl Node {
+impl Jobs {
     /// Keeps the job accepted while the voters change. It never returns.
     pub(super) async fn maintain_acceptance(
         &self,
@@ -41,7 +42,8 @@ impl Node {
     pub(super) async fn wait_for_coverage(&self, entry: &JobEntry, live: &LiveJob) {
         live.acceptance_requested.notify_one();
         live.status.lock().waiting_for = Some("the packs of its inputs".into());
-        let waiting = self.wait_for_job(entry.spec.tenant, entry.id, |job| job.coverage.is_some());
+        let waiting =
+            self.storage.wait_for_job(entry.spec.tenant, entry.id, |job| job.coverage.is_some());
         tokio::time::timeout(COVERAGE_TIMEOUT, waiting).await.ok();
     }
 
@@ -49,7 +51,7 @@ impl Node {
     async fn accept_repeatedly(&self, entry: &JobEntry, graph: &Graph, priority: Priority) {
         let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
         loop {
-            let is_accepted = self.find_coverage(entry.id).is_some();
+            let is_accepted = self.storage.find_coverage(entry.id).is_some();
             if is_accepted && priority == Priority::Background {
                 return;
             }
@@ -66,11 +68,6 @@ impl Node {
         }
     }
 
-    fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {
-        let entry = self.control.get_job(job).ok()??;
-        Some((entry.spec.tenant, entry.coverage?))
-    }
-
     async fn accept_job(
         &self,
         entry: &JobEntry,
@@ -81,15 +78,22 @@ impl Node {
         if let Attachment::Stored(handle) = &entry.spec.description {
             hashes.push(handle.hash);
         }
-        let previous_coverage = self.find_coverage(entry.id).map(|(_, coverage)| coverage);
+        let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
         let request = CoverJob { tenant: entry.spec.tenant, hashes, previous_coverage, priority };
         let result = self.archive.cover_job(request).await;
         if let Err(ArchiveError::Missing(hash)) = result {
-            self.restore_job_objects(entry.id, &[hash]).await;
+            self.storage.restore_job_objects(entry.id, &[hash]).await;
         }
         let coverage = result.map_err(|error| JobError::Unavailable(error.to_string()))?;
         self.control.propose(Command::Accept { job: entry.id, coverage }).await?;
         Ok(())
+    }
+}
+
+impl Storage {
+    fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {
+        let entry = self.control.get_job(job).ok()??;
+        Some((entry.spec.tenant, entry.coverage?))
     }
 
     /// Stores `hashes` again from the job's packs or, before its acceptance, from those of other

@@ -1,8 +1,8 @@
 //! Decides whether a job may start: by its tenant's quotas, and by its share of the cluster's limits.
 
 use super::JobError;
+use super::Jobs;
 use super::types::JobSettings;
-use crate::Node;
 use hashfold_control::{ControlError, Rejection};
 use hashfold_model::{JobId, Map, SharedLimit, TenantId};
 use std::time::Duration;
@@ -14,14 +14,14 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Counts a submission's steps toward the node's limit until the control log does.
 pub(super) struct Admission<'a> {
-    node: &'a Node,
+    jobs: &'a Jobs,
     tenant: TenantId,
     step_count: u64,
 }
 
 impl Drop for Admission<'_> {
     fn drop(&mut self) {
-        let mut step_counts = self.node.jobs.admitted_step_counts.lock();
+        let mut step_counts = self.jobs.admitted_step_counts.lock();
         let step_count = step_counts.entry(self.tenant).or_default();
         *step_count -= self.step_count;
         if *step_count == 0 {
@@ -30,19 +30,19 @@ impl Drop for Admission<'_> {
     }
 }
 
-impl Node {
+impl Jobs {
     pub(super) fn admit_job(
         &self,
         tenant: TenantId,
         step_count: u64,
     ) -> Result<Admission<'_>, JobError> {
         let mut local_step_counts = {
-            let mut step_counts = self.jobs.admitted_step_counts.lock();
+            let mut step_counts = self.admitted_step_counts.lock();
             let earlier_counts = step_counts.clone();
             *step_counts.entry(tenant).or_default() += step_count;
             earlier_counts
         };
-        let admission = Admission { node: self, tenant, step_count };
+        let admission = Admission { jobs: self, tenant, step_count };
         let (mut job_counts, mut queued_step_count) = (Map::default(), step_count);
         for entry in self.control.list_unfinished_jobs() {
             let (owner, count) = (entry.spec.tenant, JobSettings::from_entry(&entry).step_count);

@@ -1,7 +1,7 @@
 //! Descriptions and reports: inside a log entry if they are small, and otherwise durable objects.
 
 use super::JobError;
-use crate::Node;
+use super::Storage;
 use crate::rpc::DelegateAttachment;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -22,7 +22,7 @@ pub(crate) struct Description {
     pub hashes: Arc<Vec<Hash>>,
 }
 
-impl Node {
+impl Storage {
     pub(super) async fn store_attachment(
         &self,
         tenant: TenantId,

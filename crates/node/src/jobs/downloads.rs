@@ -2,12 +2,12 @@
 //!
 //! A holder list is a hint, so only a failed read shows that all replicas are lost.
 
-use crate::Node;
+use super::Storage;
 use bytes::Bytes;
 use hashfold_model::{Hash, Location, TenantId};
 use hashfold_replication::{Missing, TransferMeter};
 
-impl Node {
+impl Storage {
     /// Brings the objects into the local store. An error names one that stays missing.
     pub async fn fetch_or_restore_objects(
         &self,

@@ -3,14 +3,14 @@
 use super::attachments::Description;
 use super::submission::list_outputs;
 use super::{Estimate, JobError};
-use crate::{Node, billing::Payments};
+use crate::{Jobs, billing::Payments};
 use bytes::Bytes;
 use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
 use hashfold_replication::Effort;
 
 const RECENT_JOB_COUNT: usize = 20;
 
-impl Node {
+impl Jobs {
     /// The estimate is an upper bound on the executions: it cannot foresee early cutoff.
     pub async fn estimate_job(
         &self,
@@ -18,7 +18,7 @@ impl Node {
         description: Bytes,
     ) -> Result<Estimate, JobError> {
         let Description { graph, hashes } =
-            self.hash_description(self.decode_description(&description)?).await;
+            self.storage.hash_description(self.storage.decode_description(&description)?).await;
         let records = self.replication.read_step_records(&hashes, Effort::Fast).await;
         let prices = self.load_mean_prices(tenant).await?;
         let mut payments = Payments::new(self, tenant);

@@ -1,12 +1,12 @@
 //! A job's coordinator, from its first plan to `Publish` and `Finish`.
 
+use super::Jobs;
 use super::report::{ProgressObserver, build_report};
 use super::retention::RemovalGuard;
 use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
 use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
 use super::{AnswerStatus, JobError, JobOptions};
-use crate::Node;
 use crate::coordinator::{RunDriver, sum_payments};
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
@@ -20,16 +20,16 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A cancelled job that cannot write its claims in this time leaves its steps to a later job.
 const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Node {
+impl Jobs {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
-        let is_resumed = !self.jobs.prepared.lock().contains_key(&entry.id);
+        let is_resumed = !self.prepared.lock().contains_key(&entry.id);
         let running = async {
             // A run may have settled a new suspect's outcomes, so it starts again from the records.
             loop {
                 let suspect_count = self.get_faults().suspects().len();
                 tokio::select! {
                     biased;
-                    () = self.wait_for_new_suspect(suspect_count) => {}
+                    () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
                     () = self.run_job(&entry, live) => return,
                 }
             }
@@ -48,7 +48,7 @@ impl Node {
     async fn run_job(&self, entry: &JobEntry, live: &LiveJob) {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
-        let mut guard = RemovalGuard::for_outputs(self, entry.spec.tenant);
+        let mut guard = RemovalGuard::for_outputs(&self.retention, entry.spec.tenant);
         let preparing = self.obtain_prepared_job(entry, &options, live);
         let Some(PreparedJob { mut driver, start_time }) =
             live.cancel_requested.run_until_cancelled(preparing).await
@@ -66,7 +66,7 @@ impl Node {
                     tokio::select! {
                         biased;
                         () = self.wait_for_coverage(entry, live) => {}
-                        () = self.wait_for_lost_input(entry.id, &graph) => {}
+                        () = self.storage.wait_for_lost_input(entry.id, &graph) => {}
                     }
                 }
             };
@@ -96,7 +96,7 @@ impl Node {
         live: &LiveJob,
     ) -> PreparedJob {
         // A concurrent submission with the same ID, which the log rejects, may have left its plan.
-        if let Some((spec, prepared)) = self.jobs.prepared.lock().remove(&entry.id)
+        if let Some((spec, prepared)) = self.prepared.lock().remove(&entry.id)
             && spec == entry.spec
             && self.knows_all_suspects(&prepared.driver.progress)
         {
@@ -105,10 +105,11 @@ impl Node {
         let start_time = Instant::now();
         self.begin_later_run(entry, live);
         loop {
-            let context = self.create_context(entry.spec.tenant, entry.id, options);
+            let context = self.coordinator.create_context(entry.spec.tenant, entry.id, options);
             let context = RunContext { is_resumed: true, ..context };
-            let preparing =
-                async { self.prepare_job(self.load_job_graph(entry).await?, context, false).await };
+            let preparing = async {
+                self.prepare_job(self.storage.load_job_graph(entry).await?, context, false).await
+            };
             match preparing.await {
                 Ok(driver) => return PreparedJob { driver, start_time },
                 // The job was never accepted, and has no output that could be reported as failed.
@@ -158,7 +159,7 @@ impl Node {
             if !self.knows_all_suspects(&driver.progress) {
                 return Err(JobError::Unavailable("a node has become suspect".into()));
             }
-            self.announce_faults(&mut driver.progress).await;
+            self.coordinator.announce_faults(&mut driver.progress).await;
             if driver.apply_faults() != last_fault_count {
                 continue;
             }
@@ -184,9 +185,12 @@ impl Node {
             // A fault that this run has not seen stops the batch, and the loop applies it.
             let commands = [Command::Settle(settlement), publish]
                 .into_iter()
-                .chain(self.create_sample_command(progress));
+                .chain(self.coordinator.create_sample_command(progress));
             let commands = commands.chain([guard, finish]).collect();
-            let result = match self.propose_results(removal_guard, &report.outputs, commands).await
+            let result = match self
+                .retention
+                .propose_results(removal_guard, &report.outputs, commands)
+                .await
             {
                 // A removal took an output before this job was its root.
                 Err(JobError::UnknownObjects(_)) => {
@@ -217,7 +221,7 @@ impl Node {
         report: &StoredReport,
     ) -> Result<Command, JobError> {
         let bytes = wire::encode_versioned(REPORT_FORMAT_VERSION, report);
-        let report = self.store_attachment(entry.spec.tenant, bytes.into()).await?;
+        let report = self.storage.store_attachment(entry.spec.tenant, bytes.into()).await?;
         let end = JobEnd { state, totals, report, finished_at_ms: self.read_clock_ms() };
         Ok(Command::Finish { job: entry.id, end })
     }
@@ -230,7 +234,7 @@ impl Node {
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
     ) {
-        let sample = self.create_sample_command(&driver.progress);
+        let sample = self.coordinator.create_sample_command(&driver.progress);
         while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok() {
             let settle = Command::Settle(driver.seal_settlement());
             observer.publish_status(&mut driver.progress);

@@ -1,8 +1,8 @@
 //! Tells lost objects from unreachable ones, so that no request waits for what cannot return.
 
+use super::Storage;
 use super::submission::list_stored_objects;
 use super::{AnswerStatus, JobError};
-use crate::Node;
 use hashfold_control::{Attachment, EndState, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
 use hashfold_replication::LocateError;
@@ -14,17 +14,17 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A job's packs may have been unreadable for a while.
 const RESTORATION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 
-impl Node {
+impl Storage {
     /// Whether all holders of the record of `key` were lost at some time.
     pub(super) fn was_record_lost(&self, key: &Hash) -> bool {
-        self.find_losses().is_some_and(|losses| losses.was_lost(key.get_prefix()))
+        self.maintenance.find_losses().is_some_and(|losses| losses.was_lost(key.get_prefix()))
     }
 
     /// Those of `hashes` that have no copy left, or no record in a segment that was lost. A pack
     /// may still have them. Silence of a node that could have either proves nothing.
     pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {
         let mut lost_hashes = self.replication.find_lost_objects(hashes).await;
-        let Some(losses) = self.find_losses() else { return lost_hashes };
+        let Some(losses) = self.maintenance.find_losses() else { return lost_hashes };
         let mut candidates = hashes.to_vec();
         candidates.retain(|hash| {
             losses.was_lost(hash.get_prefix()) && !losses.is_unreachable(hash.get_prefix())
@@ -41,7 +41,8 @@ impl Node {
     /// that the operator has not acknowledged. It does not depend on other tenants' objects.
     pub async fn find_lost_grant(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Option<Hash> {
         hashes.first()?;
-        let losses = self.find_losses().filter(|l| l.count_unacknowledged_segments() > 0)?;
+        let losses =
+            self.maintenance.find_losses().filter(|l| l.count_unacknowledged_segments() > 0)?;
         hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
         hashes.into_iter().find(|hash| !deleted_hashes.contains(hash))

@@ -1,12 +1,12 @@
 //! Answers a graph from the tenant's publications alone, without a job.
 
+use super::Jobs;
 use super::attachments::Description;
 use super::{Answer, JobError};
-use crate::Node;
 use bytes::Bytes;
 use hashfold_model::{Hash, TenantId};
 
-impl Node {
+impl Jobs {
     /// Returns the number of the graph's labelled steps, and a named answer for each output, which
     /// is `NotFound` unless it was returned to the tenant before.
     pub async fn lookup_outputs(
@@ -15,7 +15,7 @@ impl Node {
         description: Bytes,
     ) -> Result<(u64, Vec<Answer>), JobError> {
         let Description { graph, hashes } =
-            self.hash_description(self.decode_description(&description)?).await;
+            self.storage.hash_description(self.storage.decode_description(&description)?).await;
         let outputs = || graph.labels().iter().filter(|label| label.is_output);
         let keys: Vec<Hash> = outputs().map(|label| hashes[label.step as usize]).collect();
         let mut answers = self.lookup_results(tenant, &keys).await?;

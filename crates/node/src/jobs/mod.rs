@@ -16,6 +16,7 @@ mod report;
 mod retention;
 mod small_results;
 mod steps;
+mod storage;
 mod submission;
 mod supervisor;
 mod timeline;
@@ -24,11 +25,13 @@ mod types;
 pub(crate) use attachments::Description;
 pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
-pub use retention::DeletionStatus;
 pub(crate) use retention::LoggedTombstones;
+pub use retention::{DeletionStatus, Retention};
 pub use steps::extract_ancestry;
+pub use storage::Storage;
 pub(crate) use submission::{list_needed_objects, list_outputs};
-pub(crate) use supervisor::{JobRegistry, LiveStatus};
+pub use supervisor::Jobs;
+pub(crate) use supervisor::LiveStatus;
 pub use types::{
     Answer, AnswerStatus, Estimate, JobError, JobOptions, JobReport, JobState, JobStatus,
     NodeTotals, ProcedureUsage, Timeline, TimelineSample,

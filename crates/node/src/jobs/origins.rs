@@ -4,9 +4,10 @@
 //! as literals or under other roots, so the others are searched if that job no longer serves.
 
 use super::JobError;
+use super::Jobs;
+use super::Storage;
 use super::attachments::Description;
 use super::submission::list_needed_objects;
-use crate::Node;
 use futures::{StreamExt, stream};
 use hashfold_control::{JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Origin, StepIndex, StepRecord, TenantId};
@@ -27,7 +28,7 @@ pub(super) struct Candidate {
     has_inputs: bool,
 }
 
-impl Node {
+impl Jobs {
     /// A graph of the tenant's that describes `computation`, and the step's index in it. It is
     /// one whose inputs are still stored, if there is any.
     pub async fn describe_step(
@@ -44,18 +45,18 @@ impl Node {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<Candidate, JobError> {
-        let origin = match self.find_origin(tenant, computation).await {
+        let origin = match self.storage.find_origin(tenant, computation).await {
             Err(error @ (JobError::Unavailable(_) | JobError::Lost(_))) => {
                 // Any mistyped hash gets here, so only a returned one is worth reading every job.
                 let publication = self.control.read_local_publications(tenant, &[computation])?;
                 let is_searched = |entry: &JobEntry| {
-                    publication[0] != Lookup::NotFound || self.has_live_packs(entry)
+                    publication[0] != Lookup::NotFound || self.storage.has_live_packs(entry)
                 };
                 return self.search_jobs(tenant, computation, is_searched).await.or(Err(error));
             }
             result => result?,
         };
-        let entry = self.find_job(tenant, origin.job).await;
+        let entry = self.storage.find_job(tenant, origin.job).await;
         let hinted = async { self.inspect_job(&entry?, computation).await }.await;
         match hinted {
             Ok(candidate) if candidate.has_inputs => Ok(candidate),
@@ -71,30 +72,6 @@ impl Node {
                 }
             }
         }
-    }
-
-    async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
-        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
-        let view = self.get_view();
-        let search = self.replication.search_step_record(computation, has_origin).await;
-        let is_inconclusive = search.is_err();
-        if let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant)) {
-            return Ok(origin);
-        }
-        let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
-        let publication = self.control.read_local_publications(tenant, &[computation])?;
-        let is_inconclusive = is_inconclusive || self.may_be_out_of_reach(&computation);
-        if !is_inconclusive && self.was_record_lost(&computation) {
-            return Err(JobError::Lost(format!(
-                "any record of {computation} was lost with three disks, and no job has the step \
-                 with its inputs; run its graph again"
-            )));
-        }
-        if is_inconclusive || publication[0] != Lookup::NotFound {
-            let message = format!("the record of {computation} may be on nodes that are down");
-            return Err(JobError::Unavailable(message));
-        }
-        Err(JobError::NotFound)
     }
 
     /// A failed write only makes the next request search again.
@@ -143,7 +120,7 @@ impl Node {
         entry: &JobEntry,
         computation: Hash,
     ) -> Result<Candidate, JobError> {
-        let Description { graph, hashes } = self.load_job_description(entry).await?;
+        let Description { graph, hashes } = self.storage.load_job_description(entry).await?;
         let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
         let inputs: Vec<Hash> = self.run_in_place(graph.step_count(), || {
             let mut is_needed = vec![false; graph.step_count()];
@@ -155,5 +132,31 @@ impl Node {
         let locations = self.locate_in_parts(Some(entry.spec.tenant), &inputs).await;
         let has_inputs = !locations.contains(&Err(LocateError::NotFound));
         Ok(Candidate { job: entry.id, graph, step: step as StepIndex, has_inputs })
+    }
+}
+
+impl Storage {
+    async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
+        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
+        let view = self.get_view();
+        let search = self.replication.search_step_record(computation, has_origin).await;
+        let is_inconclusive = search.is_err();
+        if let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant)) {
+            return Ok(origin);
+        }
+        let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
+        let publication = self.control.read_local_publications(tenant, &[computation])?;
+        let is_inconclusive = is_inconclusive || self.may_be_out_of_reach(&computation);
+        if !is_inconclusive && self.was_record_lost(&computation) {
+            return Err(JobError::Lost(format!(
+                "any record of {computation} was lost with three disks, and no job has the step \
+                 with its inputs; run its graph again"
+            )));
+        }
+        if is_inconclusive || publication[0] != Lookup::NotFound {
+            let message = format!("the record of {computation} may be on nodes that are down");
+            return Err(JobError::Unavailable(message));
+        }
+        Err(JobError::NotFound)
     }
 }

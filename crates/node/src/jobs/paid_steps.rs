@@ -1,8 +1,8 @@
 //! Finds paid steps without their records, in the graphs of the tenant's recent jobs.
 
+use super::Storage;
 use super::attachments::Description;
 use super::submission::list_outputs;
-use crate::Node;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{Hash, Set, TenantId};
 use hashfold_scheduler::Topology;
@@ -12,7 +12,7 @@ const MAX_JOB_COUNT: usize = 1000;
 /// A job must end although its tenant's history is large or unreachable.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Node {
+impl Storage {
     /// Those of `keys` that are steps which a job of `tenant` needed in order to succeed.
     pub(crate) async fn find_paid_steps(&self, tenant: TenantId, mut keys: Set<Hash>) -> Set<Hash> {
         let mut paid_keys = Set::default();

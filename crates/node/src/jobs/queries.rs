@@ -1,10 +1,11 @@
 //! What any node answers about any job or publication.
 
+use super::Jobs;
+use super::Storage;
 use super::report::{FAULT_MESSAGE, MAX_DIAGNOSTIC_COUNT, append_diagnostic};
 use super::supervisor::LiveStatus;
 use super::types::{REPORT_FORMAT_VERSION, StoredReport};
 use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, ProcedureUsage, Timeline};
-use crate::Node;
 use crate::rpc::GetLiveStatus;
 use hashfold_control::{Command, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId, wire};
@@ -17,7 +18,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A new coordinator has not heard the earlier requests.
 const ACCEPTANCE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
-impl Node {
+impl Storage {
     /// Another tenant's job is not found.
     pub(super) async fn find_job(
         &self,
@@ -47,60 +48,6 @@ impl Node {
         }
     }
 
-    async fn query_coordinator(
-        &self,
-        entry: &JobEntry,
-        request: GetLiveStatus,
-    ) -> Option<LiveStatus> {
-        self.transport.call(entry.coordinator, request, STATUS_TIMEOUT).await.ok().flatten()
-    }
-
-    /// Returns once the job survives the loss of any minority, or has finished. It fails with
-    /// `Lost` if the job could never be accepted, because an input has no copy.
-    pub async fn wait_until_accepted(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
-        let is_accepted = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
-        loop {
-            let entry = self.find_job(tenant, job).await?;
-            if is_accepted(&entry) {
-                return self.check_lost_inputs(&entry).await;
-            }
-            let request =
-                GetLiveStatus { job, includes_timeline: false, expedites_acceptance: true };
-            self.query_coordinator(&entry, request).await;
-            let waiting = self.wait_for_job(tenant, job, is_accepted);
-            tokio::time::timeout(ACCEPTANCE_REQUEST_INTERVAL, waiting).await.ok();
-        }
-    }
-
-    pub async fn get_job_status(
-        &self,
-        tenant: TenantId,
-        job: JobId,
-    ) -> Result<JobStatus, JobError> {
-        let entry = self.find_job(tenant, job).await?;
-        if entry.end.is_some() {
-            return Ok(JobStatus::from_entry(&entry));
-        }
-        let request = GetLiveStatus { job, includes_timeline: false, expedites_acceptance: false };
-        // The barrier keeps the state from going back to one that another node has left.
-        let barrier = self.control.wait_for_read_barrier();
-        let (live, barrier) =
-            tokio::join!(biased; self.query_coordinator(&entry, request), barrier);
-        barrier?;
-        let entry = self.find_job(tenant, job).await?;
-        let status = JobStatus::from_entry(&entry);
-        Ok(match live {
-            _ if entry.end.is_some() => status,
-            Some(LiveStatus { totals, finished_step_count, waiting_for, .. }) => {
-                JobStatus { totals, finished_step_count, waiting_for, ..status }
-            }
-            None => {
-                let waiting_for = Some(format!("its coordinator, node {}", entry.coordinator));
-                JobStatus { waiting_for, ..status }
-            }
-        })
-    }
-
     pub(super) async fn load_stored_report(
         &self,
         entry: &JobEntry,
@@ -115,6 +62,62 @@ impl Node {
         wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
             .map_err(|error| JobError::Unavailable(format!("report of job {}: {error}", entry.id)))
     }
+}
+
+impl Jobs {
+    async fn query_coordinator(
+        &self,
+        entry: &JobEntry,
+        request: GetLiveStatus,
+    ) -> Option<LiveStatus> {
+        self.transport.call(entry.coordinator, request, STATUS_TIMEOUT).await.ok().flatten()
+    }
+
+    /// Returns once the job survives the loss of any minority, or has finished. It fails with
+    /// `Lost` if the job could never be accepted, because an input has no copy.
+    pub async fn wait_until_accepted(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
+        let is_accepted = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
+        loop {
+            let entry = self.storage.find_job(tenant, job).await?;
+            if is_accepted(&entry) {
+                return self.storage.check_lost_inputs(&entry).await;
+            }
+            let request =
+                GetLiveStatus { job, includes_timeline: false, expedites_acceptance: true };
+            self.query_coordinator(&entry, request).await;
+            let waiting = self.storage.wait_for_job(tenant, job, is_accepted);
+            tokio::time::timeout(ACCEPTANCE_REQUEST_INTERVAL, waiting).await.ok();
+        }
+    }
+
+    pub async fn get_job_status(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<JobStatus, JobError> {
+        let entry = self.storage.find_job(tenant, job).await?;
+        if entry.end.is_some() {
+            return Ok(JobStatus::from_entry(&entry));
+        }
+        let request = GetLiveStatus { job, includes_timeline: false, expedites_acceptance: false };
+        // The barrier keeps the state from going back to one that another node has left.
+        let barrier = self.control.wait_for_read_barrier();
+        let (live, barrier) =
+            tokio::join!(biased; self.query_coordinator(&entry, request), barrier);
+        barrier?;
+        let entry = self.storage.find_job(tenant, job).await?;
+        let status = JobStatus::from_entry(&entry);
+        Ok(match live {
+            _ if entry.end.is_some() => status,
+            Some(LiveStatus { totals, finished_step_count, waiting_for, .. }) => {
+                JobStatus { totals, finished_step_count, waiting_for, ..status }
+            }
+            None => {
+                let waiting_for = Some(format!("its coordinator, node {}", entry.coordinator));
+                JobStatus { waiting_for, ..status }
+            }
+        })
+    }
 
     /// Waits until the job has ended. It is safe to cancel.
     pub async fn wait_for_report(
@@ -127,17 +130,17 @@ impl Node {
             had_ended &= entry.end.is_some();
             entry.end.is_some()
         };
-        let entry = self.wait_for_job(tenant, job, has_ended).await?;
-        let mut stored = self.load_stored_report(&entry).await;
+        let entry = self.storage.wait_for_job(tenant, job, has_ended).await?;
+        let mut stored = self.storage.load_stored_report(&entry).await;
         // A job that ends now has just confirmed its outputs.
         if had_ended
-            && self.may_have_lost_replicas()
+            && self.storage.may_have_lost_replicas()
             && !self.control.is_job_released(tenant, job)?
         {
             stored = self.recover_report(&entry, stored).await;
         }
         let StoredReport { usage, timeline, mut outputs } = stored?;
-        self.apply_doubts(tenant, Some(job), &mut outputs).await?;
+        self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;
         Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
     }
 
@@ -146,9 +149,9 @@ impl Node {
         tenant: TenantId,
         job: JobId,
     ) -> Result<Timeline, JobError> {
-        let entry = self.find_job(tenant, job).await?;
+        let entry = self.storage.find_job(tenant, job).await?;
         if entry.end.is_some() {
-            return Ok(self.load_stored_report(&entry).await?.timeline);
+            return Ok(self.storage.load_stored_report(&entry).await?.timeline);
         }
         let request = GetLiveStatus { job, includes_timeline: true, expedites_acceptance: false };
         Ok(self.query_coordinator(&entry, request).await.unwrap_or_default().timeline)
@@ -156,7 +159,7 @@ impl Node {
 
     /// Empty for a job that has not ended.
     pub async fn load_job_usage(&self, entry: &JobEntry) -> Result<Vec<ProcedureUsage>, JobError> {
-        Ok(self.load_stored_report(entry).await?.usage)
+        Ok(self.storage.load_stored_report(entry).await?.usage)
     }
 
     pub async fn load_description(
@@ -164,15 +167,15 @@ impl Node {
         tenant: TenantId,
         job: JobId,
     ) -> Result<Arc<Graph>, JobError> {
-        self.load_job_graph(&self.find_job(tenant, job).await?).await
+        self.storage.load_job_graph(&self.storage.find_job(tenant, job).await?).await
     }
 
     /// Returns once the job has ended, which may be by finishing first.
     pub async fn cancel_job(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
-        if self.find_job(tenant, job).await?.end.is_none() {
+        if self.storage.find_job(tenant, job).await?.end.is_none() {
             self.control.propose(Command::Cancel { job }).await?;
         }
-        self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await.map(drop)
+        self.storage.wait_for_job(tenant, job, |entry| entry.end.is_some()).await.map(drop)
     }
 
     /// Finds outcomes that were returned to the tenant before. It runs nothing.
@@ -202,7 +205,7 @@ impl Node {
             Answer { name: None, computation: *computation, status }
         };
         let mut answers: Vec<Answer> = keys.iter().zip(lookups).map(create_answer).collect();
-        let reviewing = self.apply_doubts(tenant, None, &mut answers);
+        let reviewing = self.reviewer.apply_doubts(tenant, None, &mut answers);
         tokio::time::timeout(REVIEW_TIMEOUT, reviewing).await.map_err(|_| {
             JobError::Unavailable("the results are being reviewed after a determinism fault".into())
         })??;

@@ -4,12 +4,13 @@
 //! usually return. It never restores an object that was deleted, or whose record is absent from
 //! nodes that have lost nothing.
 
+use super::Jobs;
+use super::Storage;
 use super::attachments::Description;
 use super::steps::extract_ancestries;
 use super::submission::{list_outputs, list_stored_objects};
 use super::types::{JobSettings, StoredReport};
 use super::{AnswerStatus, JobError};
-use crate::Node;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{Coverage, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId};
 use hashfold_replication::LocateError;
@@ -22,7 +23,7 @@ const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
     "the step has no result, and the job's report is on nodes that are down; run the graph again";
 
-impl Node {
+impl Jobs {
     /// Replaces a finished job's lost report, and computes its lost outputs again.
     pub(super) async fn recover_report(
         &self,
@@ -35,15 +36,15 @@ impl Node {
             Ok(report) => (report, None),
             Err(_) if is_cancelled => return Ok(StoredReport::default()),
             Err(_) if self.can_rebuild_report(entry) => {
-                let description = self.load_job_description(entry).await?;
+                let description = self.storage.load_job_description(entry).await?;
                 (self.rebuild_report(tenant, &description).await?, Some(description))
             }
             Err(error) => return Err(error),
         };
         // The recomputation would wait for inputs on nodes that are down.
-        if self.has_three_nodes_down()
+        if self.storage.has_three_nodes_down()
             && !matches!(entry.coverage, Some(Coverage::Empty))
-            && !self.has_live_packs(entry)
+            && !self.storage.has_live_packs(entry)
         {
             return Ok(report);
         }
@@ -58,7 +59,7 @@ impl Node {
         }
         let Description { graph, hashes } = match description {
             Some(description) => description,
-            None => match self.load_job_description(entry).await {
+            None => match self.storage.load_job_description(entry).await {
                 Err(JobError::Lost(_)) => return Ok(report),
                 result => result?,
             },
@@ -121,15 +122,21 @@ impl Node {
         }
         Ok(StoredReport { outputs, ..StoredReport::default() })
     }
+}
 
+impl Storage {
     pub(super) fn may_have_lost_replicas(&self) -> bool {
-        self.has_three_nodes_down() || self.find_losses().is_some_and(|losses| losses.has_any())
+        self.has_three_nodes_down()
+            || self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
     }
 
     /// Whether the record of `key` may be on nodes that are down, or not yet repaired.
     pub(super) fn may_be_out_of_reach(&self, key: &Hash) -> bool {
         self.has_three_nodes_down()
-            || self.find_losses().is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
+            || self
+                .maintenance
+                .find_losses()
+                .is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
     }
 
     pub(crate) fn has_three_nodes_down(&self) -> bool {
@@ -220,10 +227,11 @@ impl Node {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let (searched_view, mut is_exhaustive) = (self.get_view(), self.is_search_exhaustive());
+        let (searched_view, mut is_exhaustive) =
+            (self.get_view(), self.maintenance.is_search_exhaustive());
         let mut results = self.locate_in_parts(Some(tenant), hashes).await;
         if !is_exhaustive && results.contains(&Err(LocateError::NotFound)) {
-            is_exhaustive = self.confirm_record_handoff().await;
+            is_exhaustive = self.maintenance.confirm_record_handoff().await;
             results = self.locate_in_parts(Some(tenant), hashes).await;
         }
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
@@ -236,7 +244,7 @@ impl Node {
         if !self.may_have_lost_replicas() {
             return results;
         }
-        let (view, losses) = (self.get_view(), self.find_losses());
+        let (view, losses) = (self.get_view(), self.maintenance.find_losses());
         let may_lack_record = |hash: &Hash| {
             let position = hash.get_prefix();
             losses.as_ref().is_some_and(|l| l.was_lost(position) || l.is_unreachable(position))

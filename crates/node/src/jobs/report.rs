@@ -1,10 +1,10 @@
 //! Turns a run's progress into a live status and a final report.
 
+use super::Jobs;
 use super::supervisor::LiveJob;
 use super::timeline::MAX_SAMPLE_COUNT;
 use super::types::StoredReport;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
-use crate::Node;
 use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
 use hashfold_scheduler::{Progress, StepError, StepResolution};
 use std::{cell::LazyCell, collections::BTreeMap, fmt::Display, time::Duration};
@@ -40,7 +40,7 @@ pub(crate) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` 
 
 /// Copies a run's progress to its `LiveJob` at intervals, and enforces the budget.
 pub(super) struct ProgressObserver<'a> {
-    node: &'a Node,
+    jobs: &'a Jobs,
     live: &'a LiveJob,
     pub options: &'a JobOptions,
     start_time: Instant,
@@ -50,14 +50,14 @@ pub(super) struct ProgressObserver<'a> {
 
 impl<'a> ProgressObserver<'a> {
     pub fn new(
-        node: &'a Node,
+        jobs: &'a Jobs,
         live: &'a LiveJob,
         options: &'a JobOptions,
         start_time: Instant,
     ) -> Self {
         live.status.lock().timeline.planning_us = start_time.elapsed().as_micros() as u64;
         let (next_status, sample_interval) = (Instant::now(), INITIAL_SAMPLE_INTERVAL);
-        Self { node, live, options, start_time, next_status, sample_interval }
+        Self { jobs, live, options, start_time, next_status, sample_interval }
     }
 
     /// Returns whether the job has exceeded its budget.
@@ -77,7 +77,7 @@ impl<'a> ProgressObserver<'a> {
     }
 
     fn update_status(&mut self, progress: &mut Progress) {
-        let view = self.node.get_view();
+        let view = self.jobs.get_view();
         let create_totals = |(node, totals): (_, hashfold_scheduler::WorkerStatus)| NodeTotals {
             node,
             slot_count: view.find_member(node).map_or(0, |member| member.slot_count),

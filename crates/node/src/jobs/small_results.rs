@@ -1,7 +1,7 @@
 //! Returns the bytes of a few small results with the report, which saves the client a download.
 
+use super::Jobs;
 use super::{Answer, AnswerStatus};
-use crate::Node;
 use bytes::Bytes;
 use hashfold_model::{Handle, Kind, Location, Object};
 use hashfold_replication::TransferMeter;
@@ -14,7 +14,7 @@ fn is_small(handle: &Handle) -> bool {
     handle.kind == Kind::Blob && handle.size <= MAX_RESULT_BYTES
 }
 
-impl Node {
+impl Jobs {
     /// Fetches the run's small results in the background, while their publication commits.
     pub(super) fn prefetch_small_results(&self, progress: &Progress) {
         if progress.outputs().len() > MAX_OUTPUT_COUNT {
@@ -22,16 +22,16 @@ impl Node {
         }
         let values = progress.outputs().iter().filter_map(|step| progress.find_value(*step));
         let values = values.filter(|value| is_small(&value.handle) && !value.holders.is_empty());
-        let (locations, node): (Vec<Location>, _) = (values.cloned().collect(), self.clone());
+        let (locations, jobs): (Vec<Location>, _) = (values.cloned().collect(), self.clone());
         self.tasks.spawn(async move {
             let is_absent =
-                |value: &Location| node.store.find_in_memory(&value.handle.hash).is_none();
+                |value: &Location| jobs.store.find_in_memory(&value.handle.hash).is_none();
             let locations: Vec<Location> = locations.into_iter().filter(is_absent).collect();
             let meter = TransferMeter::default();
             for bytes in
-                node.replication.read_small_blobs(&locations, &meter).await.into_iter().flatten()
+                jobs.replication.read_small_blobs(&locations, &meter).await.into_iter().flatten()
             {
-                node.store.insert_cached(Object::from_blob(bytes));
+                jobs.store.insert_cached(Object::from_blob(bytes));
             }
         });
     }

@@ -1,10 +1,10 @@
 //! Evaluates and verifies any step of an earlier job by its computation hash.
 
+use super::Jobs;
 use super::attachments::Description;
 use super::origins::Candidate;
 use super::report::{FAULT_MESSAGE, describe_step_error};
 use super::{Answer, AnswerStatus, JobError, JobOptions};
-use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_control::Lookup;
 use hashfold_model::{
@@ -14,7 +14,7 @@ use hashfold_replication::LocateError;
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
-impl Node {
+impl Jobs {
     /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
         &self,
@@ -42,10 +42,6 @@ impl Node {
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
-    pub(super) fn create_job_seed(&self) -> Vec<u8> {
-        [self.runs.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()].concat()
-    }
-
     /// `graph` has at least one output, and so has the result. Calls with equal `seed` are one job.
     pub(super) async fn run_evaluation_job(
         &self,
@@ -58,8 +54,8 @@ impl Node {
         let options =
             JobOptions { is_evaluation: true, parent: Some(parent), ..JobOptions::default() };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
-        let entry = self.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
-        match self.load_stored_report(&entry).await?.outputs {
+        let entry = self.storage.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
+        match self.storage.load_stored_report(&entry).await?.outputs {
             answers if answers.is_empty() => {
                 Err(JobError::Unavailable(format!("job {job} was cancelled")))
             }
@@ -85,7 +81,7 @@ impl Node {
             // A publication outlasts its bytes, which a release may have removed.
             let results = answers.iter().filter_map(Answer::get_result);
             let result_hashes: Vec<Hash> = results.map(|result| result.hash).collect();
-            let locations = self.locate_current_objects(tenant, &result_hashes).await;
+            let locations = self.retention.locate_current_objects(tenant, &result_hashes).await;
             if !locations.contains(&Err(LocateError::NotFound)) {
                 return Ok(answers);
             }
@@ -119,15 +115,16 @@ impl Node {
             _ => return Ok(answer),
         };
 
-        let Description { graph, hashes } = self.hash_description(graph).await;
+        let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let step = graph.step_count() as StepIndex - 1;
         // The thunks that the step creates are checked with it.
         let options = JobOptions { execute_twice: true, ..JobOptions::default() };
-        let context = RunContext { is_check: true, ..self.create_context(tenant, job, &options) };
-        let mut progress = self.create_progress(graph, hashes, vec![step], context);
+        let context =
+            RunContext { is_check: true, ..self.coordinator.create_context(tenant, job, &options) };
+        let mut progress = self.coordinator.create_progress(graph, hashes, vec![step], context);
         progress.apply_publication(step, outcome);
-        self.load_records(&mut progress, |_| true).await;
-        let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
+        self.coordinator.load_records(&mut progress, |_| true).await;
+        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Evaluate);
         if covers_ancestry {
             driver.progress.request_all_checks();
         } else {
@@ -138,7 +135,7 @@ impl Node {
             && driver.progress.request_all_checks()
         {}
         driver.apply_faults();
-        self.announce_faults(&mut driver.progress).await;
+        self.coordinator.announce_faults(&mut driver.progress).await;
         let status = find_verification_error(&driver.progress, step).unwrap_or(answer.status);
         Ok(Answer { status, ..answer })
     }

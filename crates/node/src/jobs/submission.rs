@@ -1,10 +1,10 @@
 //! From a description to a started job: admission, authorization, pruning and the first plan.
 
+use super::Jobs;
 use super::attachments::Description;
 use super::retention::RemovalGuard;
 use super::types::JobSettings;
 use super::{JobError, JobOptions};
-use crate::Node;
 use crate::coordinator::{RunDriver, RunGoal};
 use bytes::Bytes;
 use hashfold_control::{Attachment, Command, JobSpec, Lookup, MAX_INLINE_BYTES};
@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 /// A job of up to this size executes while its `Start` commits. A larger one would gain little.
 const MAX_PROVISIONAL_STEP_COUNT: u64 = 64;
-const THUNK_LIMIT: u64 = 1_000_000;
 
 /// A job that is ready to send its first assignments.
 pub(super) struct PreparedJob {
@@ -34,7 +33,7 @@ pub(crate) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
     graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
 }
 
-impl Node {
+impl Jobs {
     /// Returns once `Start` is committed. Repeating the call with the same `job` is one job.
     pub async fn submit_job(
         &self,
@@ -53,8 +52,8 @@ impl Node {
                 .ok_or(JobError::Conflict);
         }
         // A task of its own, so that a client that disconnects leaves nothing half done.
-        let node = self.clone();
-        let starting = async move { node.start_job(tenant, job, description, options).await };
+        let jobs = self.clone();
+        let starting = async move { jobs.start_job(tenant, job, description, options).await };
         let result = self.tasks.spawn_with_result(starting).await;
         result.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
     }
@@ -68,21 +67,21 @@ impl Node {
     ) -> Result<(), JobError> {
         let start_time = Instant::now();
         tracing::debug!(%job, "received the description");
-        let graph = self.decode_description(&description)?;
+        let graph = self.storage.decode_description(&description)?;
         tracing::debug!(%job, "decoded the description");
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
         let _admission = self.admit_job(tenant, step_count)?;
         self.check_job_quota(tenant, job).await?;
-        let guard = RemovalGuard::for_inputs(self, tenant);
+        let guard = RemovalGuard::for_inputs(&self.retention, tenant);
         let options = JobOptions { removal_epoch: guard.epoch, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
         let quota =
             quota.filter(|_| !options.is_evaluation && description.len() > MAX_INLINE_BYTES);
         let store_description = || {
-            let (node, bytes) = (self.clone(), description.clone());
-            let storing = self
-                .tasks
-                .spawn_with_result(async move { node.store_attachment(tenant, bytes).await });
+            let (jobs, bytes) = (self.clone(), description.clone());
+            let storing = self.tasks.spawn_with_result(async move {
+                jobs.storage.store_attachment(tenant, bytes).await
+            });
             async {
                 storing
                     .await
@@ -91,8 +90,11 @@ impl Node {
         };
         // Without a quota, storing overlaps with planning.
         let storing = quota.is_none().then(store_description);
-        let preparing =
-            self.prepare_job(graph.clone(), self.create_context(tenant, job, &options), true);
+        let preparing = self.prepare_job(
+            graph.clone(),
+            self.coordinator.create_context(tenant, job, &options),
+            true,
+        );
         let (driver, inputs) =
             tokio::join!(biased; preparing, self.list_checked_inputs(tenant, graph.clone()));
         let prepared = driver.and_then(|driver| Ok((PreparedJob { driver, start_time }, inputs?)));
@@ -121,7 +123,7 @@ impl Node {
         let result = starting.await;
         if result.is_err() && description.len() > MAX_INLINE_BYTES {
             let hash = self.tasks.run_blocking(move || Kind::Blob.hash_bytes(&description)).await;
-            self.discard_description(tenant, hash).await;
+            self.retention.discard_description(tenant, hash).await;
         }
         result
     }
@@ -133,11 +135,11 @@ impl Node {
         tenant: TenantId,
         graph: Arc<Graph>,
     ) -> Result<Vec<Hash>, JobError> {
-        let node = self.clone();
+        let jobs = self.clone();
         let listing = self.tasks.spawn_with_result(async move {
             let list_hashes = || list_stored_objects(&graph).map(|(_, hash)| hash).collect();
-            let hashes: Vec<Hash> = node.run_in_place(graph.step_count(), list_hashes);
-            node.check_tombstones(tenant, &hashes).await.map(|()| hashes)
+            let hashes: Vec<Hash> = jobs.run_in_place(graph.step_count(), list_hashes);
+            jobs.retention.check_tombstones(tenant, &hashes).await.map(|()| hashes)
         });
         listing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
     }
@@ -157,22 +159,22 @@ impl Node {
         };
         hashes.extend(description_hash);
         let trees = prepared.driver.progress.list_located_trees();
-        hashes.extend(self.list_checked_entries(guard.tenant, &trees).await?);
+        hashes.extend(self.retention.list_checked_entries(guard.tenant, &trees).await?);
         let graph = prepared.driver.progress.graph();
         if graph.labels().len().max(graph.step_count()) as u64 <= MAX_PROVISIONAL_STEP_COUNT {
             prepared.driver.send_assignments(true);
         }
-        self.jobs.prepared.lock().insert(job, (spec.clone(), prepared));
+        self.prepared.lock().insert(job, (spec.clone(), prepared));
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let result = loop {
-            match self.propose_root(&mut guard, &hashes, vec![command.clone()]).await {
+            match self.retention.propose_root(&mut guard, &hashes, vec![command.clone()]).await {
                 // An earlier job or attempt had the same description, and has just given it up.
                 Err(JobError::UnknownObjects(removed))
                     if removed == description_hash.as_slice() =>
                 {
                     if let Err(error) =
-                        self.store_attachment(guard.tenant, description.clone()).await
+                        self.storage.store_attachment(guard.tenant, description.clone()).await
                     {
                         break Err(error);
                     }
@@ -182,24 +184,9 @@ impl Node {
         };
         let entry = self.control.get_job(job).ok().flatten();
         if entry.is_none_or(|entry| entry.coordinator != self.index || entry.end.is_some()) {
-            self.jobs.prepared.lock().remove(&job);
+            self.prepared.lock().remove(&job);
         }
         result
-    }
-
-    pub(crate) fn create_context(
-        &self,
-        tenant: TenantId,
-        job: JobId,
-        options: &JobOptions,
-    ) -> RunContext {
-        RunContext {
-            executes_twice: options.execute_twice,
-            thunk_holders: [self.index][..].into(),
-            budget: options.budget,
-            suspects: self.get_faults().suspects().to_vec(),
-            ..RunContext::new(job, tenant, THUNK_LIMIT)
-        }
     }
 
     /// Prunes and plans a job. A successor skips `authorizes`: the job was authorized before
@@ -211,11 +198,11 @@ impl Node {
         authorizes: bool,
     ) -> Result<RunDriver, JobError> {
         let RunContext { job, tenant, .. } = context;
-        let Description { hashes, .. } = self.hash_description(graph.clone()).await;
+        let Description { hashes, .. } = self.storage.hash_description(graph.clone()).await;
         tracing::debug!(%job, "hashed the steps");
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
-        let publications = self.read_trusted_publications(tenant, &keys)?;
+        let publications = self.fault_log.read_trusted_publications(tenant, &keys)?;
 
         // A step that only published outputs use was authorized and recorded by an earlier job.
         let mut is_needed = vec![context.executes_twice; graph.step_count()];
@@ -233,20 +220,23 @@ impl Node {
         mark_ancestors(&graph, &mut is_needed);
 
         let lookups = match authorizes {
-            true => self.start_staged_lookups(&context, &graph, &hashes, &is_needed),
-            false => self.start_lookups(&context, &hashes, |step| is_needed[step as usize]),
+            true => self.coordinator.start_staged_lookups(&context, &graph, &hashes, &is_needed),
+            false => {
+                self.coordinator.start_lookups(&context, &hashes, |step| is_needed[step as usize])
+            }
         };
-        let (node, located_graph) = (self.clone(), graph.clone());
+        let (jobs, located_graph) = (self.clone(), graph.clone());
         let locating = self.tasks.spawn_with_result(async move {
             let indexes = list_needed_objects(&located_graph, &is_needed);
             let hashes: Vec<Hash> = indexes.iter().map(|(_, hash)| *hash).collect();
             let locations = match authorizes {
-                true => node.locate_or_restore_objects(tenant, &hashes).await,
-                false => node.locate_in_parts(None, &hashes).await,
+                true => jobs.storage.locate_or_restore_objects(tenant, &hashes).await,
+                false => jobs.locate_in_parts(None, &hashes).await,
             };
             (indexes, locations)
         });
-        let mut progress = self.create_progress(graph, hashes, outputs.clone(), context);
+        let mut progress =
+            self.coordinator.create_progress(graph, hashes, outputs.clone(), context);
         for (step, publication) in outputs.into_iter().zip(publications) {
             if let Lookup::Found(outcome) = publication {
                 progress.apply_publication(step, outcome);
@@ -257,16 +247,16 @@ impl Node {
             .filter(|(_, is_covered)| *is_covered)
             .for_each(|(step, _)| progress.apply_known_origin(step));
         tracing::debug!(%job, "created progress");
-        self.apply_lookups(&mut progress, lookups).await;
+        self.coordinator.apply_lookups(&mut progress, lookups).await;
         tracing::debug!(%job, "looked up the steps");
         let (objects, locations) = locating.await.unwrap_or_default();
         let result = apply_locations(&mut progress, objects.into_iter().zip(locations));
         if authorizes {
             result?;
         }
-        self.resolve_stored_selections(&mut progress).await;
+        self.coordinator.resolve_stored_selections(&mut progress).await;
         tracing::debug!(%job, "located the inputs");
-        let mut driver = RunDriver::new(self, progress, RunGoal::Return);
+        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
         driver.update_plan();
         tracing::debug!(%job, "planned the steps");
         Ok(driver)

@@ -1,9 +1,12 @@
 //! Coordinates exactly the jobs that the control log assigns to this node.
 
-use super::Timeline;
 use super::submission::PreparedJob;
 use super::timeline::History;
-use crate::Node;
+use super::{Retention, Storage, Timeline};
+use crate::Services;
+use crate::component::{Component, deref_to_services};
+use crate::coordinator::Coordinator;
+use crate::faults::{FaultLog, Reviewer};
 use crate::rpc::GetLiveStatus;
 use hashfold_control::{JobSpec, JobTotals};
 use hashfold_model::{JobId, Map, TenantId};
@@ -35,31 +38,64 @@ pub(super) struct LiveJob {
     pub history: Mutex<History>,
 }
 
-#[derive(Default)]
-pub(crate) struct JobRegistry {
+/// Accepts, runs and reports jobs.
+pub type Jobs = Component<JobsParts>;
+
+pub struct JobsParts {
+    services: Services,
+    pub(super) storage: Storage,
+    pub(super) fault_log: FaultLog,
+    pub(super) coordinator: Coordinator,
+    pub(super) reviewer: Reviewer,
+    pub(super) retention: Retention,
     live: Mutex<BTreeMap<JobId, Arc<LiveJob>>>,
     /// Jobs whose `Start` this node has proposed.
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
     /// Of unfinished jobs, for their next coordinators.
     pub(super) timeline_copies: Mutex<Map<JobId, Timeline>>,
-    pub(super) index_locks: super::retention::IndexLocks,
 }
 
-/// A prepared job refers to its node, so it must not outlive the node's tasks.
-struct PreparedJobGuard(Node);
+deref_to_services!(JobsParts);
+
+/// A prepared job has a run, which must end with the node's tasks.
+struct PreparedJobGuard(Jobs);
 
 impl Drop for PreparedJobGuard {
     fn drop(&mut self) {
-        self.0.jobs.prepared.lock().clear();
+        self.0.prepared.lock().clear();
     }
 }
 
-impl Node {
-    pub(crate) fn start_job_supervisor(&self) {
-        self.register(|node, _, request: GetLiveStatus| async move {
-            node.reconcile_jobs();
-            let live = node.jobs.live.lock().get(&request.job)?.clone();
+impl Jobs {
+    pub(crate) fn start(
+        services: &Services,
+        storage: &Storage,
+        fault_log: &FaultLog,
+        coordinator: &Coordinator,
+        reviewer: &Reviewer,
+        retention: &Retention,
+    ) -> Self {
+        let jobs = Self::from(JobsParts {
+            services: services.clone(),
+            storage: storage.clone(),
+            fault_log: fault_log.clone(),
+            coordinator: coordinator.clone(),
+            reviewer: reviewer.clone(),
+            retention: retention.clone(),
+            live: Mutex::default(),
+            prepared: Mutex::default(),
+            admitted_step_counts: Mutex::default(),
+            timeline_copies: Mutex::default(),
+        });
+        jobs.start_supervisor();
+        jobs
+    }
+
+    fn start_supervisor(&self) {
+        self.register(|jobs, _, request: GetLiveStatus| async move {
+            jobs.reconcile_jobs();
+            let live = jobs.live.lock().get(&request.job)?.clone();
             if request.expedites_acceptance {
                 live.acceptance_requested.notify_one();
             }
@@ -68,16 +104,15 @@ impl Node {
             let status = live.status.lock();
             Some(LiveStatus { waiting_for: status.waiting_for.clone(), timeline, ..*status })
         });
-        self.register(|node, _, request| node.store_delegated_attachment(request));
         self.register_timeline_handlers();
         let guard = PreparedJobGuard(self.clone());
         self.tasks.spawn(async move {
-            let node = &{ guard }.0;
-            let mut changes = node.control.subscribe_jobs();
-            node.control.wait_until_ready().await;
+            let jobs = &{ guard }.0;
+            let mut changes = jobs.control.subscribe_jobs();
+            jobs.control.wait_until_ready().await;
             loop {
-                node.reconcile_jobs();
-                node.discard_timeline_copies();
+                jobs.reconcile_jobs();
+                jobs.discard_timeline_copies();
                 if changes.changed().await.is_err() {
                     return;
                 }
@@ -86,7 +121,7 @@ impl Node {
     }
 
     fn reconcile_jobs(&self) {
-        let mut live_jobs = self.jobs.live.lock();
+        let mut live_jobs = self.live.lock();
         let entries = self.control.list_unfinished_jobs().into_iter();
         let entries: BTreeMap<_, _> =
             entries.filter(|entry| entry.coordinator == self.index).map(|e| (e.id, e)).collect();
@@ -94,7 +129,7 @@ impl Node {
             let is_current = entries.get(job).is_some_and(|entry| entry.epoch == live.epoch);
             if !is_current {
                 live.superseded.cancel();
-                self.jobs.prepared.lock().remove(job);
+                self.prepared.lock().remove(job);
             }
             is_current
         });
@@ -102,9 +137,9 @@ impl Node {
             let is_cancel_requested = entry.is_cancel_requested;
             let live = live_jobs.entry(job).or_insert_with(|| {
                 let live = Arc::new(LiveJob { epoch: entry.epoch, ..LiveJob::default() });
-                let (node, task_live) = (self.clone(), live.clone());
+                let (jobs, task_live) = (self.clone(), live.clone());
                 let entry = Arc::unwrap_or_clone(entry);
-                self.tasks.spawn(async move { node.coordinate_job(entry, &task_live).await });
+                self.tasks.spawn(async move { jobs.coordinate_job(entry, &task_live).await });
                 live
             });
             if is_cancel_requested {

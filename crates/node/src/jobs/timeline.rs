@@ -1,9 +1,9 @@
 //! Joins the timelines of a job's runs, and copies them to other nodes so that they outlast the
 //! coordinator. A lost copy only makes a part of the timeline look idle.
 
+use super::Jobs;
 use super::supervisor::LiveJob;
 use super::{NodeTotals, Timeline, TimelineSample};
-use crate::Node;
 use crate::rpc::{LoadTimeline, SaveTimeline};
 use futures::future::join_all;
 use hashfold_control::JobEntry;
@@ -85,23 +85,23 @@ fn select_longer(first: Timeline, second: Timeline) -> Timeline {
     if second.duration_us > first.duration_us { second } else { first }
 }
 
-impl Node {
+impl Jobs {
     pub(super) fn register_timeline_handlers(&self) {
-        self.register(|node, _, SaveTimeline { job, timeline }| async move {
-            let mut copies = node.jobs.timeline_copies.lock();
+        self.register(|jobs, _, SaveTimeline { job, timeline }| async move {
+            let mut copies = jobs.timeline_copies.lock();
             let earlier = copies.remove(&job).unwrap_or_default();
             // Checked under the lock, so that `discard_timeline_copies` misses none.
-            if node.control.get_job(job).ok().flatten().is_some_and(|entry| entry.end.is_none()) {
+            if jobs.control.get_job(job).ok().flatten().is_some_and(|entry| entry.end.is_none()) {
                 copies.insert(job, select_longer(earlier, timeline));
             }
         });
-        self.register(|node, _, LoadTimeline(job)| async move {
-            node.jobs.timeline_copies.lock().get(&job).cloned()
+        self.register(|jobs, _, LoadTimeline(job)| async move {
+            jobs.timeline_copies.lock().get(&job).cloned()
         });
     }
 
     pub(super) fn discard_timeline_copies(&self) {
-        let mut copies = self.jobs.timeline_copies.lock();
+        let mut copies = self.timeline_copies.lock();
         if !copies.is_empty() {
             let jobs: Set<JobId> =
                 self.control.list_unfinished_jobs().iter().map(|entry| entry.id).collect();

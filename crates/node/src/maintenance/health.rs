@@ -1,5 +1,6 @@
 //! Each node's report about itself, and a survey of all of them.
 
+use super::Maintenance;
 use crate::Node;
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Hash, NodeIndex};
@@ -41,7 +42,7 @@ pub struct HealthSurvey {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct GetHealth {
+pub(crate) struct GetHealth {
     expedites_repairs: bool,
 }
 
@@ -82,7 +83,7 @@ impl Node {
     pub fn get_health_report(&self) -> HealthReport {
         // First, so that the counters are at least as new as this version.
         let view_version = self.get_view().version();
-        let (losses, load) = (self.find_losses(), self.get_worker_load());
+        let (losses, load) = (self.maintenance.find_losses(), self.worker.get_worker_load());
         let missing_objects = self.replication.list_missing_objects(MAX_LISTED_HASH_COUNT);
         HealthReport {
             view_version,
@@ -102,13 +103,15 @@ impl Node {
         }
     }
 
-    pub(super) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
+    pub(crate) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
         if request.expedites_repairs {
             self.replication.expedite_repairs();
         }
         self.get_health_report()
     }
+}
 
+impl Maintenance {
     /// Asks every member that is up.
     pub async fn survey_health(&self) -> HealthSurvey {
         self.collect_reports(|| GetHealth { expedites_repairs: false }).await

@@ -4,7 +4,7 @@
 //! Its data may have been copied in between, so the verdict errs only toward reporting a loss.
 
 use super::HealthSurvey;
-use crate::Node;
+use super::Maintenance;
 use hashfold_control::{Command, ControlError, DiskLedger, HolderDisk, LedgerUpdate};
 use hashfold_model::{ClusterView, Member, Position, REPLICA_COUNT};
 use parking_lot::Mutex;
@@ -125,7 +125,7 @@ impl HealthSurvey {
     }
 }
 
-impl Node {
+impl Maintenance {
     /// `None` while the node has no view, or cannot read the ledger.
     pub(crate) fn find_losses(&self) -> Option<Arc<Losses>> {
         let (ledger, view) = (self.control.get_disk_ledger().ok()?, self.get_view());

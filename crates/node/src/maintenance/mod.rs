@@ -6,22 +6,38 @@ mod returns;
 mod stopping;
 
 pub use health::{HealthReport, HealthSurvey};
-pub(crate) use losses::LossCache;
-pub(crate) use returns::ReturnWatch;
 
-use crate::Node;
+use crate::Services;
+use crate::component::{Component, deref_to_services};
 use hashfold_control::{Command, LedgerUpdate};
+use losses::LossCache;
+use returns::ReturnWatch;
 use std::time::Duration;
 
 const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
-impl Node {
-    pub(crate) fn start_maintenance(&self) {
-        self.register(|node, _, request| node.handle_health_request(request));
-        self.tasks.spawn(self.clone().announce_drains());
-        self.tasks.spawn(self.clone().restore_missing_objects());
-        self.tasks.spawn(self.clone().watch_returns());
-        self.tasks.spawn(self.clone().maintain_disk_ledger());
+/// Follows the health of the nodes, and the loss of their disks.
+pub type Maintenance = Component<MaintenanceParts>;
+
+pub struct MaintenanceParts {
+    services: Services,
+    losses: LossCache,
+    returns: ReturnWatch,
+}
+
+deref_to_services!(MaintenanceParts);
+
+impl Maintenance {
+    pub(crate) fn start(services: &Services) -> Self {
+        let maintenance = Self::from(MaintenanceParts {
+            services: services.clone(),
+            losses: LossCache::default(),
+            returns: ReturnWatch::default(),
+        });
+        services.tasks.spawn(maintenance.clone().announce_drains());
+        services.tasks.spawn(maintenance.clone().watch_returns());
+        services.tasks.spawn(maintenance.clone().maintain_disk_ledger());
+        maintenance
     }
 
     /// Lets the control log remove this node once it has handed over its replicas.

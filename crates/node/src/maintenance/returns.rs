@@ -3,7 +3,7 @@
 //! A search asks the first nine nodes of a record's order. While seven nodes are down, a record can
 //! be written beyond those, and stays there after their return until it is handed off.
 
-use crate::Node;
+use super::Maintenance;
 use hashfold_model::{ClusterView, REPLICA_COUNT};
 use hashfold_replication::SEARCH_WIDTH;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -23,7 +23,7 @@ fn has_wide_outage(view: &ClusterView) -> bool {
     absent_count > SEARCH_WIDTH - REPLICA_COUNT
 }
 
-impl Node {
+impl Maintenance {
     pub(super) async fn watch_returns(self) {
         let (mut views, mut previous_view) = (self.view.clone(), None);
         loop {

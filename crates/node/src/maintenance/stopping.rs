@@ -1,13 +1,13 @@
 //! Decides whether a node can be lost without breaking a promise.
 
 use super::HealthSurvey;
-use crate::Node;
+use super::Maintenance;
 use hashfold_model::{DiskId, Member, MemberRole, NodeIndex, REPLICA_COUNT};
 
 /// A smaller cluster acknowledges writes with the nodes that are live.
 const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
 
-impl Node {
+impl Maintenance {
     /// The reasons why `target`, or else some one node, must not be lost now. Whatever cannot be
     /// confirmed is a reason. Without any, every object, record and pack has its full redundancy.
     pub async fn list_stop_blockers(&self, target: Option<NodeIndex>) -> Vec<String> {

@@ -4,9 +4,9 @@
 //! the same instants of their clocks, which lets replicas share syncs and relays share packets.
 //! Clocks that disagree only cost packets. A worker's last steps of a run are written at once.
 
+use super::Worker;
 use super::recording::CompletedStep;
 use super::{State, WorkerRun};
-use crate::Node;
 use hashfold_transport::run_with_deferral;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
@@ -25,17 +25,17 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) async fn record_completed_steps(self) {
         let [prompt_permits, deferred_permits] =
             [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT)));
         loop {
-            self.worker.completed_available.notified().await;
+            self.completed_available.notified().await;
             let is_deferrable = self.wait_for_batch().await;
             let permits = if is_deferrable { &deferred_permits } else { &prompt_permits };
             let permit = permits.clone().acquire_owned().await;
             let (mut completed, is_deferrable) = {
-                let mut state = self.worker.state.lock();
+                let mut state = self.state.lock();
                 let is_deferrable = is_deferrable && state.is_batch_deferrable();
                 state.is_batch_awaited = false;
                 (std::mem::take(&mut state.completed), is_deferrable)
@@ -44,12 +44,12 @@ impl Node {
             if completed.is_empty() {
                 continue;
             }
-            let node = self.clone();
+            let worker = self.clone();
             self.tasks.spawn(async move {
                 let reports =
-                    run_with_deferral(is_deferrable, node.record_batch(completed, None)).await;
+                    run_with_deferral(is_deferrable, worker.record_batch(completed, None)).await;
                 drop(permit);
-                node.start_reports(reports);
+                worker.start_reports(reports);
             });
         }
     }
@@ -61,12 +61,12 @@ impl Node {
         let interval_ms = (INTERVAL_MS_PER_NODE * node_count).clamp(min_ms, max_ms);
         let delay = Duration::from_millis(interval_ms - self.read_clock_ms() % interval_ms);
         let wait_until_awaited = async {
-            while !self.worker.state.lock().is_batch_awaited {
-                self.worker.completed_available.notified().await;
+            while !self.state.lock().is_batch_awaited {
+                self.completed_available.notified().await;
             }
         };
         tokio::time::timeout(delay, wait_until_awaited).await.is_err()
-            && self.worker.state.lock().is_batch_deferrable()
+            && self.state.lock().is_batch_deferrable()
     }
 
     /// Moves the steps of each provisional run to a batch of their own, whose wait delays no other job.
@@ -77,9 +77,9 @@ impl Node {
             batches.entry(run.serial).or_insert((run, Vec::new())).1.push(step);
         }
         for (run, steps) in batches.into_values() {
-            let node = self.clone();
+            let worker = self.clone();
             self.tasks.spawn(async move {
-                node.start_reports(node.record_batch(steps, Some(&run)).await);
+                worker.start_reports(worker.record_batch(steps, Some(&run)).await);
             });
         }
     }

@@ -4,7 +4,7 @@
 //! Other threads read and verify ahead of it only if the node has a free slot, or if the bytes must
 //! come from the device. In that case the execution gives up its slot until they have arrived.
 
-use crate::Node;
+use super::Worker;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, join_all};
 use hashfold_model::{Handle, Hash};
@@ -66,16 +66,16 @@ fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, is_kept: bool) -> Op
 }
 
 impl Stream {
-    fn request_chunks(&mut self, node: &Node, end: u64) {
+    fn request_chunks(&mut self, worker: &Worker, end: u64) {
         let is_kept = self.is_kept;
         while self.requested_end < end {
             let indexes = self.requested_end..end.min(self.requested_end + BATCH_CHUNK_COUNT);
             let chunk_count = (indexes.end - indexes.start) as usize;
             self.requested_end = indexes.end;
-            let (tasks, store, blob) = (node.tasks.clone(), node.store.clone(), self.blob);
+            let (tasks, store, blob) = (worker.tasks.clone(), worker.store.clone(), self.blob);
             let read = move || indexes.map(|i| read_chunk(&store, &blob, i, is_kept)).collect();
             let reading =
-                node.tasks.spawn_with_result(async move { tasks.run_blocking(read).await });
+                worker.tasks.spawn_with_result(async move { tasks.run_blocking(read).await });
             // A chunk's index is its position in the queue, so a cancelled batch keeps its length.
             let pad_batch =
                 move |chunks: Option<_>| chunks.unwrap_or_else(|| vec![None; chunk_count]);
@@ -87,7 +87,7 @@ impl Stream {
 impl ChunkReader {
     /// Makes the stream of `request` current, and requests chunks ahead of it. Returns those that
     /// the execution should await without its slot, and then pass to [`Self::finish_read`].
-    pub fn start_read(&mut self, node: &Node, request: &ChunkRequest) -> Option<PendingChunks> {
+    pub fn start_read(&mut self, worker: &Worker, request: &ChunkRequest) -> Option<PendingChunks> {
         let ChunkRequest { blob, offset, length_hint, reuse } = *request;
         let index = offset / CHUNK_BYTES;
         let position = self.0.iter().position(|stream| stream.blob == blob.hash);
@@ -113,23 +113,23 @@ impl ChunkReader {
         let end = limit_end(MAX_WINDOW_CHUNK_COUNT);
         let is_idle = stream.requested_end == index;
         // The simulation cannot block an execution.
-        if node.tasks.is_simulated()
+        if worker.tasks.is_simulated()
             || end < stream.requested_end + if is_idle { 2 } else { BATCH_CHUNK_COUNT }
         {
             return None;
         }
-        let tier = node.store.locate_chunk(&blob.hash, end - 1)?;
+        let tier = worker.store.locate_chunk(&blob.hash, end - 1)?;
         stream.is_kept |= tier == ChunkTier::Device && reuse == Reuse::Rare;
         match tier {
             ChunkTier::Device if is_idle => {
-                stream.request_chunks(node, limit_end(MAX_DEVICE_CHUNK_COUNT));
+                stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT));
                 return Some(
                     join_all(stream.pending.drain(..)).map(|batches| batches.concat()).boxed(),
                 );
             }
-            ChunkTier::Device => stream.request_chunks(node, end),
-            ChunkTier::PageCache if node.worker.state.lock().count_free_slots() > 0 => {
-                stream.request_chunks(node, end)
+            ChunkTier::Device => stream.request_chunks(worker, end),
+            ChunkTier::PageCache if worker.state.lock().count_free_slots() > 0 => {
+                stream.request_chunks(worker, end)
             }
             ChunkTier::PageCache | ChunkTier::Memory => {}
         }
@@ -139,7 +139,7 @@ impl ChunkReader {
     /// Returns the bytes from the request's offset to the end of their chunk, if the store has them.
     pub fn finish_read(
         &mut self,
-        node: &Node,
+        worker: &Worker,
         request: &ChunkRequest,
         awaited: Vec<Option<Bytes>>,
     ) -> Option<Bytes> {
@@ -155,7 +155,7 @@ impl ChunkReader {
         stream.requested_end = stream.requested_end.max(stream.run.end);
         let chunk = stream.loaded.pop_front().flatten();
         let chunk =
-            chunk.or_else(|| read_chunk(&node.store, &stream.blob, index, stream.is_kept))?;
+            chunk.or_else(|| read_chunk(&worker.store, &stream.blob, index, stream.is_kept))?;
         Some(chunk.slice(chunk.len().min((request.offset % CHUNK_BYTES) as usize)..))
     }
 }

@@ -6,9 +6,9 @@
 //!
 //! A check uses a separate compilation of its own node, so that wrong code cannot confirm itself.
 
+use super::Worker;
 use super::host::LocalHost;
 use super::{Hold, Task};
-use crate::Node;
 use crate::rpc::{Compile, CompileError};
 use futures::FutureExt;
 use hashfold_model::{
@@ -45,7 +45,7 @@ pub(super) fn compute_compile_timeout(module: &Handle) -> Duration {
     COMPILE_TIMEOUT_PER_MIB * module.size.div_ceil(1 << 20).clamp(1, 30) as u32
 }
 
-impl Node {
+impl Worker {
     /// Fetches `module` and its code at once, and prepares it. An error names the missing object.
     pub(super) async fn load_module(
         &self,
@@ -70,13 +70,13 @@ impl Node {
             || matches!(self.find_code(module).await, Code::Cached);
         let permit = match has_code {
             true => None,
-            false => Some(self.worker.compilations.acquire_permit(tenant, module.hash).await),
+            false => Some(self.compilations.acquire_permit(tenant, module.hash).await),
         };
-        let node = self.clone();
+        let worker = self.clone();
         let prepare = move || {
             // The compilation continues if the caller is cancelled.
             let _permit = permit;
-            node.engine.prepare(&module, &mut LocalHost(&node))
+            worker.engine.prepare(&module, &mut LocalHost(&worker))
         };
         self.tasks.run_blocking(prepare).await
     }
@@ -112,10 +112,10 @@ impl Node {
     }
 
     async fn compile_privately(&self, task: &Task, module: Location, code: CodeVariant) {
-        let (node, handle) = (self.clone(), module.handle);
+        let (worker, handle) = (self.clone(), module.handle);
         self.fetch_unmetered(module).await;
         let tenant = task.run.context.tenant;
-        let queue = &self.worker.compilations;
+        let queue = &self.compilations;
         let (priority, permits) = match task.mode.is_background() {
             true => (
                 CompilationPriority::Background,
@@ -128,8 +128,8 @@ impl Node {
         };
         let compile = move || {
             let _permits = permits;
-            let cache = node.engine.get_code_cache()?;
-            cache.prepare_variant(&handle, code, priority, &mut LocalHost(&node)).ok()
+            let cache = worker.engine.get_code_cache()?;
+            cache.prepare_variant(&handle, code, priority, &mut LocalHost(&worker)).ok()
         };
         self.tasks.run_blocking(compile).await;
     }
@@ -176,12 +176,12 @@ impl Node {
 
     async fn import_code(&self, code_key: Hash, handle: Handle, peer: NodeIndex) -> Option<()> {
         self.fetch_unmetered(Location { handle, holders: [peer][..].into() }).await?;
-        let node = self.clone();
+        let worker = self.clone();
         let store_code = move || {
-            let code = node.store.read_object(&handle.hash).ok()??;
+            let code = worker.store.read_object(&handle.hash).ok()??;
             // SAFETY: an authenticated node named this hash as its code for `code_key`, and the
             // store verified the bytes.
-            unsafe { node.engine.get_code_cache()?.store_code(&code_key, code.bytes(), peer) };
+            unsafe { worker.engine.get_code_cache()?.store_code(&code_key, code.bytes(), peer) };
             Some(())
         };
         self.tasks.run_blocking(store_code).await
@@ -193,12 +193,12 @@ impl Node {
 
     pub(super) async fn serve_code(self, request: Compile) -> Result<Handle, CompileError> {
         let Compile { tenant, module, code_key } = request;
-        let (node, handle) = (self.clone(), module.handle);
+        let (worker, handle) = (self.clone(), module.handle);
         if self.compute_code_key(&handle) != Some(code_key) {
             return Err(CompileError::Unavailable);
         }
         let entry = {
-            let mut entries = self.worker.served_code.0.lock();
+            let mut entries = self.served_code.0.lock();
             if entries.len() >= MAX_SERVED_COUNT {
                 entries.clear();
             }
@@ -210,9 +210,10 @@ impl Node {
             self.fetch_unmetered(module).await.ok_or(CompileError::Unavailable)?;
             self.prepare_module(tenant, handle).await.map_err(|_| CompileError::Unavailable)?;
             let cache_code = move || {
-                let object = Object::from_blob(node.engine.get_code_cache()?.load_code(&code_key)?);
+                let object =
+                    Object::from_blob(worker.engine.get_code_cache()?.load_code(&code_key)?);
                 let handle = object.handle();
-                node.store.insert_cached(object);
+                worker.store.insert_cached(object);
                 Some(handle)
             };
             *code = self.tasks.run_blocking(cache_code).await;

@@ -1,12 +1,12 @@
 //! Steps that wait without a slot or an instance, and are then replayed or continued.
 
 use super::Task;
+use super::Worker;
 use super::execution::{Continuation, Stop};
 use super::lookups::Hit;
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
 use super::running::count_timeouts;
-use crate::Node;
 use crate::coordinator::{Evaluated, NestedRequest};
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
@@ -78,7 +78,7 @@ fn has_repeated_loss(task: &Task) -> bool {
         )
 }
 
-impl Node {
+impl Worker {
     pub(super) fn start_evaluation(
         &self,
         task: &Task,
@@ -86,7 +86,7 @@ impl Node {
         thunks: Vec<Hash>,
         destination: Option<Destination>,
     ) -> Evaluation {
-        let (node, run) = (self.clone(), task.run.clone());
+        let (worker, run) = (self.clone(), task.run.clone());
         let mut thunk_holders = run.context.thunk_holders.clone();
         thunk_holders.retain(|holder| *holder != self.index);
         thunk_holders.truncate(3);
@@ -128,8 +128,8 @@ impl Node {
             }
             let evaluation = run.cancellation.run_until_cancelled(async {
                 let key = (run.context.job, request.context.depth, request.thunks.clone());
-                let _registration = node.worker.evaluations.register_or_wait(key).await;
-                node.evaluate_thunks(request).await
+                let _registration = worker.evaluations.register_or_wait(key).await;
+                worker.coordinator.evaluate_thunks(request).await
             });
             let evaluated = evaluation.await.ok_or(Stop::Unable)??;
             run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);
@@ -196,7 +196,7 @@ impl Node {
                 if let Some(destination) =
                     self.choose_destination(task, continuation, request).await
                 {
-                    self.worker.state.lock().relocation_count += 1;
+                    self.state.lock().relocation_count += 1;
                     return self.delegate_reduction(task, continuation, Some(destination)).await;
                 }
             }
@@ -246,7 +246,7 @@ impl Node {
     ) -> Result<Resumption, Stop> {
         let (hints, meter) = (&task.run.context.thunk_holders, &task.run.meter);
         let Thunk { operation, arguments } =
-            self.load_thunk(hash, hints, meter).await.ok_or(Stop::Missing(hash))?;
+            self.coordinator.load_thunk(hash, hints, meter).await.ok_or(Stop::Missing(hash))?;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
             let evaluation = self.start_evaluation(task, continuation, demands, None);
@@ -269,7 +269,7 @@ impl Node {
                 Argument::Object(_) | Argument::Reference(_) => {
                     let location = match continuation.locations.get(&target) {
                         Some(location) => location.clone(),
-                        None => (self.identify_object(target, hints, meter).await)
+                        None => (self.coordinator.identify_object(target, hints, meter).await)
                             .ok_or(Stop::Missing(target))?,
                     };
                     continuation.locations.entry(target).or_insert(location).handle

@@ -3,9 +3,9 @@
 //! A small value travels with its bytes while the receiver has credit. Any other is lent, and the
 //! receiver fetches it. Nothing waits for a timer: the transport batches while a socket is busy.
 
+use super::Worker;
 use super::holds::{Hold, Release};
 use super::{Arrival, Delivery, WorkerRun};
-use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
@@ -43,7 +43,7 @@ fn count_bytes(values: &[KnownValue]) -> u64 {
     values.iter().flat_map(|value| &value.bytes).map(|bytes| bytes.len() as u64).sum()
 }
 
-impl Node {
+impl Worker {
     pub(super) fn send_deliveries(&self, deliveries: Vec<Delivery>) {
         let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
         for Delivery { run, attachment, destinations, value, pushes_bytes, hold } in deliveries {
@@ -74,17 +74,17 @@ impl Node {
         hold: Option<&Hold>,
     ) {
         if let (None, Some(hold)) = (&value.bytes, hold) {
-            let loan = self.worker.loans.lend_value(self.index, id, hold.clone());
+            let loan = self.loans.lend_value(self.index, id, hold.clone());
             value.loan = Some(loan);
             // The run may have ended its loans just before this one.
             if run.cancellation.is_cancelled() {
-                self.worker.loans.end_loans(&[(id, loan.id)]);
+                self.loans.end_loans(&[(id, loan.id)]);
             }
         }
     }
 
     fn take_credit(&self, node: NodeIndex, size_bytes: u64) -> bool {
-        let mut credits = self.worker.credits.0.lock();
+        let mut credits = self.credits.0.lock();
         let credit = credits.entry(node).or_default();
         let is_granted = credit.used_bytes < CREDIT_BYTES || size_bytes <= TINY_VALUE_BYTES;
         if is_granted {
@@ -95,21 +95,21 @@ impl Node {
     }
 
     fn send_delivery(&self, to: NodeIndex, message: Deliver) {
-        let mut credits = self.worker.credits.0.lock();
+        let mut credits = self.credits.0.lock();
         let credit = credits.get_mut(&to).filter(|c| c.unrequested_bytes >= ACKNOWLEDGED_BYTES);
         let returned_bytes = credit.map(|credit| std::mem::take(&mut credit.unrequested_bytes));
         drop(credits);
         let Some(returned_bytes) = returned_bytes else { return self.transport.send(to, message) };
-        let node = self.clone();
+        let worker = self.clone();
         self.tasks.spawn(async move {
             let result = match count_bytes(&message.values) >= ACKNOWLEDGED_BYTES {
-                true => node.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
-                false => node.transport.call(to, message, CALL_TIMEOUT).await,
+                true => worker.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
+                false => worker.transport.call(to, message, CALL_TIMEOUT).await,
             };
             if let Err(error) = result {
                 tracing::debug!(%error, "a delivery may be lost; its coordinator will repeat it");
             }
-            node.worker.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
+            worker.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
         });
     }
 
@@ -134,7 +134,7 @@ impl Node {
     fn accept_value(&self, run: RunId, value: &mut KnownValue) -> Arrival {
         let (handle, is_stored) = (value.location.handle, matches!(value.id, ValueId::Object(_)));
         let loan = value.loan.take();
-        let loan = loan.map(|loan| self.worker.loans.create_hold(Release::Loan(run, loan)));
+        let loan = loan.map(|loan| self.loans.create_hold(Release::Loan(run, loan)));
         // Bytes that do not match are discarded (I9).
         if let Some(object) = value.bytes.take().map(Object::from_blob)
             && object.handle() == handle

@@ -1,12 +1,12 @@
 //! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
 
+use super::Worker;
 use super::continuation::Suspension;
 use super::holds::Hold;
 use super::host::NodeHost;
 use super::recording::CompletedStep;
 use super::running::{History, Interruption};
 use super::{State, Task};
-use crate::Node;
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
     Abort, Argument, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle, Hash,
@@ -220,7 +220,7 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) fn execute_task(&self, task: &mut Task, cancellation_group: u64) -> Attempt {
         let start_time = Instant::now();
         let mut continuation =

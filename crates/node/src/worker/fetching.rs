@@ -1,8 +1,8 @@
 //! Performs the queue's fetches, and finds out which of a step's inputs are lost.
 
+use super::Worker;
 use super::holds::Hold;
 use super::{Fetch, Task};
-use crate::Node;
 use futures::future::join_all;
 use hashfold_model::{Hash, Kind, Location};
 use hashfold_replication::TransferMeter;
@@ -11,7 +11,7 @@ use hashfold_replication::TransferMeter;
 const BATCHED_FETCH_LIMIT_BYTES: u64 = 1 << 20;
 const FETCH_BATCH_BYTES: u64 = 2 << 20;
 
-impl Node {
+impl Worker {
     pub(super) fn start_fetches(&self, fetches: Vec<Fetch>) {
         let (mut batch, mut batch_bytes): (Vec<Fetch>, u64) = (Vec::new(), 0);
         for fetch in fetches {

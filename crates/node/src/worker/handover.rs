@@ -1,8 +1,8 @@
 //! Carries the messages with which idle workers take steps from busy ones.
 
+use super::Worker;
 use super::deliveries::is_pushed;
 use super::{Departure, State};
-use crate::Node;
 use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
 use hashfold_model::{ClusterView, Edge, NodeIndex};
 use hashfold_scheduler::{Assignment, StepRequest};
@@ -41,7 +41,7 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Duration)) {
         self.transport.multicast(&nodes, Advertise { wait });
     }

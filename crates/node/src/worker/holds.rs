@@ -3,7 +3,7 @@
 //! A node that sends a value without its bytes *lends* it: it keeps its own hold until the receiver
 //! drops the hold that it made of the loan. A lost release only keeps the value until its run ends.
 
-use crate::Node;
+use super::Worker;
 use crate::rpc::{EndRun, ReleaseLoans};
 use hashfold_model::{NodeIndex, NodeList};
 use hashfold_scheduler::{Loan, RunId};
@@ -121,7 +121,7 @@ impl Loans {
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) async fn send_releases(self, mut receiver: mpsc::UnboundedReceiver<Release>) {
         let mut releases = Vec::new();
         while receiver.recv_many(&mut releases, usize::MAX).await > 0 {
@@ -132,7 +132,7 @@ impl Node {
                         messages.entry(lender).or_default().push((run, id));
                     }
                     Release::Run(run, workers) => {
-                        self.runs.remove_run(run);
+                        self.coordinator.remove_run(run);
                         self.transport.multicast(&workers, EndRun(run));
                     }
                 }

@@ -1,12 +1,12 @@
 //! What an execution reads and awaits: the local store first, then other nodes.
 
 use super::Task;
+use super::Worker;
 use super::chunk_reader::{ChunkReader, ChunkRequest, Reuse};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
 use super::relocation::ReplayEstimate;
-use crate::Node;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Abort, Handle, Hash, Host, Kind, Object, Outcome, Tree, Value};
@@ -30,7 +30,7 @@ struct Stream {
 }
 
 pub(super) struct NodeHost<'a> {
-    node: &'a Node,
+    worker: &'a Worker,
     task: &'a Task,
     pub continuation: &'a mut Continuation,
     pub cancellation_group: u64,
@@ -49,7 +49,7 @@ pub(super) struct NodeHost<'a> {
 }
 
 /// Reads only the local store, to compile a module that was just fetched.
-pub(super) struct LocalHost<'a>(pub &'a Node);
+pub(super) struct LocalHost<'a>(pub &'a Worker);
 
 impl Host for LocalHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
@@ -59,7 +59,7 @@ impl Host for LocalHost<'_> {
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
-        let decoded = self.0.worker.trees.get_or_load(tree.hash, || {
+        let decoded = self.0.trees.get_or_load(tree.hash, || {
             Tree::decode(self.0.store.read_object(&tree.hash).ok()??.bytes()).ok()
         });
         decoded.ok_or(Abort::MissingObject(*tree))
@@ -77,13 +77,13 @@ impl Host for LocalHost<'_> {
 
 impl<'a> NodeHost<'a> {
     pub fn new(
-        node: &'a Node,
+        worker: &'a Worker,
         task: &'a Task,
         continuation: &'a mut Continuation,
         cancellation_group: u64,
     ) -> Self {
         Self {
-            node,
+            worker,
             task,
             continuation,
             cancellation_group,
@@ -97,7 +97,7 @@ impl<'a> NodeHost<'a> {
             streams: Vec::new(),
             chunks: ChunkReader::default(),
             // The simulation cannot block an execution.
-            arguments: ArgumentReadAhead::new(task).filter(|_| !node.tasks.is_simulated()),
+            arguments: ArgumentReadAhead::new(task).filter(|_| !worker.tasks.is_simulated()),
         }
     }
 
@@ -109,7 +109,7 @@ impl<'a> NodeHost<'a> {
     fn check_relocation(&mut self, blob: &Handle, length: u64) -> Result<(), Abort> {
         let (step, elapsed) = ((self.task, &*self.continuation), self.reduction_start.elapsed());
         let request =
-            self.node.consider_relocation(step, &mut self.replay, (blob, length), elapsed);
+            self.worker.consider_relocation(step, &mut self.replay, (blob, length), elapsed);
         let Some(request) = request else { return Ok(()) };
         self.interruption = Some(Ending::Suspended(Suspension::Relocation(request)));
         Err(Abort::Suspended)
@@ -129,7 +129,7 @@ impl<'a> NodeHost<'a> {
         let (start_time, cancellation) = (Instant::now(), self.task.run.cancellation.clone());
         let future = cancellation.run_until_cancelled_owned(future);
         let result =
-            self.node.block_without_slot(self.cancellation_group, is_optional, future).flatten();
+            self.worker.block_without_slot(self.cancellation_group, is_optional, future).flatten();
         let blocked_time = start_time.elapsed();
         self.blocked_time += blocked_time;
         self.reduction_start += blocked_time;
@@ -158,18 +158,18 @@ impl<'a> NodeHost<'a> {
         length: u64,
     ) -> BoxFuture<'static, Option<Bytes>> {
         let location = self.continuation.locate_object(self.task, *blob);
-        let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
+        let (replication, meter) = (self.worker.replication.clone(), self.task.run.meter.clone());
         let length = length.min(blob.size - offset);
         let request =
             async move { replication.read_range(&location, offset, length, &meter).await };
-        self.node.tasks.spawn_with_result(request).map(|result| result?.ok()).boxed()
+        self.worker.tasks.spawn_with_result(request).map(|result| result?.ok()).boxed()
     }
 
     /// Requests the start of the argument after `blob`, which a wide reduce reads next.
     fn read_ahead_next_argument(&mut self, blob: &Handle) {
         let Continuation { operation, values, .. } = &*self.continuation;
         if let Some(next) = &find_next_blob(operation, values, blob)
-            && self.node.store.find_handle(&next.hash).is_none()
+            && self.worker.store.find_handle(&next.hash).is_none()
             && self.streams.iter().all(|stream| stream.blob != next.hash)
         {
             let read_ahead = Some(self.request_range(next, 0, MAX_WINDOW_BYTES / 2));
@@ -186,7 +186,7 @@ impl<'a> NodeHost<'a> {
     fn read_small_argument(&mut self, blob: &Handle, offset: u64) -> Option<Bytes> {
         let arguments = self.arguments.as_mut()?;
         if offset == 0 && arguments.record_read(blob) {
-            let batch = match arguments.take_next_batch(self.node, self.task) {
+            let batch = match arguments.take_next_batch(self.worker, self.task) {
                 Some(mut pending) => (&mut pending)
                     .now_or_never()
                     .or_else(|| self.wait_for_data(blob, pending.map(Some)).ok()),
@@ -212,12 +212,12 @@ impl<'a> NodeHost<'a> {
             _ => Reuse::None,
         };
         let request = ChunkRequest { blob, offset, length_hint, reuse };
-        let awaited = match self.chunks.start_read(self.node, &request) {
+        let awaited = match self.chunks.start_read(self.worker, &request) {
             Some(pending) => (self.wait_for_data(blob, pending.map(Some)))
                 .inspect_err(|_| self.chunks = ChunkReader::default())?,
             None => Vec::new(),
         };
-        Ok(self.chunks.finish_read(self.node, &request, awaited))
+        Ok(self.chunks.finish_read(self.worker, &request, awaited))
     }
 
     fn stream_blob(
@@ -226,7 +226,7 @@ impl<'a> NodeHost<'a> {
         offset: u64,
         length_hint: u64,
     ) -> Result<Bytes, Abort> {
-        if self.node.tasks.is_simulated() {
+        if self.worker.tasks.is_simulated() {
             // The whole blob would be fetched before a replay.
             self.check_relocation(blob, blob.size)?;
             return Err(Abort::MissingObject(*blob));
@@ -284,32 +284,33 @@ impl Host for NodeHost<'_> {
         }
         let local_bytes = match is_large_blob(blob) {
             true => self.read_local_chunk(blob, offset, length_hint)?,
-            false => LocalHost(self.node).read_blob(blob, offset, length_hint).ok(),
+            false => LocalHost(self.worker).read_blob(blob, offset, length_hint).ok(),
         };
         local_bytes.map_or_else(|| self.stream_blob(blob, offset, length_hint), Ok)
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
-        LocalHost(self.node).read_tree(tree).or_else(|_| {
-            self.continuation.holds.push((tree.hash, self.node.store.pin(tree.hash).into()));
+        LocalHost(self.worker).read_tree(tree).or_else(|_| {
+            self.continuation.holds.push((tree.hash, self.worker.store.pin(tree.hash).into()));
             let location = self.continuation.locate_object(self.task, *tree);
-            let (replication, meter) = (self.node.replication.clone(), self.task.run.meter.clone());
+            let (replication, meter) =
+                (self.worker.replication.clone(), self.task.run.meter.clone());
             self.wait_for_data(tree, async move {
                 replication.fetch_objects(vec![location], &meter).await.pop()?.ok()
             })?;
-            LocalHost(self.node).read_tree(tree)
+            LocalHost(self.worker).read_tree(tree)
         })
     }
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {
         let hash = *self.last_stored.insert(object.handle().hash);
-        self.continuation.holds.push((hash, self.node.store.insert_pinned(object).into()));
+        self.continuation.holds.push((hash, self.worker.store.insert_pinned(object).into()));
         Ok(())
     }
 
     fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
         let start_time = Instant::now();
-        let result = self.node.reserve_memory(self.cancellation_group, size_bytes);
+        let result = self.worker.reserve_memory(self.cancellation_group, size_bytes);
         self.blocked_time += start_time.elapsed();
         result.inspect(|size_bytes| self.reserved_bytes = *size_bytes).map_err(|stop| {
             self.interruption = Some(Ending::Stopped(stop));
@@ -332,17 +333,17 @@ impl Host for NodeHost<'_> {
         if !unknown.is_empty() {
             self.continuation.record_handles(references);
             let evaluation =
-                self.node.start_evaluation(self.task, self.continuation, unknown, None);
+                self.worker.start_evaluation(self.task, self.continuation, unknown, None);
             let retained = evaluation.clone();
             let (ticket, start_time) = (self.task.ticket, Instant::now());
-            let preemption = self.node.update_worker(|state| {
+            let preemption = self.worker.update_worker(|state| {
                 state.queue.set_awaiting(ticket, true);
                 state.executions.begin_await(self.cancellation_group)
             });
             let retention = async { tokio::time::timeout(INSTANCE_RETENTION, retained).await };
             let result =
                 self.block_on(true, preemption.run_until_cancelled_owned(retention)).flatten();
-            self.node.update_worker(|state| {
+            self.worker.update_worker(|state| {
                 state.queue.set_awaiting(ticket, false);
                 state.executions.end_await(self.cancellation_group, start_time.elapsed());
             });

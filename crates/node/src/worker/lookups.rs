@@ -1,11 +1,11 @@
 //! Performs the queue's lookups of resolved keys.
 
+use super::Worker;
 use super::execution::{Continuation, Stop};
 use super::holds::Hold;
 use super::recording::CompletedStep;
 use super::running::Interruption;
 use super::{State, Task};
-use crate::Node;
 use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord};
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
@@ -32,7 +32,7 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     /// The recorded outcome, unless its bytes are probably lost and must be computed anyway.
     pub(super) async fn find_usable_hit(
         &self,
@@ -41,7 +41,7 @@ impl Node {
     ) -> Option<Hit> {
         let context = &task.run.context;
         let is_usable = |record: &StepRecord| {
-            context.is_check || self.is_usable_hit(context.tenant, record, task.limits)
+            context.is_check || self.billing.is_usable_hit(context.tenant, record, task.limits)
         };
         let record = record.filter(is_usable)?;
         let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);
@@ -71,13 +71,15 @@ impl Node {
             return state.stop_step(&task, continuation, stop);
         }
         state.queue.suspend_step(task.ticket);
-        let node = self.clone();
+        let worker = self.clone();
         self.tasks.spawn(async move {
             let key = continuation.get_first_key();
-            let record = node.replication.read_step_records(&[key], Effort::Fast).await.pop();
-            let hit = node.find_usable_hit(&task, record.flatten()).await;
-            node.update_worker(|state| match hit {
-                Some(hit) => state.complete_hit((&task, node.index), Continuation::new(&task), hit),
+            let record = worker.replication.read_step_records(&[key], Effort::Fast).await.pop();
+            let hit = worker.find_usable_hit(&task, record.flatten()).await;
+            worker.update_worker(|state| match hit {
+                Some(hit) => {
+                    state.complete_hit((&task, worker.index), Continuation::new(&task), hit)
+                }
                 None => state.stop_step(&task, continuation, stop),
             });
         });

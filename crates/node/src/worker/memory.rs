@@ -5,10 +5,10 @@
 //! long as another one likes. A preempted step starts again from its beginning, so a procedure
 //! observes none of this (I1, I2).
 
+use super::Worker;
 use super::execution::Stop;
 use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
-use crate::Node;
 use hashfold_model::{Set, TenantId, UNRESERVED_MEMORY_BYTES};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -125,7 +125,7 @@ impl RunningExecutions {
     }
 }
 
-impl Node {
+impl Worker {
     /// Blocks until the execution may use `size_bytes` in all, and returns how much it may use.
     pub(super) fn reserve_memory(&self, group: u64, size_bytes: u64) -> Result<u64, Stop> {
         let budget_bytes = self.options.step_memory_bytes;
@@ -137,7 +137,7 @@ impl Node {
             )));
         }
         let (start_time, mut has_preempted) = (Instant::now(), false);
-        let mut state = self.worker.state.lock();
+        let mut state = self.state.lock();
         // An earlier tail call may have reserved more.
         let reserved_bytes = state.executions.get(group).reserved_bytes;
         if size_bytes <= reserved_bytes {
@@ -165,14 +165,14 @@ impl Node {
             if victims.is_empty() {
                 // A resuming execution may take the slot, and may be the one that frees memory.
                 self.wake_slot(&mut state);
-                self.worker.memory_available.wait_for(&mut state, QUANTUM);
+                self.memory_available.wait_for(&mut state, QUANTUM);
                 continue;
             }
             has_preempted = true;
             let is_entitled = executions.is_entitled(waiter, budget_bytes);
             victims.into_iter().for_each(|victim| executions.preempt(victim, !is_entitled));
             executions.take_cancellations().into_iter().for_each(|g| self.engine.cancel(g));
-            self.worker.memory_available.notify_all();
+            self.memory_available.notify_all();
         };
         state.executions.set_blocked(group, false);
         state.executions.set_phase(group, Phase::Running);

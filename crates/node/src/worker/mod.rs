@@ -25,15 +25,19 @@ mod single_flight;
 mod slots;
 mod tree_cache;
 
+use crate::Services;
+use crate::billing::Billing;
+use crate::component::{Component, deref_to_services};
+use crate::coordinator::Coordinator;
+use crate::faults::FaultLog;
 use crate::rpc::{
     Advertise, Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps,
 };
-use crate::{Node, NodeOptions};
 use execution::Continuation;
 pub(crate) use execution::Stop;
-use hashfold_model::{JobId, Map, NodeIndex};
+use hashfold_model::{JobId, Map};
 use hashfold_scheduler::{self as scheduler, Queue, QueueData, QueueOptions};
-pub(crate) use holds::{Hold, Release};
+pub(crate) use holds::{Hold, Loans, Release};
 use parking_lot::{Condvar, Mutex};
 use recording::CompletedStep;
 pub(crate) use runs::{WorkerJob, WorkerRun};
@@ -109,7 +113,14 @@ pub struct WorkerLoad {
     pub relocation_count: u64,
 }
 
-pub(crate) struct Worker {
+/// Executes steps.
+pub type Worker = Component<WorkerParts>;
+
+pub struct WorkerParts {
+    services: Services,
+    billing: Billing,
+    fault_log: FaultLog,
+    coordinator: Coordinator,
     state: Mutex<State>,
     step_available: Condvar,
     step_signal: AtomicU32,
@@ -124,25 +135,33 @@ pub(crate) struct Worker {
     served_code: compilation::ServedCode,
     trees: tree_cache::TreeCache,
     evaluations: single_flight::RunningEvaluations,
-    pub loans: holds::Loans,
     credits: deliveries::Credits,
 }
 
+deref_to_services!(WorkerParts);
+
 impl Worker {
-    pub fn new(
-        options: &NodeOptions,
-        local_node: NodeIndex,
-    ) -> (Self, mpsc::UnboundedReceiver<Release>) {
-        let (loans, releases) = holds::Loans::new(options.seed);
+    pub(crate) fn start(
+        services: &Services,
+        billing: &Billing,
+        fault_log: &FaultLog,
+        coordinator: &Coordinator,
+        releases: mpsc::UnboundedReceiver<Release>,
+    ) -> std::io::Result<Self> {
+        let options = &services.options;
         let queue_options = QueueOptions {
-            local_node,
+            local_node: services.index,
             slot_count: options.slot_count,
             prefetch_budget_bytes: options
                 .prefetch_budget_bytes
                 .min(options.memory_cache_bytes / 2),
             shared_input_limit_bytes: options.disk_cache_bytes / 2,
         };
-        let worker = Self {
+        let worker = Self::from(WorkerParts {
+            services: services.clone(),
+            billing: billing.clone(),
+            fault_log: fault_log.clone(),
+            coordinator: coordinator.clone(),
             state: Mutex::new(State {
                 queue: Queue::new(queue_options, options.seed),
                 completed: Vec::new(),
@@ -174,10 +193,10 @@ impl Worker {
             served_code: Default::default(),
             trees: Default::default(),
             evaluations: Default::default(),
-            loans,
             credits: Default::default(),
-        };
-        (worker, releases)
+        });
+        worker.start_tasks(releases)?;
+        Ok(worker)
     }
 }
 
@@ -189,9 +208,9 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     pub fn get_worker_load(&self) -> WorkerLoad {
-        let state = self.worker.state.lock();
+        let state = self.state.lock();
         WorkerLoad {
             slot_count: self.options.slot_count,
             busy_slot_count: state.slot_count - state.count_free_slots(),
@@ -204,26 +223,25 @@ impl Node {
         }
     }
 
-    pub(crate) fn start_worker(
-        &self,
-        releases: mpsc::UnboundedReceiver<Release>,
-    ) -> std::io::Result<()> {
-        self.register(|node, _, request: Assign| async move { node.handle_assignment(request) });
-        self.register(|node, _, message: Deliver| async move { node.handle_delivery(message) });
-        self.register(|node, _, DeliverBulk(message)| async move { node.handle_delivery(message) });
+    fn start_tasks(&self, releases: mpsc::UnboundedReceiver<Release>) -> std::io::Result<()> {
         self.register(
-            |node, _, ReleaseLoans(ids)| async move { node.worker.loans.end_loans(&ids) },
+            |worker, _, request: Assign| async move { worker.handle_assignment(request) },
         );
-        self.register(|node, from, Advertise { wait }| async move {
-            node.update_worker(|state| state.queue.handle_advertisement(from, wait));
+        self.register(|worker, _, message: Deliver| async move { worker.handle_delivery(message) });
+        self.register(
+            |worker, _, DeliverBulk(message)| async move { worker.handle_delivery(message) },
+        );
+        self.register(|worker, _, ReleaseLoans(ids)| async move { worker.loans.end_loans(&ids) });
+        self.register(|worker, from, Advertise { wait }| async move {
+            worker.update_worker(|state| state.queue.handle_advertisement(from, wait));
         });
-        self.register(|node, from, RequestSteps(request)| async move {
-            node.hand_over_steps(from, &request)
+        self.register(|worker, from, RequestSteps(request)| async move {
+            worker.hand_over_steps(from, &request)
         });
-        self.register(|node, _, EndRun(run)| async move { node.end_run(run) });
-        self.register(|node, _, request: Compile| node.serve_code(request));
-        self.register(|node, _, request| node.serve_precompilation(request));
-        self.register(|node, _, request| node.serve_module_loading(request));
+        self.register(|worker, _, EndRun(run)| async move { worker.end_run(run) });
+        self.register(|worker, _, request: Compile| worker.serve_code(request));
+        self.register(|worker, _, request| worker.serve_precompilation(request));
+        self.register(|worker, _, request| worker.serve_module_loading(request));
         self.tasks.spawn(self.clone().poll_periodically());
         self.tasks.spawn(self.clone().record_completed_steps());
         self.tasks.spawn(self.clone().send_releases(releases));
@@ -233,7 +251,7 @@ impl Node {
 
     /// Changes the worker's state, and performs the effects.
     fn update_worker<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.worker.state.lock();
+        let mut state = self.state.lock();
         self.advance_clock(&mut state);
         let result = update(&mut state);
         let effects = self.poll_worker(&mut state);
@@ -252,11 +270,11 @@ impl Node {
         let queue = state.queue.poll_effects(state.count_free_slots());
         self.wake_slot(state);
         if std::mem::take(&mut state.wakes_recorder) {
-            self.worker.completed_available.notify_one();
+            self.completed_available.notify_one();
         }
         if !state.is_timer_set && state.get_poll_interval().is_some() {
             state.is_timer_set = true;
-            self.worker.timer_needed.notify_one();
+            self.timer_needed.notify_one();
         }
         Effects { queue, cancellation_groups: state.executions.take_cancellations() }
     }
@@ -279,7 +297,7 @@ impl Node {
         self.start_reports(effects.reports);
         for group in cancellation_groups {
             self.engine.cancel(group);
-            self.worker.simulated_interruption.notify_waiters();
+            self.simulated_interruption.notify_waiters();
         }
     }
 
@@ -294,7 +312,7 @@ impl Node {
             });
             match interval {
                 Some(interval) => tokio::time::sleep(interval).await,
-                None => self.worker.timer_needed.notified().await,
+                None => self.timer_needed.notified().await,
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! All of this only saves time: a worker that lacks a module's code requests it when a step needs it.
 
+use super::Worker;
 use super::compilation::compute_compile_timeout;
 use crate::Node;
 use crate::rpc::{Compile, CompileError, LoadModules, Precompile};
@@ -11,7 +12,7 @@ use hashfold_replication::TransferMeter;
 
 const CONCURRENT_WORKER_COUNT: usize = 256;
 
-impl Node {
+impl Worker {
     /// Starts to compile an uploaded module, and returns at once.
     pub(crate) fn start_precompilation(
         &self,
@@ -19,35 +20,14 @@ impl Node {
         handle: Handle,
         position: Position,
     ) {
-        let permit = self.worker.compilations.uploads.try_acquire_permit(tenant);
+        let permit = self.compilations.uploads.try_acquire_permit(tenant);
         let Some((permit, _)) = permit.zip(self.engine.get_code_cache()) else { return };
         let module = Location { handle, holders: self.get_view().select_holders(position) };
-        let node = self.clone();
+        let worker = self.clone();
         self.tasks.spawn(async move {
-            node.precompile_module(tenant, module, false).await;
+            worker.precompile_module(tenant, module, false).await;
             drop(permit);
         });
-    }
-
-    /// Returns once the reachable workers have the code of those of `hashes` that are valid modules
-    /// of the tenant, or have failed to get it.
-    pub async fn distribute_modules(&self, tenant: TenantId, hashes: &[Hash]) {
-        let locations = self.locate_current_objects(tenant, hashes).await.into_iter().flatten();
-        let compilations = locations.map(|module| self.precompile_module(tenant, module, true));
-        let modules: Vec<Location> = join_all(compilations).await.into_iter().flatten().collect();
-        let timeouts = modules.iter().map(|module| compute_compile_timeout(&module.handle));
-        let Some(timeout) = timeouts.max() else { return };
-        let view = self.get_view();
-        let workers = view.members().iter().filter(|member| member.can_execute());
-        let workers: Vec<_> = workers
-            .map(|member| member.index)
-            .filter(|node| self.is_reachable(&view, *node))
-            .collect();
-        let load_modules = |worker| {
-            let request = LoadModules { tenant, modules: modules.clone() };
-            async move { _ = self.transport.call(worker, request, timeout).await }
-        };
-        stream::iter(workers).for_each_concurrent(CONCURRENT_WORKER_COUNT, load_modules).await;
     }
 
     /// Returns `module` if a node has its code.
@@ -78,7 +58,7 @@ impl Node {
         let code_key = self.compute_code_key(&module.handle).ok_or(CompileError::Unavailable)?;
         let _permit = match is_awaited {
             true => None,
-            false => Some(self.worker.compilations.unawaited.acquire_permit(tenant).await),
+            false => Some(self.compilations.unawaited.acquire_permit(tenant).await),
         };
         self.serve_code(Compile { tenant, module, code_key }).await.map(drop)
     }
@@ -87,5 +67,30 @@ impl Node {
         // Code serves every later job too, so no job's transfers include it.
         let meter = TransferMeter::default();
         join_all(modules.iter().map(|module| self.load_module(tenant, module, &meter))).await;
+    }
+}
+
+impl Node {
+    /// Returns once the reachable workers have the code of those of `hashes` that are valid modules
+    /// of the tenant, or have failed to get it.
+    pub async fn distribute_modules(&self, tenant: TenantId, hashes: &[Hash]) {
+        let locations =
+            self.retention.locate_current_objects(tenant, hashes).await.into_iter().flatten();
+        let compilations =
+            locations.map(|module| self.worker.precompile_module(tenant, module, true));
+        let modules: Vec<Location> = join_all(compilations).await.into_iter().flatten().collect();
+        let timeouts = modules.iter().map(|module| compute_compile_timeout(&module.handle));
+        let Some(timeout) = timeouts.max() else { return };
+        let view = self.get_view();
+        let workers = view.members().iter().filter(|member| member.can_execute());
+        let workers: Vec<_> = workers
+            .map(|member| member.index)
+            .filter(|node| self.is_reachable(&view, *node))
+            .collect();
+        let load_modules = |worker| {
+            let request = LoadModules { tenant, modules: modules.clone() };
+            async move { _ = self.transport.call(worker, request, timeout).await }
+        };
+        stream::iter(workers).for_each_concurrent(CONCURRENT_WORKER_COUNT, load_modules).await;
     }
 }

@@ -4,7 +4,7 @@
 //! (journal/performance.md). An argument that is not loaded here is read as usual.
 
 use super::Task;
-use crate::Node;
+use super::Worker;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Handle, Hash, Kind, Location, Map, Operation, Value};
@@ -109,14 +109,14 @@ impl ArgumentReadAhead {
     }
 
     /// Requests further batches, and returns the one with the next argument unless it is loaded.
-    pub fn take_next_batch(&mut self, node: &Node, task: &Task) -> Option<PendingBatch> {
+    pub fn take_next_batch(&mut self, worker: &Worker, task: &Task) -> Option<PendingBatch> {
         if !self.loaded.is_empty() {
             return None;
         }
         // Growing with the reads bounds the waste if the execution stops reading in order.
         let batch_count = MAX_BATCH_COUNT.min(1 + self.next_read - self.run_start);
         while self.pending.len() < batch_count && self.next_request < self.blobs.len() {
-            self.request_batch(node, task);
+            self.request_batch(worker, task);
         }
         self.pending.pop_front()
     }
@@ -128,7 +128,7 @@ impl ArgumentReadAhead {
         self.next_read += 1;
     }
 
-    fn request_batch(&mut self, node: &Node, task: &Task) {
+    fn request_batch(&mut self, worker: &Worker, task: &Task) {
         let (mut blobs, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < BATCH_BYTES
             && let Some(&(index, handle)) = self.blobs.get(self.next_request)
@@ -137,8 +137,8 @@ impl ArgumentReadAhead {
             size_bytes += handle.size;
             self.next_request += 1;
         }
-        let (replication, meter) = (node.replication.clone(), task.run.meter.clone());
-        let loading = node.tasks.spawn_with_result(async move {
+        let (replication, meter) = (worker.replication.clone(), task.run.meter.clone());
+        let loading = worker.tasks.spawn_with_result(async move {
             let contents = replication.read_small_blobs(&blobs, &meter).await;
             blobs.iter().map(|blob| blob.handle).zip(contents).collect()
         });

@@ -1,11 +1,11 @@
 //! Records every finished execution (I6), and reports it once the record is acknowledged.
 
+use super::Worker;
 use super::costs::{StepCosts, create_caller_cost};
 use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
 use super::holds::Hold;
 use super::{Arrival, State, Task, WorkerRun};
-use crate::Node;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
@@ -250,34 +250,7 @@ impl State {
     }
 }
 
-impl Node {
-    /// Retries until three replicas have the records that `create_records` returns.
-    pub(crate) async fn write_records(
-        &self,
-        create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
-    ) -> Vec<StepRecord> {
-        loop {
-            let records = create_records();
-            if records.is_empty() {
-                return Vec::new();
-            }
-            match self.write_records_once(records).await {
-                Ok(records) => return records,
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
-            }
-        }
-    }
-
-    /// Every write of new evidence goes through here, so that it replaces the cache hint.
-    pub(crate) async fn write_records_once(
-        &self,
-        mut records: Vec<(Hash, StepRecord)>,
-    ) -> Result<Vec<StepRecord>, hashfold_replication::Unavailable> {
-        let now_ms = self.read_clock_ms();
-        records.iter_mut().for_each(|(_, record)| record.set_recording_time(now_ms));
-        self.replication.write_step_records(records).await
-    }
-
+impl Worker {
     /// Saves the coordinator a round of syncs after the report. A large output would delay the
     /// batch, so it is left to the coordinator. Returns the indexes of the steps that are durable.
     async fn persist_small_outputs(
@@ -368,7 +341,7 @@ impl Node {
         for (index, step) in steps.iter().enumerate().filter(|(_, s)| !s.tail_calls.is_empty()) {
             let callers = step.tail_calls.iter().map(|call| call.key);
             let chain = step.computation.into_iter().chain(callers).chain([step.key]);
-            conflicts[index] |= self.fault_callers(chain).await;
+            conflicts[index] |= self.fault_log.fault_callers(chain).await;
         }
 
         let create_report = |(step, has_conflict): (CompletedStep, bool)| {
@@ -396,7 +369,7 @@ impl Node {
     /// assigns the steps again.
     async fn report_steps(self, run: RunId, steps: Vec<StepReport>) {
         let count = steps.len() as u32;
-        let Some(mut status) = self.worker.state.lock().get_status(run) else { return };
+        let Some(mut status) = self.state.lock().get_status(run) else { return };
         status.active_count = status.active_count.saturating_sub(count);
         // The run cannot end before the steps that are still queued here.
         let is_deferrable = status.queued_count > 0;
@@ -407,7 +380,7 @@ impl Node {
             let start_time = tokio::time::Instant::now();
             match run_with_deferral(is_deferrable, call).await {
                 Ok(true) => {
-                    let queue = &mut self.worker.state.lock().queue;
+                    let queue = &mut self.state.lock().queue;
                     if run.coordinator != self.index
                         && !(is_deferrable && self.transport.has_relays())
                     {

@@ -6,9 +6,9 @@
 //! twice the bytes that it moved to, so it never returns for a value that it has already read.
 
 use super::Task;
+use super::Worker;
 use super::continuation::MAX_PLACEMENT_DEPTH;
 use super::execution::Continuation;
-use crate::Node;
 use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, Outcome, Value};
 use hashfold_scheduler::ExecutionMode;
 use std::{collections::BTreeMap, time::Duration};
@@ -42,7 +42,7 @@ pub(super) struct Destination {
     pub held_bytes: u64,
 }
 
-impl Node {
+impl Worker {
     /// Notes a read of `length` bytes of the remote `blob`, after `elapsed` of execution. Returns
     /// a request if some node may hold enough to make a replay worthwhile.
     pub(super) fn consider_relocation(

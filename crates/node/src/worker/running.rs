@@ -5,10 +5,10 @@
 //! It cannot tell those from a slow or paused node, so it never fails a step (I2, P4): the step is
 //! retried with a longer timeout, and finishes once that exceeds the time that it needs.
 
+use super::Worker;
 use super::lookups::Hit;
 use super::sharing::MIN_PROTECTED_TIME;
 use super::{Task, WorkerRun};
-use crate::Node;
 use hashfold_model::{Limits, Map, TenantId};
 use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
 use std::{sync::Arc, time::Duration};
@@ -280,7 +280,7 @@ pub(super) fn count_timeouts(task: &Task) -> u8 {
     task.timeout_count.saturating_add(task.run.context.timeout_count)
 }
 
-impl Node {
+impl Worker {
     pub(super) fn compute_timeout(&self, task: &Task) -> Duration {
         // Without a fuel limit, only the timeout stops a miscompiled loop.
         let fuel = if task.limits.is_unbounded() { 0 } else { task.limits.fuel };

@@ -1,7 +1,7 @@
 //! The runs in which this node takes part, from their first assignment to their end.
 
 use super::State;
-use crate::Node;
+use super::Worker;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
 use hashfold_model::{DiskId, Hash, Map, NodeIndex, Outcome};
 use hashfold_replication::TransferMeter;
@@ -64,7 +64,7 @@ impl State {
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
         // A node with a full disk would lose its thunks and results again and again.
         if self.options.slot_count == 0 || self.store.is_cache_failing() {
@@ -97,7 +97,7 @@ impl Node {
                 *weak_job = Arc::downgrade(&job);
                 Arc::new(WorkerRun {
                     context: context.clone(),
-                    serial: self.runs.create_serial(),
+                    serial: self.create_serial(),
                     cancellation: CancellationToken::new(),
                     confirmation: SetOnce::new(),
                     meter: TransferMeter::default(),
@@ -123,7 +123,7 @@ impl Node {
                 state.executions.interrupt_due_executions();
             }
         });
-        self.worker.loans.end_run(id);
+        self.loans.end_run(id);
     }
 
     /// Follows the view, and drops the runs whose end this node was not told.

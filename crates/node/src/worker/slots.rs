@@ -1,10 +1,10 @@
 //! The threads that execute steps. At most `slot_count` of them run steps of one tenant at once.
 
+use super::Worker;
 use super::execution::{Attempt, Ending, Stop};
 use super::running::Phase;
 use super::sharing::QUANTUM;
 use super::{State, Task};
-use crate::Node;
 use parking_lot::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,16 +15,16 @@ const POLLING_TIME: Duration = Duration::from_micros(500);
 const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
 
 /// Ends the threads when the node's tasks are dropped.
-struct CloseGuard(Node);
+struct CloseGuard(Worker);
 
 impl Drop for CloseGuard {
     fn drop(&mut self) {
-        self.0.worker.state.lock().is_closed = true;
-        self.0.worker.step_available.notify_all();
+        self.0.state.lock().is_closed = true;
+        self.0.step_available.notify_all();
     }
 }
 
-impl Node {
+impl Worker {
     pub(super) fn start_slots(&self) -> std::io::Result<()> {
         if self.tasks.is_simulated() {
             (0..self.options.count_running_threads())
@@ -37,17 +37,17 @@ impl Node {
             std::future::pending().await
         });
         self.tasks.spawn(self.clone().enforce_timeouts());
-        let mut state = self.worker.state.lock();
+        let mut state = self.state.lock();
         (0..self.options.slot_count).try_for_each(|_| self.start_thread(&mut state))
     }
 
     fn start_thread(&self, state: &mut State) -> std::io::Result<()> {
-        let node = self.clone();
+        let worker = self.clone();
         #[expect(clippy::disallowed_methods, reason = "a simulated node starts no thread")]
         std::thread::Builder::new()
             .name(format!("execution-{}", state.thread_count))
             .stack_size(self.options.execution_stack_bytes)
-            .spawn(move || node.run_execution_thread())?;
+            .spawn(move || worker.run_execution_thread())?;
         state.thread_count += 1;
         Ok(())
     }
@@ -58,17 +58,17 @@ impl Node {
         if state.executions.resuming_count() > 0
             && resuming.any(|entry| state.can_resume(entry.get_tenant()))
         {
-            self.worker.slot_available.notify_all();
+            self.slot_available.notify_all();
         }
         if !state.can_start_step() {
             return;
         }
         if self.tasks.is_simulated() {
-            self.worker.simulated_step_available.notify_one();
+            self.simulated_step_available.notify_one();
         } else if state.polling_count > 0 {
-            self.worker.step_signal.fetch_add(1, Ordering::Relaxed);
+            self.step_signal.fetch_add(1, Ordering::Relaxed);
         } else if state.executions.iter().len() < state.thread_count {
-            self.worker.step_available.notify_one();
+            self.step_available.notify_one();
         } else if let Err(error) = self.start_thread(state) {
             tracing::warn!(%error, state.thread_count, "cannot start another execution thread");
         }
@@ -86,7 +86,7 @@ impl Node {
         let (interruption, history) = state.executions.remove(group);
         attempt.continuation.history = history;
         if history.memory_bytes > 0 {
-            self.worker.memory_available.notify_all();
+            self.memory_available.notify_all();
         }
         self.conclude_attempt(state, task, attempt, interruption);
     }
@@ -94,7 +94,7 @@ impl Node {
     /// The thread that finishes a step sends its value and starts the next one, so that an edge of
     /// the graph wakes no other thread of this node.
     fn run_execution_thread(self) {
-        let mut state = self.worker.state.lock();
+        let mut state = self.state.lock();
         let mut has_polled = false;
         while !state.is_closed {
             let next = self.take_slot(&mut state);
@@ -111,7 +111,7 @@ impl Node {
             } else if !has_polled && self.may_poll(&state) {
                 has_polled = !self.poll_for_step(&mut state);
             } else {
-                self.worker.step_available.wait(&mut state);
+                self.step_available.wait(&mut state);
                 self.advance_clock(&mut state);
             }
         }
@@ -124,7 +124,7 @@ impl Node {
     /// Waits briefly without sleeping, since waking a thread takes as long as a short step.
     /// Returns whether a step became runnable.
     fn poll_for_step(&self, state: &mut MutexGuard<State>) -> bool {
-        let signal = &self.worker.step_signal;
+        let signal = &self.step_signal;
         let (initial_count, deadline) =
             (signal.load(Ordering::Relaxed), Instant::now() + POLLING_TIME);
         state.polling_count += 1;
@@ -144,7 +144,7 @@ impl Node {
             let Some((mut task, group)) =
                 next.or_else(|| self.update_worker(|s| self.take_slot(s)))
             else {
-                self.worker.simulated_step_available.notified().await;
+                self.simulated_step_available.notified().await;
                 next = None;
                 continue;
             };
@@ -153,8 +153,8 @@ impl Node {
             let fuel = attempt.continuation.usage.fuel;
             let duration = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
             let wait_for_interruption = async {
-                while !self.worker.state.lock().executions.get(group).is_interrupted() {
-                    self.worker.simulated_interruption.notified().await;
+                while !self.state.lock().executions.get(group).is_interrupted() {
+                    self.simulated_interruption.notified().await;
                 }
             };
             if tokio::time::timeout(duration.min(timeout), wait_for_interruption).await.is_ok() {
@@ -195,7 +195,7 @@ impl Node {
             return None;
         }
         let result = futures::executor::block_on(self.tasks.spawn_with_result(future));
-        let mut state = self.worker.state.lock();
+        let mut state = self.state.lock();
         if is_released {
             self.advance_clock(&mut state);
             state.executions.set_phase(group, Phase::Resuming);
@@ -204,7 +204,7 @@ impl Node {
                 && !entry.is_interrupted()
                 && !state.can_resume(entry.get_tenant())
             {
-                self.worker.slot_available.wait_for(&mut state, QUANTUM);
+                self.slot_available.wait_for(&mut state, QUANTUM);
             }
             state.executions.set_phase(group, Phase::Running);
         }

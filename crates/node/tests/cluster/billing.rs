@@ -44,7 +44,11 @@ async fn submit_lines(
     let ordinal = gateway.control().get_tenant(tenant).unwrap().job_count;
     let job = JobId((u128::from(ordinal) << 64 | u128::from(tenant.0)).to_be_bytes());
     let options = JobOptions { budget, ..JobOptions::default() };
-    gateway.submit_job(tenant, job, parse_graph(lines).encode().into(), options).await.unwrap();
+    gateway
+        .jobs
+        .submit_job(tenant, job, parse_graph(lines).encode().into(), options)
+        .await
+        .unwrap();
     job
 }
 
@@ -55,7 +59,7 @@ async fn run_as(
     budget: Option<u64>,
 ) -> JobReport {
     let job = submit_lines(cluster, (0, tenant), lines, budget).await;
-    cluster.get_gateway().wait_for_report(tenant, job).await.unwrap()
+    cluster.get_gateway().jobs.wait_for_report(tenant, job).await.unwrap()
 }
 
 /// The price and the execution count of all of the tenant's jobs.
@@ -125,9 +129,10 @@ async fn limits_budgets_and_undemanded_steps_do_not_reveal_another_tenants_step(
         let mut transcript = Vec::new();
         for (lines, budget) in &probes {
             let (gateway, graph) = (cluster.get_gateway(), parse_graph(lines));
-            let estimate = gateway.estimate_job(TENANT, graph.encode().into()).await.unwrap();
+            let estimate = gateway.jobs.estimate_job(TENANT, graph.encode().into()).await.unwrap();
             let report = run_as(&cluster, TENANT, lines, *budget).await;
-            let lookups = gateway.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
+            let lookups =
+                gateway.jobs.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
             transcript.push(format!("{estimate:?} {} {lookups:?}", describe_report(&report)));
         }
         transcripts.push(transcript);
@@ -146,7 +151,8 @@ async fn evaluation_pays_once_for_a_step_that_no_output_demanded() {
     );
     assert_eq!(run_as(&cluster, TENANT, &lines, Some(1)).await.status.totals.price, 0);
     for _ in 0..2 {
-        let answer = cluster.get_gateway().verify_step(TENANT, computation, true).await.unwrap();
+        let answer =
+            cluster.get_gateway().jobs.verify_step(TENANT, computation, true).await.unwrap();
         assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
         assert_eq!(sum_bills(&cluster, TENANT).await, expected);
     }
@@ -181,8 +187,8 @@ async fn concurrent_identical_jobs_pay_once_for_each_tenant() {
         let (node, job) = (&cluster.nodes[&u32::from(index % 5)], JobId([index; 16]));
         node.control().wait_for_read_barrier().await.unwrap();
         let description = parse_graph(&lines).encode().into();
-        node.submit_job(tenant, job, description, JobOptions::default()).await.unwrap();
-        node.wait_for_report(tenant, job).await.unwrap().status.state
+        node.jobs.submit_job(tenant, job, description, JobOptions::default()).await.unwrap();
+        node.jobs.wait_for_report(tenant, job).await.unwrap().status.state
     });
     assert_eq!(futures::future::join_all(runs).await, [JobState::Succeeded; 10]);
     assert_eq!(sum_bills(&cluster, TENANT).await, expected);
@@ -199,7 +205,7 @@ async fn cancellations_and_failed_coordinators_do_not_change_the_total() {
     {
         let job = submit_lines(&cluster, (4, TENANT), &lines, None).await;
         let gateway = cluster.get_gateway().clone();
-        while gateway.get_job_status(TENANT, job).await.unwrap().finished_step_count
+        while gateway.jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count
             < finished_count
         {
             sleep(Duration::from_millis(1)).await;
@@ -209,7 +215,7 @@ async fn cancellations_and_failed_coordinators_do_not_change_the_total() {
             cluster.start_node(4).await;
         }
         if is_cancelled {
-            gateway.cancel_job(TENANT, job).await.unwrap();
+            gateway.jobs.cancel_job(TENANT, job).await.unwrap();
         }
         cluster.wait_for_report(job).await;
         cluster.wait_until_ready().await;

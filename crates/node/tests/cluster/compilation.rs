@@ -49,7 +49,7 @@ async fn upload_compiles_once_and_distribution_prepares_every_worker() {
         Object::from_blob(&include_bytes!("../../../../procedures/modules/toolbox.wasm")[..]);
     let (gateway, hash) = (cluster.get_gateway(), module.handle().hash);
     let count_prepared_nodes = || engines.iter().filter(|engine| engine.is_prepared(&hash)).count();
-    gateway.upload_objects(TENANT, vec![(module, 0)]).await.unwrap();
+    gateway.retention.upload_objects(TENANT, vec![(module, 0)]).await.unwrap();
     let compilation = async {
         while count_prepared_nodes() == 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -67,7 +67,7 @@ async fn invalid_module_is_stored_and_reaches_only_its_compiler() {
     let (cluster, engines) = start_cluster(&[NanCanonicalization::Deferred; 5]).await;
     let module = Object::from_blob(&b"\0asm\x01\0\0\0truncated"[..]);
     let (gateway, hash) = (cluster.get_gateway(), module.handle().hash);
-    gateway.upload_objects(TENANT, vec![(module, 0)]).await.unwrap();
+    gateway.retention.upload_objects(TENANT, vec![(module, 0)]).await.unwrap();
     gateway.distribute_modules(TENANT, &[hash]).await;
     assert_eq!(count_compiling_nodes(&engines), 1);
 }

@@ -28,12 +28,12 @@ pub async fn wait_until(description: &str, condition: impl Fn() -> bool) {
 }
 
 pub async fn delete_object(node: &Node, hash: Hash) -> DeletionStatus {
-    node.delete_uploads(TENANT, vec![hash], false, None).await.unwrap()[0].1
+    node.retention.delete_uploads(TENANT, vec![hash], false, None).await.unwrap()[0].1
 }
 
 pub async fn is_readable(node: &Node, hash: Hash) -> bool {
-    match node.locate_current_objects(TENANT, &[hash]).await.remove(0) {
-        Ok(location) => node.fetch_or_restore_objects(TENANT, &[location]).await.is_ok(),
+    match node.retention.locate_current_objects(TENANT, &[hash]).await.remove(0) {
+        Ok(location) => node.storage.fetch_or_restore_objects(TENANT, &[location]).await.is_ok(),
         Err(_) => false,
     }
 }
@@ -56,10 +56,14 @@ fn list_hashes(objects: &[Object]) -> Vec<Hash> {
 pub async fn put_objects(node: &Node, objects: &[Object]) -> Hash {
     let hashes = list_hashes(objects);
     loop {
-        let uploaded_hashes = node.find_uploaded_objects(TENANT, &hashes, false).await.unwrap();
+        let uploaded_hashes =
+            node.retention.find_uploaded_objects(TENANT, &hashes, false).await.unwrap();
         let missing =
             objects.iter().filter(|object| !uploaded_hashes.contains(&object.handle().hash));
-        match node.upload_objects(TENANT, missing.map(|object| (object.clone(), 0)).collect()).await
+        match node
+            .retention
+            .upload_objects(TENANT, missing.map(|object| (object.clone(), 0)).collect())
+            .await
         {
             Err(StoreError::UnknownEntry { .. }) => {}
             result => return result.map(|()| hashes[hashes.len() - 1]).unwrap(),
@@ -86,7 +90,8 @@ async fn only_uploads_that_no_publication_reaches_are_deleted() {
     let job = cluster.run_checked(&lines).await.status.job;
     let gateway = cluster.get_gateway();
 
-    let statuses = gateway.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
+    let statuses =
+        gateway.retention.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
     let statuses: Vec<_> = statuses.iter().map(|(_, status)| *status).collect();
     assert_eq!(
         statuses,
@@ -97,7 +102,7 @@ async fn only_uploads_that_no_publication_reaches_are_deleted() {
 
     let description = parse_graph(&lines).encode().into();
     let result =
-        gateway.submit_job(TENANT, JobId([9; 16]), description, JobOptions::default()).await;
+        gateway.jobs.submit_job(TENANT, JobId([9; 16]), description, JobOptions::default()).await;
     assert!(
         matches!(&result, Err(JobError::UnknownObjects(unknown)) if *unknown == [hashes[1]]),
         "{result:?}"
@@ -118,7 +123,8 @@ async fn the_entries_of_other_trees_stay() {
     let [nested, unused, shared, inner_tree, _] = list_hashes(&objects)[..] else { unreachable!() };
 
     assert_eq!(delete_object(node, unused).await, DeletionStatus::EntryOf(outer_tree));
-    let statuses = node.delete_uploads(TENANT, vec![outer_tree], true, None).await.unwrap();
+    let statuses =
+        node.retention.delete_uploads(TENANT, vec![outer_tree], true, None).await.unwrap();
     let deleted = DeletionStatus::Deleted;
     let expected = [
         (outer_tree, deleted),
@@ -150,7 +156,7 @@ async fn either_the_submission_or_the_deletion_wins_a_race() {
         let submission = async {
             sleep(Duration::from_millis(delay_ms.into())).await;
             let description = parse_graph(&lines).encode().into();
-            cluster.nodes[&2].submit_job(TENANT, job, description, JobOptions::default()).await
+            cluster.nodes[&2].jobs.submit_job(TENANT, job, description, JobOptions::default()).await
         };
         let (submitted, status) = tokio::join!(submission, delete_object(&cluster.nodes[&3], hash));
         let is_deleted = status == DeletionStatus::Deleted;
@@ -178,7 +184,11 @@ async fn a_directory_is_complete_after_a_concurrent_deletion_of_its_predecessor(
         };
         let deletion = async {
             sleep(Duration::from_millis(60u64.saturating_sub(delay_ms))).await;
-            cluster.nodes[&3].delete_uploads(TENANT, vec![old_tree], true, None).await.unwrap()
+            cluster.nodes[&3]
+                .retention
+                .delete_uploads(TENANT, vec![old_tree], true, None)
+                .await
+                .unwrap()
         };
         let (_, statuses) = tokio::join!(upload, deletion);
         kept_count += usize::from(statuses[1].1 != DeletionStatus::Deleted);
@@ -199,9 +209,9 @@ async fn the_deletion_of_a_crashed_node_never_takes_a_later_upload() {
     let objects = create_directory(&[Object::from_blob("input")]);
     let tree = put_objects(cluster.get_gateway(), &objects).await;
     let node = cluster.nodes[&4].clone();
-    cluster.nodes[&4]
-        .tasks()
-        .spawn(async move { _ = node.delete_uploads(TENANT, vec![tree], true, None).await });
+    cluster.nodes[&4].tasks().spawn(async move {
+        _ = node.retention.delete_uploads(TENANT, vec![tree], true, None).await
+    });
     let control = cluster.get_gateway().control().clone();
     let is_open = || control.get_retention_status(TENANT).retention.open_removal.is_some();
     wait_until("the removal has begun", is_open).await;
@@ -229,10 +239,11 @@ async fn a_delayed_attempt_of_a_confirmed_deletion_takes_no_later_upload() {
         if was_stored {
             put_objects(node, &objects).await;
         }
-        let epoch = node.read_removal_epoch(TENANT).await.ok();
-        node.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
+        let epoch = node.retention.read_removal_epoch(TENANT).await.ok();
+        node.retention.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
         put_objects(node, &objects).await;
-        let statuses = node.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
+        let statuses =
+            node.retention.delete_uploads(TENANT, hashes.clone(), true, epoch).await.unwrap();
         assert!(
             statuses.iter().all(|(_, status)| *status == DeletionStatus::UploadedLater),
             "{statuses:?}"
@@ -248,14 +259,21 @@ async fn a_node_that_missed_a_deletion_neither_serves_the_object_nor_skips_its_u
     put_objects(cluster.get_gateway(), &blobs).await;
     let hashes = list_hashes(&blobs);
     cluster.crash_node(4);
-    cluster.get_gateway().delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
+    cluster
+        .get_gateway()
+        .retention
+        .delete_uploads(TENANT, hashes.clone(), false, None)
+        .await
+        .unwrap();
     cluster.crash_node(3);
     cluster.start_node(4).await;
     cluster.wait_until_ready().await;
 
     let node = &cluster.nodes[&4];
-    assert!(node.locate_current_objects(TENANT, &hashes).await.iter().all(Result::is_err));
-    assert!(node.find_uploaded_objects(TENANT, &hashes, false).await.unwrap().is_empty());
+    assert!(
+        node.retention.locate_current_objects(TENANT, &hashes).await.iter().all(Result::is_err)
+    );
+    assert!(node.retention.find_uploaded_objects(TENANT, &hashes, false).await.unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -272,6 +290,7 @@ async fn deletions_and_a_stream_of_submissions_all_succeed() {
             let (job, description) =
                 (JobId([node * 40 + index; 16]), parse_graph(&lines).encode().into());
             cluster.nodes[&node.into()]
+                .jobs
                 .submit_job(TENANT, job, description, JobOptions::default())
                 .await
                 .unwrap();
@@ -313,6 +332,7 @@ async fn a_refused_submission_leaves_no_bytes() {
         .encode();
         let hash = Object::from_blob(description.clone()).handle().hash;
         let result = node
+            .jobs
             .submit_job(TENANT, JobId([index; 16]), description.into(), JobOptions::default())
             .await;
         match result.unwrap_err() {
@@ -335,7 +355,7 @@ async fn an_upload_is_refused_if_the_subtree_of_a_failed_upload_has_lost_an_entr
     let (grant, expected) = (hashfold_replication::Grant::for_root(TENANT, 0), subtree.handle());
     node.replication().store_granted_objects(&grant, vec![(subtree, 0)]).await.unwrap();
     assert_eq!(delete_object(node, entry).await, DeletionStatus::Deleted);
-    let result = node.upload_objects(TENANT, vec![(parent, 0)]).await;
+    let result = node.retention.upload_objects(TENANT, vec![(parent, 0)]).await;
     use hashfold_replication::StoreError::UnknownEntry;
     assert!(matches!(result, Err(UnknownEntry { entry, .. }) if entry == expected), "{result:?}");
 }
@@ -356,7 +376,8 @@ async fn a_job_is_refused_if_the_tree_of_a_failed_upload_has_lost_an_entry() {
     node.replication().store_granted_objects(&grant, vec![(tree, 0)]).await.unwrap();
     assert_eq!(delete_object(&node, entry).await, DeletionStatus::Deleted);
     let description = parse_graph(&lines).encode().into();
-    let result = node.submit_job(TENANT, JobId([1; 16]), description, JobOptions::default()).await;
+    let result =
+        node.jobs.submit_job(TENANT, JobId([1; 16]), description, JobOptions::default()).await;
     assert!(
         matches!(&result, Err(JobError::UnknownObjects(hashes)) if *hashes == [entry]),
         "{result:?}"

@@ -49,7 +49,7 @@ async fn create_chains(cluster: &mut Cluster) -> Vec<Value> {
 
 async fn look_up_again(cluster: &Cluster, tenant: TenantId, answers: &[Answer]) -> Vec<Answer> {
     let keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
-    let lookups = cluster.get_gateway().lookup_results(tenant, &keys).await.unwrap();
+    let lookups = cluster.get_gateway().jobs.lookup_results(tenant, &keys).await.unwrap();
     let restore_name = |(new, old): (Answer, &Answer)| Answer { name: old.name.clone(), ..new };
     lookups.into_iter().zip(answers).map(restore_name).collect()
 }
@@ -171,12 +171,12 @@ async fn results_of_a_released_job_are_unconfirmed_until_they_are_run_again() {
         let report = cluster.run_lines(&lines).await;
         let retained_answers = cluster.run_checked(&retained_lines).await.outputs;
         let source = cluster.run_lines(&source_lines).await.outputs[0].computation;
-        cluster.get_gateway().release_job(TENANT, report.status.job).await.unwrap();
+        cluster.get_gateway().retention.release_job(TENANT, report.status.job).await.unwrap();
         match cause {
             "suspect" => add_suspect(&cluster, FAULTY_NODE).await,
             _ => {
                 set_corruption(&engines, |_| false);
-                let answer = cluster.get_gateway().verify_step(TENANT, source, false).await;
+                let answer = cluster.get_gateway().jobs.verify_step(TENANT, source, false).await;
                 assert!(is_faulted(&answer.unwrap()));
             }
         }
@@ -257,12 +257,16 @@ async fn descendants_of_every_kind_and_tenant_report_the_fault() {
         cluster.grant_objects(other_tenant).await;
         lines.push(create_step("foreign", "toolbox", "length", &["grandchild"]));
         let (job, description) = (JobId([7; 16]), parse_graph(&lines).encode().into());
-        gateway.submit_job(other_tenant, job, description, JobOptions::default()).await.unwrap();
-        let other_answers = gateway.wait_for_report(other_tenant, job).await.unwrap().outputs;
+        gateway
+            .jobs
+            .submit_job(other_tenant, job, description, JobOptions::default())
+            .await
+            .unwrap();
+        let other_answers = gateway.jobs.wait_for_report(other_tenant, job).await.unwrap().outputs;
 
         set_corruption(&engines, |_| false);
         let source = parse_graph(&lines[..2]).compute_hashes()[0];
-        assert!(is_faulted(&gateway.verify_step(TENANT, source, false).await.unwrap()));
+        assert!(is_faulted(&gateway.jobs.verify_step(TENANT, source, false).await.unwrap()));
         if is_restarted {
             restart_nodes(&mut cluster).await;
             wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
@@ -270,9 +274,9 @@ async fn descendants_of_every_kind_and_tenant_report_the_fault() {
         let gateway = cluster.get_gateway();
         let mut all_answers = look_up_again(&cluster, other_tenant, &other_answers).await;
         all_answers.extend(look_up_again(&cluster, TENANT, &answers).await);
-        all_answers.extend(gateway.wait_for_report(other_tenant, job).await.unwrap().outputs);
+        all_answers.extend(gateway.jobs.wait_for_report(other_tenant, job).await.unwrap().outputs);
         for answer in &answers {
-            let evaluated = gateway.evaluate_step(TENANT, answer.computation).await.unwrap();
+            let evaluated = gateway.jobs.evaluate_step(TENANT, answer.computation).await.unwrap();
             all_answers.push(Answer { name: answer.name.clone(), ..evaluated });
         }
         // The record of "awaiting" has one outcome, so this tail call may be a hit on it.
@@ -360,7 +364,7 @@ async fn thunks_are_sampled_and_verified() {
         let key = cluster.run_lines(&lines).await.outputs[0].computation;
         if !is_sampled {
             assert!(is_faulted(
-                &cluster.get_gateway().verify_step(TENANT, key, false).await.unwrap()
+                &cluster.get_gateway().jobs.verify_step(TENANT, key, false).await.unwrap()
             ));
         }
         wait_for_faults(&cluster, |faults| faults.contains(&key)).await;
@@ -385,8 +389,10 @@ async fn job_is_sampled_however_it_ends() {
         let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
         if ending == "cancellation" {
             let gateway = cluster.get_gateway();
-            while gateway.get_job_status(TENANT, job).await.unwrap().totals.execution_count < 100 {}
-            gateway.cancel_job(TENANT, job).await.unwrap();
+            while gateway.jobs.get_job_status(TENANT, job).await.unwrap().totals.execution_count
+                < 100
+            {}
+            gateway.jobs.cancel_job(TENANT, job).await.unwrap();
         }
         let report = cluster.wait_for_report(job).await;
         assert_eq!(report.outputs.is_empty(), ending == "cancellation");
@@ -441,7 +447,7 @@ async fn wrong_shared_code_confirms_nothing_and_only_its_compiler_becomes_suspec
         if check == "verify" {
             let key = answers[0].computation;
             assert!(is_faulted(
-                &cluster.get_gateway().verify_step(TENANT, key, false).await.unwrap()
+                &cluster.get_gateway().jobs.verify_step(TENANT, key, false).await.unwrap()
             ));
         }
         wait_for_faults(&cluster, |f| !f.suspects().is_empty() && !f.needs_review()).await;

@@ -105,7 +105,7 @@ async fn fault_of_a_thunk_reaches_every_step_that_awaited_it() {
         StepRecord { evidence: [Evidence { outcome, node: 0 }].into(), ..Default::default() };
     let gateway = cluster.get_gateway();
     gateway.replication().write_step_records(vec![(hashes[0], record)]).await.unwrap();
-    let answers = gateway.lookup_results(TENANT, &hashes[1..]).await.unwrap();
+    let answers = gateway.jobs.lookup_results(TENANT, &hashes[1..]).await.unwrap();
     let is_faulted = |status: &AnswerStatus| matches!(status, AnswerStatus::DeterminismFault(_));
     assert_eq!(answers.iter().filter(|answer| is_faulted(&answer.status)).count(), WAITER_COUNT);
 
@@ -129,7 +129,7 @@ async fn fault_without_its_parents_is_completed_by_another_node() {
     cluster.get_gateway().control().propose(Command::Fault(fault)).await.unwrap();
     cluster.crash_node(0);
     tokio::time::sleep(Duration::from_secs(60)).await;
-    let answers = cluster.get_gateway().lookup_results(TENANT, &hashes[1..]).await.unwrap();
+    let answers = cluster.get_gateway().jobs.lookup_results(TENANT, &hashes[1..]).await.unwrap();
     assert!(matches!(answers[0].status, AnswerStatus::DeterminismFault(_)), "{answers:?}");
 }
 

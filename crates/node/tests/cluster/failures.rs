@@ -17,8 +17,8 @@ async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
         lines.push(cluster.upload_module("toolbox").await);
         let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
         let node = cluster.get_gateway();
-        node.wait_until_accepted(TENANT, job).await.unwrap();
-        while node.get_job_status(TENANT, job).await.unwrap().finished_step_count < 100 {
+        node.jobs.wait_until_accepted(TENANT, job).await.unwrap();
+        while node.jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count < 100 {
             sleep(Duration::from_millis(5)).await;
         }
         crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
@@ -120,7 +120,7 @@ async fn cancelled_job_ends_without_outputs() {
     let mut lines = create_reduction(1024, |index| format!("spin 2000000 sum {index}"));
     lines.push(cluster.upload_module("toolbox").await);
     let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
-    cluster.nodes[&2].cancel_job(TENANT, job).await.unwrap();
+    cluster.nodes[&2].jobs.cancel_job(TENANT, job).await.unwrap();
     let report = cluster.wait_for_report(job).await;
     assert_eq!((report.status.state, report.outputs.len()), (JobState::Cancelled, 0));
 }
@@ -185,7 +185,7 @@ async fn accepted_step_is_evaluated_when_the_description_of_its_first_job_is_los
     }
     sleep(Duration::from_secs(5)).await;
     for computation in &graph.compute_hashes()[..10] {
-        let answer = cluster.get_gateway().evaluate_step(TENANT, *computation).await.unwrap();
+        let answer = cluster.get_gateway().jobs.evaluate_step(TENANT, *computation).await.unwrap();
         assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
     }
 }
@@ -198,7 +198,7 @@ async fn repeated_job_is_free_after_every_replica_of_some_records_is_lost() {
     let (graph, options) =
         (parse_graph(&lines), JobOptions { execute_twice: true, ..JobOptions::default() });
     let job = cluster.submit_graph(&graph, options.clone()).await;
-    cluster.get_gateway().wait_until_accepted(TENANT, job).await.unwrap();
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
     assert!(cluster.wait_for_report(job).await.status.totals.price > 0);
     [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
     sleep(Duration::from_secs(5)).await;
@@ -225,10 +225,13 @@ async fn input_is_restored_when_its_last_live_holder_lacks_it() {
     cluster.nodes.values().for_each(|node| node.store().remove_objects(&hashes).unwrap());
 
     let node = cluster.get_gateway();
-    let locations = node.locate_or_restore_objects(TENANT, &hashes).await;
+    let locations = node.storage.locate_or_restore_objects(TENANT, &hashes).await;
     let locations: Vec<_> = locations.into_iter().map(Result::unwrap).collect();
     assert!(locations.iter().all(|location| location.holders.contains(&0)));
-    assert_eq!(node.read_or_restore_range(TENANT, &locations[0], 0, 1).await, Ok("1".into()));
+    assert_eq!(
+        node.storage.read_or_restore_range(TENANT, &locations[0], 0, 1).await,
+        Ok("1".into())
+    );
     cluster.nodes.values().for_each(|node| node.store().remove_objects(&hashes).unwrap());
-    assert_eq!(node.fetch_or_restore_objects(TENANT, &locations).await, Ok(()));
+    assert_eq!(node.storage.fetch_or_restore_objects(TENANT, &locations).await, Ok(()));
 }

@@ -161,7 +161,7 @@ impl Cluster {
     }
 
     pub fn sum_loads(&self, get_count: fn(WorkerLoad) -> u64) -> u64 {
-        self.nodes.values().map(|node| get_count(node.get_worker_load())).sum()
+        self.nodes.values().map(|node| get_count(node.worker.get_worker_load())).sum()
     }
 
     pub fn get_gateway(&self) -> &Node {
@@ -185,7 +185,11 @@ impl Cluster {
     }
 
     pub async fn store_object(&mut self, name: &str, object: Object, position: u64) -> Value {
-        self.get_gateway().upload_objects(TENANT, vec![(object.clone(), position)]).await.unwrap();
+        self.get_gateway()
+            .retention
+            .upload_objects(TENANT, vec![(object.clone(), position)])
+            .await
+            .unwrap();
         self.objects.push(object.clone());
         json!({"name": name, "hash": object.handle().hash})
     }
@@ -204,15 +208,21 @@ impl Cluster {
     pub async fn submit_graph(&mut self, graph: &Graph, options: JobOptions) -> JobId {
         self.serial += 1;
         let job = JobId(u128::from(self.serial).to_le_bytes());
-        self.get_gateway().submit_job(TENANT, job, graph.encode().into(), options).await.unwrap();
+        self.get_gateway()
+            .jobs
+            .submit_job(TENANT, job, graph.encode().into(), options)
+            .await
+            .unwrap();
         job
     }
 
     pub async fn wait_for_report(&self, job: JobId) -> JobReport {
-        let waiting = self.get_gateway().wait_for_report(TENANT, job);
+        let waiting = self.get_gateway().jobs.wait_for_report(TENANT, job);
         match tokio::time::timeout(JOB_TIMEOUT, waiting).await {
             Ok(report) => report.unwrap(),
-            Err(_) => panic!("timeout: {:?}", self.get_gateway().get_job_status(TENANT, job).await),
+            Err(_) => {
+                panic!("timeout: {:?}", self.get_gateway().jobs.get_job_status(TENANT, job).await)
+            }
         }
     }
 

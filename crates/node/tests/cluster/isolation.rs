@@ -36,8 +36,8 @@ async fn object_that_no_step_names_is_not_granted() {
     }
     builder.add_label(Label { name: "output".into(), step: input.get_target(), is_output: true });
     let (job, description) = (JobId([1; 16]), builder.finish().0.encode().into());
-    gateway.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
-    gateway.wait_until_accepted(TENANT, job).await.unwrap();
+    gateway.jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+    gateway.jobs.wait_until_accepted(TENANT, job).await.unwrap();
     cluster.wait_for_report(job).await;
     sleep(Duration::from_secs(5)).await;
 
@@ -58,7 +58,7 @@ async fn concurrent_submissions_with_one_job_id_run_the_committed_graph() {
         let submit_graph = async |index: u8| {
             sleep(Duration::from_millis((index * delay_ms).into())).await;
             let description = parse_graph(&graphs[usize::from(index)]).encode().into();
-            cluster.nodes[&2].submit_job(TENANT, job, description, JobOptions::default()).await
+            cluster.nodes[&2].jobs.submit_job(TENANT, job, description, JobOptions::default()).await
         };
         let committed_index = match tokio::join!(submit_graph(0), submit_graph(1)) {
             (Ok(()), Err(JobError::Conflict)) => 0,
@@ -92,7 +92,8 @@ async fn job_over_its_quota_executes_nothing_and_leaves_no_replica() {
         let create_line = |n| create_step(&format!("{n}"), "toolbox", &format!("sum 7 {n}"), &[]);
         let lines: Vec<_> = (0..step_count).map(create_line).chain([toolbox.clone()]).collect();
         let description = parse_graph(&lines).encode().into();
-        let result = gateway.submit_job(TENANT, JobId([1; 16]), description, <_>::default()).await;
+        let result =
+            gateway.jobs.submit_job(TENANT, JobId([1; 16]), description, <_>::default()).await;
         assert!(matches!(result, Err(JobError::OverQuota(_))), "{result:?}");
         assert_eq!(count_replicas_and_executions().await, expected, "step_count = {step_count}");
     }
@@ -108,7 +109,7 @@ async fn rejected_job_leaves_no_origin_or_grant() {
     let (graph, gateway) = (parse_graph(&lines), cluster.get_gateway().clone());
     // The quota commits only after the gateway has admitted the job.
     let submitting =
-        gateway.submit_job(TENANT, JobId([1; 16]), graph.encode().into(), <_>::default());
+        gateway.jobs.submit_job(TENANT, JobId([1; 16]), graph.encode().into(), <_>::default());
     let ((), result) = tokio::join!(biased; set_job_quota(&gateway, Some(0)), submitting);
     assert!(matches!(result, Err(JobError::OverQuota(_))), "{result:?}");
     sleep(Duration::from_secs(5)).await;
@@ -122,6 +123,6 @@ async fn rejected_job_leaves_no_origin_or_grant() {
 
     set_job_quota(&gateway, None).await;
     let report = cluster.run_checked(&lines).await;
-    assert_eq!(gateway.describe_step(TENANT, hashes[0]).await.unwrap().1, 0);
-    assert_eq!(gateway.find_small_results(&report.outputs), ["7"]);
+    assert_eq!(gateway.jobs.describe_step(TENANT, hashes[0]).await.unwrap().1, 0);
+    assert_eq!(gateway.jobs.find_small_results(&report.outputs), ["7"]);
 }

@@ -60,7 +60,7 @@ async fn records_are_written_although_most_neighbors_are_paused() {
     let neighbors = &coordinator.transport().list_grid_neighbors()[2..];
     neighbors.iter().for_each(|node| cluster.nodes[node].tasks().pause());
     assert!(coordinator.control().get_job(job).unwrap().unwrap().end.is_none());
-    let report = coordinator.wait_for_report(TENANT, job).await.unwrap();
+    let report = coordinator.jobs.wait_for_report(TENANT, job).await.unwrap();
     cluster.assert_answers(&lines, &report);
     assert!(count_method_bytes(coordinator, DELEGATE_RECORDS) > 0);
     neighbors.iter().for_each(|node| cluster.nodes[node].tasks().resume());
@@ -127,7 +127,7 @@ async fn worker_with_seconds_of_work_reports_in_rounds() {
     lines.extend((0..300).map(create_consumer));
     cluster.run_checked(&lines).await;
     let worker = &cluster.nodes[&23];
-    let executing_ms = worker.get_worker_load().executing_time.as_millis() as u64;
+    let executing_ms = worker.worker.get_worker_load().executing_time.as_millis() as u64;
     let mut counts = worker.transport().list_method_counts().into_iter();
     let report_count = counts.find(|counts| counts.method == REPORT_STEPS).unwrap().request_count;
     // Outside rounds, as for the last steps, it reports every 32 ms and one step.

@@ -20,7 +20,7 @@ async fn wait_until(description: &str, is_true: impl AsyncFn() -> bool) {
 }
 
 async fn list_blockers(cluster: &Cluster, target: Option<NodeIndex>) -> String {
-    cluster.get_gateway().list_stop_blockers(target).await.join("; ")
+    cluster.get_gateway().maintenance.list_stop_blockers(target).await.join("; ")
 }
 
 async fn wait_until_ok_to_stop(cluster: &Cluster, target: Option<NodeIndex>) {
@@ -29,7 +29,7 @@ async fn wait_until_ok_to_stop(cluster: &Cluster, target: Option<NodeIndex>) {
 
 async fn wait_until_repaired(cluster: &Cluster) {
     wait_until("no pending repair", async || {
-        let reports = cluster.get_gateway().survey_health().await.reports;
+        let reports = cluster.get_gateway().maintenance.survey_health().await.reports;
         reports.len() == cluster.nodes.len()
             && reports.values().all(|report| report.count_pending_repairs() == 0)
     })
@@ -88,14 +88,14 @@ async fn replacing_every_disk_keeps_three_copies_and_the_packs_of_finished_jobs(
     wait_until_repaired(&cluster).await;
     let gateway = cluster.get_gateway();
     wait_until("the missing objects are restored without a request", async || {
-        let reports = gateway.survey_health().await.reports;
+        let reports = gateway.maintenance.survey_health().await.reports;
         reports.values().all(|report| report.replication.missing_object_count == 0)
     })
     .await;
     let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
-    let locations = gateway.locate_or_restore_objects(TENANT, &hashes).await;
+    let locations = gateway.storage.locate_or_restore_objects(TENANT, &hashes).await;
     let locations: Vec<_> = locations.into_iter().map(Result::unwrap).collect();
-    gateway.fetch_or_restore_objects(TENANT, &locations).await.unwrap();
+    gateway.storage.fetch_or_restore_objects(TENANT, &locations).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -146,7 +146,7 @@ async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_i
     wait_until_repaired(&cluster).await;
 
     let gateway = cluster.get_gateway().clone();
-    let reports = gateway.survey_health().await.reports;
+    let reports = gateway.maintenance.survey_health().await.reports;
     assert!(reports.values().all(|report| report.lost_segment_count > 0 && !report.is_healthy()));
     assert!(list_blockers(&cluster, None).await.contains("lost all their holders"));
     let missing_hashes = reports.values().flat_map(|report| &report.missing_hashes);
@@ -165,7 +165,7 @@ async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_i
     ];
     let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
     let job = cluster.submit_graph(&parse_graph(&lines), options).await;
-    let acceptance = gateway.wait_until_accepted(TENANT, job).await;
+    let acceptance = gateway.jobs.wait_until_accepted(TENANT, job).await;
     assert!(matches!(acceptance, Err(hashfold_node::JobError::Lost(_))), "{acceptance:?}");
     let report = cluster.wait_for_report(job).await;
     assert!(get_error(&report, 0).contains("has no copy left"));
@@ -174,11 +174,11 @@ async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_i
     cluster.upload_scattered_blob("input", format!("{index:02000}").into()).await;
     cluster.run_checked(&lines).await;
     wait_until("the uploaded object is not missing", async || {
-        let reports = gateway.survey_health().await.reports;
+        let reports = gateway.maintenance.survey_health().await.reports;
         reports.values().all(|report| !report.missing_hashes.contains(&lost_hash))
     })
     .await;
-    gateway.acknowledge_loss().await.unwrap();
+    gateway.maintenance.acknowledge_loss().await.unwrap();
     wait_until_ok_to_stop(&cluster, None).await;
 }
 
@@ -191,7 +191,7 @@ async fn a_record_on_one_node_that_stays_down_is_never_not_found() {
     replace_disks(&mut cluster, &[4, 5]).await;
     sleep(Duration::from_secs(1800)).await;
     let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
-    let results = cluster.get_gateway().locate_or_restore_objects(TENANT, &hashes).await;
+    let results = cluster.get_gateway().storage.locate_or_restore_objects(TENANT, &hashes).await;
     assert!(results.contains(&Err(LocateError::Unavailable)));
     assert!(!results.contains(&Err(LocateError::NotFound)));
     assert!(!list_blockers(&cluster, Some(6)).await.is_empty());
@@ -220,7 +220,7 @@ async fn an_object_stored_during_a_wide_outage_is_never_not_found_after_it() {
     let mut view = reader.control().subscribe_view();
     drop(view.wait_for(|view| down_nodes.iter().all(|node| view.is_up(*node))).await.unwrap());
     wait_until("the object is found", async || {
-        let result = reader.locate_or_restore_objects(TENANT, &[hash]).await.remove(0);
+        let result = reader.storage.locate_or_restore_objects(TENANT, &[hash]).await.remove(0);
         assert_ne!(result, Err(LocateError::NotFound));
         result.is_ok()
     })
@@ -238,7 +238,7 @@ async fn an_unknown_hash_is_not_found_after_a_removal_while_two_nodes_are_down()
     gateway.control().propose(hashfold_control::Command::Remove { node: 4 }).await.unwrap();
     wait_until("six voters", async || gateway.control().get_voters().len() == 6).await;
     let hashes = (0..500u32).map(|n| Object::from_blob(n.to_le_bytes().to_vec()).handle().hash);
-    let results = gateway.locate_or_restore_objects(TENANT, &Vec::from_iter(hashes)).await;
+    let results = gateway.storage.locate_or_restore_objects(TENANT, &Vec::from_iter(hashes)).await;
     assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
 }
 
@@ -260,7 +260,7 @@ async fn a_step_whose_only_description_is_lost_is_not_worth_a_retry() {
     cluster.nodes.values().for_each(|node| {
         node.store().remove_objects(&[Object::from_blob(graph.encode()).handle().hash]).unwrap()
     });
-    let result = cluster.get_gateway().evaluate_step(TENANT, computation).await;
+    let result = cluster.get_gateway().jobs.evaluate_step(TENANT, computation).await;
     assert!(matches!(result, Err(hashfold_node::JobError::Lost(_))), "{result:?}");
 }
 
@@ -273,7 +273,8 @@ async fn a_node_that_waited_long_for_its_first_view_proves_absence() {
     sleep(Duration::from_secs(10)).await;
     cluster.network.heal();
     wait_until_ok_to_stop(&cluster, None).await;
-    let results = cluster.nodes[&0].locate_or_restore_objects(TENANT, &[Hash::default()]).await;
+    let results =
+        cluster.nodes[&0].storage.locate_or_restore_objects(TENANT, &[Hash::default()]).await;
     assert_eq!(results, [Err(LocateError::NotFound)]);
 }
 
@@ -285,7 +286,12 @@ async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost(
     let lines = [cluster.upload_module("toolbox").await, input, step];
     let expected = [(hash, DeletionStatus::UsedByJob(cluster.run_lines(&lines).await.status.job))];
     let delete_input = async |cluster: &Cluster| {
-        cluster.get_gateway().delete_uploads(TENANT, vec![hash], false, None).await.unwrap()
+        cluster
+            .get_gateway()
+            .retention
+            .delete_uploads(TENANT, vec![hash], false, None)
+            .await
+            .unwrap()
     };
     // This indexes the job, after which only the input's pin leads to it.
     assert_eq!(delete_input(&cluster).await, expected);

@@ -43,27 +43,30 @@ async fn objects_stay_until_their_last_job_is_released() {
     let second_job = cluster.run_checked(&lines).await.status.job;
     let (result, computation) = (get_result(&first), first.outputs[0].computation);
 
-    assert_eq!(node.release_job(TENANT, first.status.job).await.unwrap(), 0);
+    assert_eq!(node.retention.release_job(TENANT, first.status.job).await.unwrap(), 0);
     assert_eq!(delete_object(&node, input).await, DeletionStatus::UsedByJob(second_job));
     assert_eq!(delete_object(&node, result).await, DeletionStatus::Result(second_job));
-    let verified = node.verify_step(TENANT, computation, false).await.unwrap();
+    let verified = node.jobs.verify_step(TENANT, computation, false).await.unwrap();
     assert_eq!(verified.status, first.outputs[0].status);
 
     // The job of the verification goes with it.
-    assert!(node.release_job(TENANT, second_job).await.unwrap() > 0);
-    assert_eq!(node.release_job(TENANT, second_job).await.unwrap(), 0);
+    assert!(node.retention.release_job(TENANT, second_job).await.unwrap() > 0);
+    assert_eq!(node.retention.release_job(TENANT, second_job).await.unwrap(), 0);
     assert_eq!((is_readable(&node, result).await, measure_bytes().await), (false, uploaded_bytes));
     wait_until("the result is collected", || count_copies(&cluster, &result) == 0).await;
     assert_eq!(
-        node.lookup_results(TENANT, &[computation]).await.unwrap()[0].status,
+        node.jobs.lookup_results(TENANT, &[computation]).await.unwrap()[0].status,
         verified.status
     );
     assert_eq!(cluster.wait_for_report(second_job).await.outputs, first.outputs);
-    assert!(matches!(node.evaluate_step(TENANT, computation).await, Err(JobError::Released(_))));
+    assert!(matches!(
+        node.jobs.evaluate_step(TENANT, computation).await,
+        Err(JobError::Released(_))
+    ));
 
     let third = cluster.run_checked(&lines).await;
     assert!(is_readable(&node, result).await);
-    node.release_job(TENANT, third.status.job).await.unwrap();
+    node.retention.release_job(TENANT, third.status.job).await.unwrap();
     assert_eq!(delete_object(&node, input).await, DeletionStatus::Deleted);
 }
 
@@ -87,9 +90,9 @@ async fn a_release_keeps_a_result_that_was_uploaded_or_is_another_jobs_input() {
         .run_lines(&[toolbox, input, create_step("c", "toolbox", "length", &["input"])])
         .await;
 
-    node.release_job(TENANT, report.status.job).await.unwrap();
+    node.retention.release_job(TENANT, report.status.job).await.unwrap();
     assert!(is_readable(&node, uploaded).await && is_readable(&node, used).await);
-    node.release_job(TENANT, consumer.status.job).await.unwrap();
+    node.retention.release_job(TENANT, consumer.status.job).await.unwrap();
     assert!(is_readable(&node, uploaded).await && !is_readable(&node, used).await);
 }
 
@@ -102,23 +105,19 @@ async fn a_job_keeps_its_result_while_another_job_with_it_is_released() {
         let (node, job) = (&cluster.nodes[&2], JobId([delay_ms + 100; 16]));
         let submission = async {
             sleep(Duration::from_millis(delay_ms.saturating_sub(40).into())).await;
-            node.submit_job(
-                TENANT,
-                job,
-                parse_graph(&lines).encode().into(),
-                JobOptions::default(),
-            )
-            .await
-            .unwrap();
+            node.jobs
+                .submit_job(TENANT, job, parse_graph(&lines).encode().into(), JobOptions::default())
+                .await
+                .unwrap();
             cluster.wait_for_report(job).await
         };
         let release = async {
             sleep(Duration::from_millis(40u8.saturating_sub(delay_ms).into())).await;
-            cluster.nodes[&3].release_job(TENANT, first_job).await.unwrap()
+            cluster.nodes[&3].retention.release_job(TENANT, first_job).await.unwrap()
         };
         let (report, _) = tokio::join!(submission, release);
         assert!(is_readable(node, get_result(&report)).await, "delay {delay_ms} ms");
-        let answer = node.evaluate_step(TENANT, report.outputs[0].computation).await.unwrap();
+        let answer = node.jobs.evaluate_step(TENANT, report.outputs[0].computation).await.unwrap();
         assert!(matches!(answer.status, AnswerStatus::Ok(_)), "delay {delay_ms} ms: {answer:?}");
     }
 }
@@ -150,9 +149,9 @@ async fn a_later_job_pins_only_its_new_inputs() {
 
     let (last_job, last_tree) = jobs.pop().unwrap();
     for (job, tree) in jobs {
-        node.release_job(TENANT, job).await.unwrap();
+        node.retention.release_job(TENANT, job).await.unwrap();
         assert_eq!(
-            node.delete_uploads(TENANT, vec![tree], true, None).await.unwrap()[0].1,
+            node.retention.delete_uploads(TENANT, vec![tree], true, None).await.unwrap()[0].1,
             DeletionStatus::Deleted
         );
     }
@@ -194,10 +193,13 @@ async fn an_unfinished_job_keeps_its_inputs_and_cannot_be_released() {
     let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
     let node = cluster.get_gateway();
     let (released, status) =
-        tokio::join!(node.release_job(TENANT, job), delete_object(node, input));
+        tokio::join!(node.retention.release_job(TENANT, job), delete_object(node, input));
     assert!(matches!(released, Err(JobError::Unfinished(_))), "{released:?}");
     assert_eq!(status, DeletionStatus::UsedByJob(job));
-    assert!(matches!(node.release_job(TENANT, JobId([7; 16])).await, Err(JobError::NotFound)));
+    assert!(matches!(
+        node.retention.release_job(TENANT, JobId([7; 16])).await,
+        Err(JobError::NotFound)
+    ));
 }
 
 #[tokio::test(start_paused = true)]
@@ -206,8 +208,9 @@ async fn concurrent_releases_remove_the_result_that_their_jobs_share() {
     let (lines, _) = create_graph(&mut cluster, "shared").await;
     let reports = [cluster.run_checked(&lines).await, cluster.run_checked(&lines).await];
     wait_until_indexed(&cluster).await;
-    let release_job =
-        |index: u32| cluster.nodes[&index].release_job(TENANT, reports[index as usize].status.job);
+    let release_job = |index: u32| {
+        cluster.nodes[&index].retention.release_job(TENANT, reports[index as usize].status.job)
+    };
     tokio::try_join!(release_job(0), release_job(1)).unwrap();
     assert!(!is_readable(cluster.get_gateway(), get_result(&reports[0])).await);
 }
@@ -226,6 +229,6 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
         .restore_objects(&grant, vec![(description, hash.get_prefix())])
         .await
         .unwrap();
-    node.release_job(TENANT, job).await.unwrap();
+    node.retention.release_job(TENANT, job).await.unwrap();
     assert!(!is_readable(node, hash).await);
 }

@@ -73,7 +73,7 @@ async fn step_finishes_after_the_loss_of_its_destination() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     let is_producer = |index: &u32| {
-        let load = cluster.nodes[index].get_worker_load();
+        let load = cluster.nodes[index].worker.get_worker_load();
         load.execution_count > 0 && load.relocation_count == 0
     };
     cluster.crash_node((0..CLUSTER_SIZE).find(is_producer).unwrap());

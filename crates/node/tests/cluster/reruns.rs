@@ -12,7 +12,8 @@ fn limit_step(mut step: Value, limits: Value) -> Value {
 
 async fn assert_verifiable(cluster: &Cluster, computation: Hash) {
     for covers_ancestry in [false, true] {
-        let answer = cluster.get_gateway().verify_step(TENANT, computation, covers_ancestry).await;
+        let answer =
+            cluster.get_gateway().jobs.verify_step(TENANT, computation, covers_ancestry).await;
         assert!(answer.as_ref().is_ok_and(|answer| answer.get_result().is_some()), "{answer:?}");
     }
 }
@@ -53,7 +54,7 @@ async fn inner_step_is_verified_through_a_later_job_after_its_first_is_released(
     // The second job has only memo hits, so it writes no record and passes with any limit.
     lines[1]["limits"] = json!({"memory_bytes": 16 << 20});
     assert!(cluster.run_lines(&lines).await.outputs[0].get_result().is_some());
-    cluster.get_gateway().release_job(TENANT, first_job).await.unwrap();
+    cluster.get_gateway().retention.release_job(TENANT, first_job).await.unwrap();
     assert_verifiable(&cluster, parse_graph(&lines).compute_hashes()[0]).await;
 }
 

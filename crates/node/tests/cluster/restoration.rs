@@ -27,7 +27,7 @@ async fn lost_inputs_are_restored_once_and_before_workers_search_for_them() {
         }
         let graph = parse_graph(&lines);
         let job = cluster.submit_graph(&graph, JobOptions::default()).await;
-        cluster.get_gateway().wait_until_accepted(TENANT, job).await.unwrap();
+        cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
         crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
         let is_stored = |hash| cluster.nodes.values().any(|node| node.store().is_durable(hash));
         let lost_count = graph.objects().iter().filter(|hash| !is_stored(hash)).count() as u64;

@@ -108,16 +108,16 @@ async fn inner_step_is_evaluated_and_verified_by_its_hash() {
     cluster.run_checked(&lines).await;
     let node = cluster.get_gateway();
     for computation in parse_graph(&lines).compute_hashes() {
-        let answer = node.evaluate_step(TENANT, computation).await.unwrap();
+        let answer = node.jobs.evaluate_step(TENANT, computation).await.unwrap();
         assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
         for covers_ancestry in [false, true] {
             assert_eq!(
-                node.verify_step(TENANT, computation, covers_ancestry).await.unwrap(),
+                node.jobs.verify_step(TENANT, computation, covers_ancestry).await.unwrap(),
                 answer
             );
         }
     }
-    let unknown = node.verify_step(TENANT, Default::default(), false).await.unwrap();
+    let unknown = node.jobs.verify_step(TENANT, Default::default(), false).await.unwrap();
     assert_eq!(unknown.status, AnswerStatus::NotFound);
 }
 
@@ -161,7 +161,9 @@ async fn reports_and_lookups_include_a_bounded_number_of_diagnostics() {
     lines.extend(names.map(|name| create_step(&name, "toolbox", "exit 7 details", &[])));
     let outputs = cluster.run_lines(&lines).await.outputs;
     let keys: Vec<_> = outputs.iter().map(|answer| answer.computation).collect();
-    for answers in [outputs, cluster.get_gateway().lookup_results(TENANT, &keys).await.unwrap()] {
+    for answers in
+        [outputs, cluster.get_gateway().jobs.lookup_results(TENANT, &keys).await.unwrap()]
+    {
         let has_diagnostic = |index: usize| match &answers[index].status {
             AnswerStatus::Failed(message) => message.ends_with("details"),
             status => panic!("expected a failure, found {status:?}"),

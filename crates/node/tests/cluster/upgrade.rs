@@ -59,7 +59,7 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
     // It would delay the conversion, and the tests of node processes finish it.
     let job: JobId = expected["unfinished_job"][1]["job"].as_str().unwrap().parse().unwrap();
     let node = cluster.get_gateway();
-    node.cancel_job(find_tenant(node, "unfinished"), job).await.unwrap();
+    node.jobs.cancel_job(find_tenant(node, "unfinished"), job).await.unwrap();
 
     type IsInPhase = fn(&RetentionStatus) -> bool;
     let phases: [(&str, &str, IsInPhase); 4] = [
@@ -96,16 +96,16 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
     for name in ["checkpointed", "logged"] {
         let (tenant, peer) = (find_tenant(node, name), find_tenant(node, &format!("{name}-peer")));
         for entry in node.control().list_jobs(peer, 0, 100).unwrap() {
-            node.release_job(peer, entry.id).await.unwrap();
+            node.retention.release_job(peer, entry.id).await.unwrap();
         }
         let delete_blob = async |tenant, hash| {
-            node.delete_uploads(tenant, vec![hash], false, None).await.unwrap()[0].1
+            node.retention.delete_uploads(tenant, vec![hash], false, None).await.unwrap()[0].1
         };
         assert_eq!(delete_blob(peer, module).await, DeletionStatus::Deleted);
         assert!(matches!(delete_blob(tenant, module).await, DeletionStatus::UsedByJob(_)));
         let tree_entry = Kind::Blob.hash_bytes(format!("{name} b").as_bytes());
         assert_ne!(delete_blob(tenant, tree_entry).await, DeletionStatus::Deleted);
-        assert!(node.locate_current_objects(tenant, &[tree_entry]).await[0].is_ok());
+        assert!(node.retention.locate_current_objects(tenant, &[tree_entry]).await[0].is_ok());
 
         let price = node.control().get_tenant(tenant).unwrap().totals.price;
         let queries = expected["queries"].as_array().unwrap().iter();
@@ -115,8 +115,11 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
         let outputs: Vec<&Value> = reports.map(|query| &query["records"][0]).collect();
         assert_eq!(outputs.len(), 4);
         for output in outputs {
-            let answer =
-                node.verify_step(tenant, parse_hash(&output["computation"]), true).await.unwrap();
+            let answer = node
+                .jobs
+                .verify_step(tenant, parse_hash(&output["computation"]), true)
+                .await
+                .unwrap();
             assert_eq!(
                 answer.get_result().map(|result| result.hash),
                 Some(parse_hash(&output["result"])),

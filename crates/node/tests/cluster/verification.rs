@@ -34,7 +34,7 @@ async fn fault_during_a_verification_is_never_taken_for_a_confirmation() {
             gateway.tasks().resume();
         };
         let (answer, ()) =
-            tokio::join!(biased; gateway.verify_step(TENANT, key, false), commit_fault);
+            tokio::join!(biased; gateway.jobs.verify_step(TENANT, key, false), commit_fault);
         let is_executed = cluster.sum_loads(|load| load.execution_count) > earlier_count;
         let is_faulted = matches!(answer.unwrap().status, AnswerStatus::DeterminismFault(_));
         assert!(is_executed || is_faulted, "delay_ms = {delay_ms}");
@@ -55,9 +55,10 @@ async fn node_that_missed_new_members_does_not_report_their_records_absent() {
     let (answers, stale_node) = (cluster.run_checked(&lines).await.outputs, &cluster.nodes[&4]);
 
     let steps =
-        join_all(answers.iter().map(|a| stale_node.describe_step(TENANT, a.computation))).await;
+        join_all(answers.iter().map(|a| stale_node.jobs.describe_step(TENANT, a.computation)))
+            .await;
     let hashes: Vec<_> = answers.iter().map(|a| a.get_result().unwrap().hash).collect();
-    let objects = stale_node.locate_or_restore_objects(TENANT, &hashes).await;
+    let objects = stale_node.storage.locate_or_restore_objects(TENANT, &hashes).await;
     let absent_counts = [
         steps.iter().filter(|result| matches!(result, Err(JobError::NotFound))).count(),
         objects.iter().filter(|result| matches!(result, Err(LocateError::NotFound))).count(),

@@ -16,7 +16,7 @@ impl Audit {
             let control = node.control();
             control.wait_for_read_barrier().await.map_err(describe_error)?;
             if let Some(entry) = control.list_unfinished_jobs().first() {
-                let status = node.get_job_status(entry.spec.tenant, entry.id).await;
+                let status = node.jobs.get_job_status(entry.spec.tenant, entry.id).await;
                 return Err(format!("a job does not finish: {status:?}"));
             }
             Ok(TENANTS

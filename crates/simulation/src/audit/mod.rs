@@ -135,8 +135,11 @@ impl Audit {
         let (finished_at_ms, is_covered) = self
             .client
             .call(|node| async move {
-                let status =
-                    node.get_job_status(tenant, id).await.map_err(|error| error.to_string())?;
+                let status = node
+                    .jobs
+                    .get_job_status(tenant, id)
+                    .await
+                    .map_err(|error| error.to_string())?;
                 let JobStatus { state, coordinator, waiting_for, .. } = status;
                 let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
                 let is_covered = entry.is_some_and(|entry| entry.coverage.is_some())

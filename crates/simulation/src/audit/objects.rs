@@ -108,7 +108,7 @@ impl Audit {
             roots.extend(checker.list_sent_objects(tenant));
             let own = checker.update_retention(tenant, |oracle, _| oracle.expand_closure(&roots));
             let hashes = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
-            let locations = node.locate_current_objects(tenant, &hashes).await;
+            let locations = node.retention.locate_current_objects(tenant, &hashes).await;
             outputs.extend(locations.into_iter().flatten().map(|location| location.handle.hash));
         }
         outputs

@@ -23,7 +23,7 @@ impl Checker {
     /// Only a bill for which a node has reported that may be inexact, and only in that direction.
     pub fn record_inexact_charges(&self, node: &Node) {
         let history = &mut *self.0.lock();
-        for (tenant, counts) in node.list_inexact_charges() {
+        for (tenant, counts) in node.billing.list_inexact_charges() {
             if !history.has_faults {
                 history.report_violation(Promise::Billing, format!("{counts:?} without a fault"));
             }

@@ -38,7 +38,7 @@ impl Client {
                 let (write, start) = checker.update_retention(tenant, |oracle, time| {
                     (oracle.start_write(&inputs, time), time)
                 });
-                let reply = match node.submit_job(tenant, id, description, job.options).await {
+                let reply = match node.jobs.submit_job(tenant, id, description, job.options).await {
                     Ok(()) => Ok(()),
                     Err(JobError::UnknownObjects(hashes)) => {
                         hashes.iter().for_each(|hash| {
@@ -58,7 +58,7 @@ impl Client {
 
     pub async fn wait_until_accepted(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {
         self.call(|node| async move {
-            node.wait_until_accepted(tenant, id).await.map_err(describe_error)
+            node.jobs.wait_until_accepted(tenant, id).await.map_err(describe_error)
         })
         .await?;
         tracing::info!(job = %id, "accepted");
@@ -74,7 +74,7 @@ impl Client {
                 let (query, checker) =
                     (checker.start_query(tenant, QueryKind::Run(id)), checker.clone());
                 async move {
-                    match node.wait_for_report(tenant, id).await {
+                    match node.jobs.wait_for_report(tenant, id).await {
                         Err(JobError::Released(_)) if checker.may_be_released(tenant, id) => {
                             Ok((query, None))
                         }
@@ -93,8 +93,10 @@ impl Client {
     pub async fn cancel_job(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {
         tracing::info!(job = %id, "cancelling");
         self.cluster.checker.update_job(id, |job| job.is_cancel_requested = true);
-        self.call(|node| async move { node.cancel_job(tenant, id).await.map_err(describe_error) })
-            .await
+        self.call(
+            |node| async move { node.jobs.cancel_job(tenant, id).await.map_err(describe_error) },
+        )
+        .await
     }
 
     pub async fn lookup_results(
@@ -107,7 +109,10 @@ impl Client {
             .call(|node| {
                 let (keys, query) = (keys.clone(), checker.start_query(tenant, QueryKind::Lookup));
                 async move {
-                    Ok((query, node.lookup_results(tenant, &keys).await.map_err(describe_error)?))
+                    Ok((
+                        query,
+                        node.jobs.lookup_results(tenant, &keys).await.map_err(describe_error)?,
+                    ))
                 }
             })
             .await?;
@@ -131,9 +136,9 @@ impl Client {
                 let write = checker.start_evaluation(query, computation);
                 let answer = match kind {
                     QueryKind::Verify => {
-                        node.verify_step(tenant, computation, covers_ancestry).await
+                        node.jobs.verify_step(tenant, computation, covers_ancestry).await
                     }
-                    _ => node.evaluate_step(tenant, computation).await,
+                    _ => node.jobs.evaluate_step(tenant, computation).await,
                 };
                 let answer = match answer {
                     Err(JobError::UnknownObjects(hashes)) => {

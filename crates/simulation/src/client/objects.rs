@@ -66,7 +66,7 @@ impl Client {
         }
         self.call_for_upload(tenant, &hashes, |node| {
             let objects = objects.clone();
-            async move { node.upload_objects(tenant, objects).await }
+            async move { node.retention.upload_objects(tenant, objects).await }
         })
         .await
     }
@@ -75,7 +75,9 @@ impl Client {
         let (hash, position) = (blob.handle().hash, self.random.draw_seed());
         self.call_for_upload(tenant, &[hash], |node| {
             let body = futures::stream::iter([Ok(blob.bytes().clone())]);
-            async move { node.upload_stream(tenant, position, Some(hash), body).await.map(drop) }
+            async move {
+                node.retention.upload_stream(tenant, position, Some(hash), body).await.map(drop)
+            }
         })
         .await
     }
@@ -89,7 +91,8 @@ impl Client {
         self.call_for_upload(tenant, &hashes, |node| {
             let hashes = hashes.clone();
             async move {
-                let finding = node.find_uploaded_objects(tenant, &hashes, mode == UploadMode::Put);
+                let finding =
+                    node.retention.find_uploaded_objects(tenant, &hashes, mode == UploadMode::Put);
                 finding.await.map_err(|_| StoreError::Unavailable)
             }
         })
@@ -144,7 +147,8 @@ impl Client {
             let checker = checker.clone();
             async move {
                 let start = checker.advance_time();
-                let location = node.locate_current_objects(tenant, &[hash]).await.remove(0);
+                let location =
+                    node.retention.locate_current_objects(tenant, &[hash]).await.remove(0);
                 let object = match location {
                     Err(LocateError::NotFound) => None,
                     location => {
@@ -186,7 +190,7 @@ impl Client {
             let (checker, hashes) = (checker.clone(), hashes.clone());
             async move {
                 let start = checker.advance_time();
-                let locations = node.locate_current_objects(tenant, &hashes).await;
+                let locations = node.retention.locate_current_objects(tenant, &hashes).await;
                 for (hash, location) in hashes.into_iter().zip(locations) {
                     if let Err(error @ LocateError::Unavailable) = location {
                         return Err(format!("object {hash}: {error}"));

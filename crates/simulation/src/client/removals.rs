@@ -55,7 +55,7 @@ impl Deletion {
             RequestGuard(checker.clone(), tenant, request)
         });
         let deletion =
-            node.delete_uploads(tenant, hashes, is_recursive, epoch.map(|epoch| epoch.0));
+            node.retention.delete_uploads(tenant, hashes, is_recursive, epoch.map(|epoch| epoch.0));
         let reply = deletion.await.map_err(describe_error);
         let mut statuses = reply.inspect_err(|error| checker.check_refusal("a deletion", error))?;
         tracing::info!(?tenant, ?statuses, "deleted");
@@ -97,7 +97,7 @@ impl Client {
         if self.random.draw_bool(0.5) {
             let start = self.cluster.checker.advance_time();
             let reading = self.call(|node| async move {
-                node.read_removal_epoch(tenant).await.map_err(describe_error)
+                node.retention.read_removal_epoch(tenant).await.map_err(describe_error)
             });
             deletion.epoch = Some((reading.await?, start));
         }
@@ -111,7 +111,7 @@ impl Client {
         self.call(|node| {
             let checker = checker.clone();
             async move {
-                match node.release_job(tenant, job).await {
+                match node.retention.release_job(tenant, job).await {
                     Ok(_) => Ok(Ok(())),
                     Err(error @ (JobError::NotFound | JobError::Unfinished(_))) => {
                         Ok(Err(describe_error(error)))

@@ -12,7 +12,7 @@ use std::time::Duration;
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 async fn check_stop(node: Node, index: NodeIndex) -> Result<()> {
-    let blockers = node.list_stop_blockers(Some(index)).await;
+    let blockers = node.maintenance.list_stop_blockers(Some(index)).await;
     blockers.is_empty().then_some(()).ok_or(blockers.join("; "))
 }
 

@@ -128,7 +128,7 @@ impl Cluster {
             (object, ClusterView::find_owned_position(node, 0))
         };
         let objects = uploads.chain([(graph.module.clone(), 0.0)]).map(place_object).collect();
-        let result = self.get_coordinator().upload_objects(tenant, objects).await;
+        let result = self.get_coordinator().retention.upload_objects(tenant, objects).await;
         result.expect("the cluster is healthy");
     }
 
@@ -136,14 +136,14 @@ impl Cluster {
         self.job_count += 1;
         let (job, description) = (JobId(self.job_count.to_le_bytes()), graph.build_graph(salt));
         let (node, options) = (self.get_coordinator(), JobOptions::default());
-        let result = node.submit_job(tenant, job, description.encode().into(), options).await;
+        let result = node.jobs.submit_job(tenant, job, description.encode().into(), options).await;
         result.map(|()| job).expect("the cluster is healthy")
     }
 
     pub async fn wait_for_report(&self, tenant: TenantId, job: JobId) -> Option<JobReport> {
         let waiting = async {
             loop {
-                match self.get_coordinator().wait_for_report(tenant, job).await {
+                match self.get_coordinator().jobs.wait_for_report(tenant, job).await {
                     Ok(report) => return report,
                     Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
                 }

@@ -110,7 +110,7 @@ impl Run {
             self.findings.push(self.apply_checks(|checks| checks.check_all_executed()));
         }
         let root = self.graph.build_graph("first").compute_hashes().pop().expect("it has a step");
-        let lookup = self.cluster.nodes[1].lookup_results(TENANT, std::slice::from_ref(&root));
+        let lookup = self.cluster.nodes[1].jobs.lookup_results(TENANT, std::slice::from_ref(&root));
         let answers = timeout(16 * self.cluster.settings.latency, lookup).await;
         let answers = answers.into_iter().flatten().flatten().filter(|_| !is_finished);
         let published = answers.filter(|answer| matches!(answer.status, AnswerStatus::Ok(_)));

@@ -6,7 +6,7 @@
 
 use super::create_unavailable_error;
 use super::roots::ReachedObjects;
-use crate::{Answer, JobError, Node};
+use crate::{Answer, JobError, Retention};
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
 use hashfold_model::{Hash, Outcome, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError};
@@ -37,12 +37,12 @@ pub(super) struct RemovalCheck {
 }
 
 impl RemovalGuard {
-    pub fn for_inputs(node: &Node, tenant: TenantId) -> Self {
-        Self { tenant, epoch: node.get_closed_epoch(tenant), checks_entries: false }
+    pub fn for_inputs(retention: &Retention, tenant: TenantId) -> Self {
+        Self { tenant, epoch: retention.get_closed_epoch(tenant), checks_entries: false }
     }
 
-    pub fn for_outputs(node: &Node, tenant: TenantId) -> Self {
-        Self { checks_entries: true, ..Self::for_inputs(node, tenant) }
+    pub fn for_outputs(retention: &Retention, tenant: TenantId) -> Self {
+        Self { checks_entries: true, ..Self::for_inputs(retention, tenant) }
     }
 }
 
@@ -54,12 +54,7 @@ pub(super) fn create_contention_error() -> JobError {
     create_unavailable_error(format!("removals overtook the request {MAX_ATTEMPT_COUNT} times"))
 }
 
-impl Node {
-    /// The number of the tenant's removals that this node knows to have ended.
-    pub(crate) fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
-        self.control.get_retention_status(tenant).get_closed_epoch()
-    }
-
+impl Retention {
     /// Compares `hashes` with what was announced since the guard's last check. It sends no message
     /// unless something was.
     pub(super) async fn check_removals(
@@ -141,7 +136,7 @@ impl Node {
         }
         let mut removed_hashes = Vec::new();
         for (hash, result) in
-            suspects.iter().zip(self.locate_or_restore_objects(tenant, &suspects).await)
+            suspects.iter().zip(self.storage.locate_or_restore_objects(tenant, &suspects).await)
         {
             match result {
                 Ok(_) => {}
@@ -227,7 +222,8 @@ impl Node {
         for command in commands {
             if let Command::Publish { tenant, entries, .. } = command {
                 let keys: Vec<Hash> = entries.iter().map(|(key, _)| *key).collect();
-                let mut lookups = self.read_trusted_publications(*tenant, &keys)?.into_iter();
+                let mut lookups =
+                    self.fault_log.read_trusted_publications(*tenant, &keys)?.into_iter();
                 entries.retain(|(_, outcome): &(Hash, Outcome)| {
                     lookups.next() != Some(Lookup::Found(*outcome))
                 });

@@ -7,7 +7,7 @@
 use super::create_unavailable_error;
 use super::roots::{InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, ReachedObjects};
 use crate::jobs::types::JobSettings;
-use crate::{JobError, JobOptions, Node};
+use crate::{JobError, JobOptions, Retention};
 use hashfold_control::{Command, RetentionCommand, Root, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
 use hashfold_replication::{Grant, LocateError};
@@ -32,7 +32,7 @@ pub(super) fn derive_parent_pin(job: JobId) -> u64 {
     Kind::Blob.hash_bytes(&job.0).get_prefix()
 }
 
-impl Node {
+impl Retention {
     /// Puts the trees that the tenant uploaded before there were roots into roots. It is idempotent.
     pub(super) async fn migrate_trees(&self, tenant: TenantId) -> Result<(), JobError> {
         let status = self.control.get_retention_status(tenant);
@@ -59,7 +59,7 @@ impl Node {
     /// Indexes the tenant's tree roots and finished jobs. A root that fails does not stop the others.
     pub(super) async fn index_roots(&self, tenant: TenantId) -> Result<(), JobError> {
         let known_roots = self.control.get_retention_status(tenant).list_roots();
-        let lock = self.jobs.index_locks.0.lock().entry(tenant).or_default().clone();
+        let lock = self.index_locks.0.lock().entry(tenant).or_default().clone();
         let _lock = lock.lock().await;
         let indexed_roots =
             self.control.get_retention_status(tenant).retention.indexed_roots.clone();

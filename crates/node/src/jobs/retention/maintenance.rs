@@ -1,6 +1,6 @@
 //! The background tasks of retention: collecting copies, indexing roots, and expiring jobs.
 
-use crate::{JobError, Node};
+use crate::{JobError, Retention};
 use hashfold_control::{CLOCK_STEP_MS, Command, RetentionCommand, RetentionStatus};
 use hashfold_model::{ClusterView, Hash, Map, TenantId};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The last attempt is after about an hour. Repair and scrub collect what remains.
 const COLLECTION_ATTEMPT_COUNT: u32 = 12;
 
-impl Node {
+impl Retention {
     pub(crate) fn start_retention_tasks(&self) {
         // The second pass finds the copies that repair or a handoff delivered after the first.
         for delay in [POLL_INTERVAL / 2, MAX_DELAY] {
@@ -95,9 +95,9 @@ impl Node {
                 };
                 if has_due_jobs || waiting_time >= MAX_DELAY || is_idle() {
                     busy_tenants.lock().insert(tenant);
-                    let (node, busy_tenants) = (self.clone(), busy_tenants.clone());
+                    let (retention, busy_tenants) = (self.clone(), busy_tenants.clone());
                     self.tasks.spawn(async move {
-                        if let Err(error) = node.maintain_tenant(status).await {
+                        if let Err(error) = retention.maintain_tenant(status).await {
                             tracing::debug!(tenant = tenant.0, %error, "retention maintenance failed");
                             sleep(MAX_DELAY).await;
                         }

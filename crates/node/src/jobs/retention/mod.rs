@@ -14,12 +14,16 @@ mod search;
 mod uploads;
 
 pub(super) use guard::RemovalGuard;
-pub(crate) use index::IndexLocks;
 
-use super::JobError;
+use super::{JobError, Storage};
+use crate::Services;
+use crate::component::{Component, deref_to_services};
+use crate::faults::FaultLog;
+use crate::worker::Worker;
 use hashfold_control::Control;
 use hashfold_model::{Hash, JobId, TenantId};
 use hashfold_replication::{Tombstones, Unavailable};
+use index::IndexLocks;
 use std::fmt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +38,38 @@ pub enum DeletionStatus {
     EntryOf(Hash),
     /// The object was uploaded after a removal that followed the start of this deletion.
     UploadedLater,
+}
+
+/// Accepts uploads, and deletes, releases and expires objects.
+pub type Retention = Component<RetentionParts>;
+
+pub struct RetentionParts {
+    services: Services,
+    storage: Storage,
+    fault_log: FaultLog,
+    worker: Worker,
+    index_locks: IndexLocks,
+}
+
+deref_to_services!(RetentionParts);
+
+impl Retention {
+    pub(crate) fn start(
+        services: &Services,
+        storage: &Storage,
+        fault_log: &FaultLog,
+        worker: &Worker,
+    ) -> Self {
+        let retention = Self::from(RetentionParts {
+            services: services.clone(),
+            storage: storage.clone(),
+            fault_log: fault_log.clone(),
+            worker: worker.clone(),
+            index_locks: IndexLocks::default(),
+        });
+        retention.start_retention_tasks();
+        retention
+    }
 }
 
 fn create_unavailable_error(error: impl ToString) -> JobError {

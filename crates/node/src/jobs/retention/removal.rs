@@ -9,7 +9,7 @@ use super::search::{Purpose, RootSearch, Verdict};
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::list_outputs;
 use crate::jobs::types::JobSettings;
-use crate::{JobError, Node};
+use crate::{JobError, Retention};
 use hashfold_control::{Command, EndState, JobEntry, RetentionCommand};
 use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
 use hashfold_replication::{Effort, GrantState};
@@ -24,7 +24,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(10);
 const DISCARD_ATTEMPT_COUNT: usize = 60;
 
-impl Node {
+impl Retention {
     /// Runs `work` in a task of its own, so that a client that disconnects leaves no removal open.
     async fn run_detached<T: Send + 'static>(
         &self,
@@ -52,13 +52,13 @@ impl Node {
         is_recursive: bool,
         max_epoch: Option<u64>,
     ) -> Result<Vec<(Hash, DeletionStatus)>, JobError> {
-        let node = self.clone();
+        let retention = self.clone();
         self.run_detached(async move {
-            let current_epoch = node.read_removal_epoch(tenant).await?;
+            let current_epoch = retention.read_removal_epoch(tenant).await?;
             let purpose = Purpose::Deletion { max_epoch: max_epoch.unwrap_or(current_epoch) };
             let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
             if is_recursive {
-                let objects = reached.add_hashes(&node, &hashes).await?.into_iter();
+                let objects = reached.add_hashes(&retention, &hashes).await?.into_iter();
                 let handles = objects.map(|object| object.get_location().handle);
                 trees.extend(
                     handles.filter(|handle| handle.kind == Kind::Tree).map(|tree| tree.hash),
@@ -70,7 +70,7 @@ impl Node {
             }
             let mut candidates = reached.hashes.clone();
             candidates.sort_by_key(|hash| !trees.contains(hash));
-            let statuses = node.remove_objects(tenant, &purpose, &candidates).await?.statuses;
+            let statuses = retention.remove_objects(tenant, &purpose, &candidates).await?.statuses;
             Ok(reached.hashes.into_iter().map(|hash| (hash, statuses[&hash])).collect())
         })
         .await
@@ -80,11 +80,11 @@ impl Node {
     /// of its steps. Returns the size of the blobs that this removed. Repeating the call is safe.
     pub async fn release_job(&self, tenant: TenantId, job: JobId) -> Result<u64, JobError> {
         self.control.wait_for_read_barrier().await?;
-        if self.find_job(tenant, job).await?.end.is_none() {
+        if self.storage.find_job(tenant, job).await?.end.is_none() {
             return Err(JobError::Unfinished(job));
         }
-        let node = self.clone();
-        self.run_detached(async move { node.release_jobs(tenant, &[job]).await }).await
+        let retention = self.clone();
+        self.run_detached(async move { retention.release_jobs(tenant, &[job]).await }).await
     }
 
     /// A job whose objects cannot be listed is released too, but the call then fails.
@@ -140,7 +140,7 @@ impl Node {
     ) -> Result<Vec<JobEntry>, JobError> {
         let mut entries = Vec::new();
         for job in jobs {
-            entries.push(self.find_job(tenant, *job).await?);
+            entries.push(self.storage.find_job(tenant, *job).await?);
         }
         let mut expanded_count = 0;
         while let Some(parent) = entries.get(expanded_count).map(|entry| entry.id) {
@@ -170,9 +170,9 @@ impl Node {
         let faults = self.get_faults();
         if (faults.count() > 0
             || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded))
-            && let Ok(graph) = self.load_any_job_graph(entry).await
+            && let Ok(graph) = self.storage.load_any_job_graph(entry).await
         {
-            let description = self.hash_description(graph).await;
+            let description = self.storage.hash_description(graph).await;
             let outputs = list_outputs(&description.graph).into_iter();
             let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
             let records = self.replication.read_step_records(&keys, Effort::Fast).await;
@@ -207,10 +207,12 @@ impl Node {
 
     /// Removes the description of a submission that was refused, unless a job has the same one.
     pub(in crate::jobs) async fn discard_description(&self, tenant: TenantId, hash: Hash) {
-        let node = self.clone();
+        let retention = self.clone();
         let discarding = self.tasks.spawn_with_result(async move {
             for _ in 0..DISCARD_ATTEMPT_COUNT {
-                match node.remove_objects(tenant, &Purpose::Release(Set::default()), &[hash]).await
+                match retention
+                    .remove_objects(tenant, &Purpose::Release(Set::default()), &[hash])
+                    .await
                 {
                     Ok(_) => return,
                     Err(error) => tracing::debug!(%hash, %error, "cannot remove a description yet"),
@@ -276,7 +278,7 @@ impl Node {
             let last_epoch = self.control.get_retention_status(tenant).epoch;
             self.wait_for_removal(tenant, last_epoch).await?;
             // The low half names the node, so that waiters notice its failure.
-            let id = self.runs.create_serial() << 32 | u64::from(self.index);
+            let id = self.create_serial() << 32 | u64::from(self.index);
             match propose(RetentionCommand::BeginRemoval {
                 id,
                 last_epoch,

@@ -2,7 +2,7 @@
 
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
-use crate::{Answer, JobError, Node};
+use crate::{Answer, JobError, Retention};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root};
 use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Set, TenantId};
 use hashfold_replication::{GrantedObject, LocateError};
@@ -43,11 +43,14 @@ impl ReachedObjects {
 
     pub async fn add_hashes(
         &mut self,
-        node: &Node,
+        retention: &Retention,
         hashes: &[Hash],
     ) -> Result<Vec<GrantedObject>, JobError> {
-        self.add_objects(node, hashes.iter().map(|hash| (*hash, DeletionStatus::Deleted)).collect())
-            .await
+        self.add_objects(
+            retention,
+            hashes.iter().map(|hash| (*hash, DeletionStatus::Deleted)).collect(),
+        )
+        .await
     }
 
     /// Returns the records that it read: those of the new `objects`, and of the trees that they
@@ -55,7 +58,7 @@ impl ReachedObjects {
     /// depend on the unreadable object is added.
     pub async fn add_objects(
         &mut self,
-        node: &Node,
+        retention: &Retention,
         objects: Vec<NamedObject>,
     ) -> Result<Vec<GrantedObject>, JobError> {
         let new_objects = objects.into_iter().filter(|object| self.insert_object(*object));
@@ -63,7 +66,7 @@ impl ReachedObjects {
         let (mut granted_objects, mut unreadable_hashes) = (Vec::new(), Vec::new());
         while !level.is_empty() {
             let mut trees = Vec::new();
-            let results = node.replication.read_grants(self.tenant, &level, false).await;
+            let results = retention.replication.read_grants(self.tenant, &level, false).await;
             for (hash, result) in std::mem::take(&mut level).into_iter().zip(results) {
                 match result {
                     Ok(object) => {
@@ -79,8 +82,10 @@ impl ReachedObjects {
             if trees.is_empty() {
                 break;
             }
-            node.fetch_or_restore_objects(self.tenant, &trees).await.ok();
-            for (location, tree) in trees.iter().zip(node.replication.fetch_trees(&trees).await) {
+            retention.storage.fetch_or_restore_objects(self.tenant, &trees).await.ok();
+            for (location, tree) in
+                trees.iter().zip(retention.replication.fetch_trees(&trees).await)
+            {
                 let hash = location.handle.hash;
                 let Some(tree) = tree else {
                     unreadable_hashes.push(hash);
@@ -97,7 +102,7 @@ impl ReachedObjects {
         }
         if !unreadable_hashes.is_empty() {
             self.unread_hashes.extend(&unreadable_hashes);
-            let lost_hashes = node.find_lost_objects(&unreadable_hashes).await;
+            let lost_hashes = retention.storage.find_lost_objects(&unreadable_hashes).await;
             unreadable_hashes.retain(|hash| !lost_hashes.contains(hash));
         }
         match unreadable_hashes.first() {
@@ -115,7 +120,7 @@ pub(super) enum InputScope {
     All,
 }
 
-impl Node {
+impl Retention {
     /// The job's description, inputs and results. Its report is never removed: it holds the bill.
     /// No step can be executed again from a description that is lost, so that needs no inputs.
     pub(super) async fn list_job_objects(
@@ -123,14 +128,14 @@ impl Node {
         entry: &JobEntry,
         scope: InputScope,
     ) -> Result<Vec<NamedObject>, JobError> {
-        let graph = match self.load_any_job_graph(entry).await {
-            Err(_) if self.is_attachment_lost(entry.id, &entry.spec.description).await => {
+        let graph = match self.storage.load_any_job_graph(entry).await {
+            Err(_) if self.storage.is_attachment_lost(entry.id, &entry.spec.description).await => {
                 Arc::new(GraphBuilder::default().finish().0)
             }
             result => result?,
         };
-        let answers = match (self.load_stored_report(entry).await, &entry.end) {
-            (Err(_), Some(end)) if self.is_attachment_lost(entry.id, &end.report).await => {
+        let answers = match (self.storage.load_stored_report(entry).await, &entry.end) {
+            (Err(_), Some(end)) if self.storage.is_attachment_lost(entry.id, &end.report).await => {
                 Vec::new()
             }
             (result, _) => result?.outputs,
@@ -140,7 +145,7 @@ impl Node {
         let outputs = list_outputs(&graph);
         // A cancelled job reports no outputs, but may have published some.
         if answers.is_empty() && entry.end.is_some() {
-            let hashes = self.hash_description(graph.clone()).await.hashes;
+            let hashes = self.storage.hash_description(graph.clone()).await.hashes;
             keys = outputs.iter().map(|step| hashes[*step as usize]).collect();
         }
         let mut is_needed =

@@ -7,7 +7,7 @@ use super::roots::{
     InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects,
 };
 use super::{DeletionStatus, create_unavailable_error};
-use crate::{JobError, Node};
+use crate::{JobError, Retention};
 use hashfold_control::{Root, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
@@ -31,7 +31,7 @@ pub(super) struct Verdict {
 }
 
 pub(super) struct RootSearch<'a> {
-    node: &'a Node,
+    retention: &'a Retention,
     tenant: TenantId,
     purpose: &'a Purpose,
     /// The trees whose uploads are deleted.
@@ -42,21 +42,21 @@ pub(super) struct RootSearch<'a> {
 }
 
 impl<'a> RootSearch<'a> {
-    pub fn new(node: &'a Node, tenant: TenantId, purpose: &'a Purpose) -> Self {
+    pub fn new(retention: &'a Retention, tenant: TenantId, purpose: &'a Purpose) -> Self {
         let (needed, (deleted_trees, examined_roots)) =
             (ReachedObjects::new(tenant), Default::default());
-        Self { node, tenant, purpose, deleted_trees, needed, examined_roots }
+        Self { retention, tenant, purpose, deleted_trees, needed, examined_roots }
     }
 
     /// Judges `candidates` by the roots that this node has applied. A later call may pass only
     /// removable ones.
     pub async fn judge_candidates(&mut self, candidates: &[Hash]) -> Result<Verdict, JobError> {
-        let (node, tenant) = (self.node, self.tenant);
+        let (retention, tenant) = (self.retention, self.tenant);
         // Before the records, so that they have the pins of every root that counts as indexed.
-        let status = node.control.get_retention_status(tenant);
+        let status = retention.control.get_retention_status(tenant);
         let (mut verdict, mut objects) = (Verdict::default(), Vec::new());
         for (hash, result) in
-            candidates.iter().zip(node.replication.read_grants(tenant, candidates, true).await)
+            candidates.iter().zip(retention.replication.read_grants(tenant, candidates, true).await)
         {
             let object = match result {
                 Ok(object) => object,
@@ -96,7 +96,8 @@ impl<'a> RootSearch<'a> {
         let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
         for object in &objects {
             // A record that was written again after its loss lacks the pins of earlier roots.
-            let has_all_pins = object.is_complete && !node.was_record_lost(&object.hash);
+            let has_all_pins =
+                object.is_complete && !retention.storage.was_record_lost(&object.hash);
             let pins = if has_all_pins { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
             pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
         }
@@ -104,7 +105,7 @@ impl<'a> RootSearch<'a> {
         for (pin, hashes) in pinned_hashes {
             let roots = match pin {
                 UNKNOWN_PIN => status.list_roots(),
-                _ => node.control.read_pin_roots(tenant, pin)?,
+                _ => retention.control.read_pin_roots(tenant, pin)?,
             };
             doubts.extend(self.examine_roots(&roots, hashes).await?);
         }
@@ -141,7 +142,7 @@ impl<'a> RootSearch<'a> {
             }
             let (mut keys, mut objects) = (Vec::new(), Vec::new());
             for root in roots.by_ref().take(group_length) {
-                let job = self.node.read_retained_job(self.tenant, root)?;
+                let job = self.retention.read_retained_job(self.tenant, root)?;
                 let key = (root, job.as_ref().is_some_and(|entry| entry.end.is_none()));
                 if !self.examined_roots.contains_key(&key) {
                     let listing = match (&job, self.purpose) {
@@ -149,7 +150,7 @@ impl<'a> RootSearch<'a> {
                             continue;
                         }
                         (Some(entry), _) => {
-                            (self.node.list_job_objects(entry, InputScope::Needed).await)
+                            (self.retention.list_job_objects(entry, InputScope::Needed).await)
                                 .map_err(|error| describe_unreadable_job(entry.id, error))
                         }
                         (None, _) => self.list_kept_trees(root),
@@ -163,7 +164,7 @@ impl<'a> RootSearch<'a> {
                     break;
                 }
             }
-            if let Err(group_error) = self.needed.add_objects(self.node, objects).await {
+            if let Err(group_error) = self.needed.add_objects(self.retention, objects).await {
                 self.examined_roots
                     .extend(keys.into_iter().map(|key| (key, Some(group_error.clone()))));
                 error = Some(group_error);
@@ -177,7 +178,7 @@ impl<'a> RootSearch<'a> {
             matches!(self.purpose, Purpose::Deletion { max_epoch } if epoch <= max_epoch)
                 && self.deleted_trees.contains(tree)
         };
-        let trees = self.node.list_root_trees(self.tenant, root)?.into_iter();
+        let trees = self.retention.list_root_trees(self.tenant, root)?.into_iter();
         // Among the candidates, only a tree that was uploaded after the deletion gets this status.
         Ok(trees
             .filter(|tree| !is_deleted(tree))

@@ -1,7 +1,7 @@
 //! Uploads and reads that are ordered with the tenant's removals.
 
 use super::guard::{MAX_ATTEMPT_COUNT, RemovalGuard};
-use crate::{JobError, Node};
+use crate::{JobError, Retention};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_control::{Command, RetentionCommand};
@@ -19,7 +19,7 @@ fn convert_error(error: impl std::fmt::Display) -> StoreError {
     StoreError::Unavailable
 }
 
-impl Node {
+impl Retention {
     /// Stores an upload durably. Each entry of a tree must be granted already or be among `objects`.
     /// If one is deleted meanwhile, the call fails with `UnknownEntry`.
     pub async fn upload_objects(
@@ -39,7 +39,7 @@ impl Node {
                 .store_granted_objects(&Grant::for_upload(tenant, guard.epoch), blobs)
                 .await?;
             for (module, position) in modules {
-                self.start_precompilation(tenant, module, position);
+                self.worker.start_precompilation(tenant, module, position);
             }
             self.confirm_upload(guard, &handles).await?;
         }
@@ -63,7 +63,7 @@ impl Node {
         });
         let handle = self.replication.store_stream(&grant, position, expected_hash, body).await?;
         if header == MODULE_HEADER {
-            self.start_precompilation(tenant, handle, position);
+            self.worker.start_precompilation(tenant, handle, position);
         }
         self.confirm_upload(guard, &[handle]).await.map(|()| handle)
     }
@@ -216,10 +216,10 @@ impl Node {
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
         let epoch = self.get_closed_epoch(tenant);
-        let locating = self.locate_or_restore_objects(tenant, hashes);
+        let locating = self.storage.locate_or_restore_objects(tenant, hashes);
         match tokio::join!(biased; locating, self.read_removal_epoch(tenant)) {
             (results, Ok(current_epoch)) if current_epoch == epoch => results,
-            (_, Ok(_)) => self.locate_or_restore_objects(tenant, hashes).await,
+            (_, Ok(_)) => self.storage.locate_or_restore_objects(tenant, hashes).await,
             (_, Err(_)) => vec![Err(LocateError::Unavailable); hashes.len()],
         }
     }

@@ -1,0 +1,170 @@
+//! What every component of a node uses: its disk, network, control log and replicas.
+
+mod parts;
+mod records;
+
+pub(crate) use parts::PendingParts;
+
+use crate::component::Component;
+use crate::jobs::LoggedTombstones;
+use crate::worker::Loans;
+use crate::{NodeOptions, StartError};
+use hashfold_archive::{Archive, ArchiveOptions};
+use hashfold_control::{Control, Faults};
+use hashfold_model::{ClusterView, Engine, NodeIndex, TenantId};
+use hashfold_replication::{FaultReporter, ReadBarrier, Replication, ReplicationOptions};
+use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
+use hashfold_transport::{Tasks, Transport, watch};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::{runtime, time::Instant};
+
+pub type Services = Component<ServiceParts>;
+
+pub struct ServiceParts {
+    pub(crate) options: NodeOptions,
+    pub(crate) index: NodeIndex,
+    pub(crate) start_time: Instant,
+    pub(crate) tasks: Tasks,
+    pub(crate) transport: Transport,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) store: ObjectStore,
+    pub(crate) control: Control,
+    pub(crate) replication: Replication,
+    pub(crate) archive: Archive,
+    pub(crate) engine: Arc<dyn Engine>,
+    pub(crate) view: watch::Receiver<Arc<ClusterView>>,
+    pub(crate) loans: Loans,
+    next_serial: AtomicU64,
+}
+
+impl Services {
+    pub(crate) async fn start(
+        options: NodeOptions,
+        disk: Arc<dyn Disk>,
+        transport: Transport,
+        tasks: Tasks,
+        engine: Arc<dyn Engine>,
+        reporter: Arc<dyn FaultReporter>,
+        loans: Loans,
+    ) -> Result<Self, StartError> {
+        let store_options = ObjectStoreOptions {
+            memory_cache_bytes: options.memory_cache_bytes,
+            disk_cache_bytes: options.disk_cache_bytes,
+            ..ObjectStoreOptions::default()
+        };
+        let store = ObjectStore::open(disk.clone(), store_options, &tasks)?;
+        let control =
+            Control::start(options.control.clone(), disk.clone(), transport.clone(), tasks.clone())
+                .await?;
+        let view = control.subscribe_view();
+        let barrier_control = control.clone();
+        let read_barrier = Some(ReadBarrier::new(move || {
+            let control = barrier_control.clone();
+            Box::pin(async move { control.wait_for_read_barrier().await.is_ok() })
+        }));
+        let tombstones = Some(Arc::new(LoggedTombstones(control.clone())) as _);
+        let replication = Replication::start(
+            ReplicationOptions { read_barrier, tombstones, ..options.replication.clone() },
+            disk.clone(),
+            Arc::new(store.clone()),
+            transport.clone(),
+            tasks.clone(),
+            view.clone(),
+            reporter,
+        )?;
+        let archive = Archive::start(
+            ArchiveOptions::new(options.clock_origin_ms),
+            disk.clone(),
+            Arc::new(store.clone()),
+            replication.clone(),
+            control.clone(),
+            transport.clone(),
+            tasks.clone(),
+        )?;
+        Ok(Self::from(ServiceParts {
+            index: transport.get_local_index(),
+            start_time: Instant::now(),
+            next_serial: AtomicU64::new(options.seed),
+            options,
+            tasks,
+            transport,
+            disk,
+            store,
+            control,
+            replication,
+            archive,
+            engine,
+            view,
+            loans,
+        }))
+    }
+
+    pub fn control(&self) -> &Control {
+        &self.control
+    }
+
+    pub fn replication(&self) -> &Replication {
+        &self.replication
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    pub fn store(&self) -> &ObjectStore {
+        &self.store
+    }
+
+    pub fn transport(&self) -> &Transport {
+        &self.transport
+    }
+
+    pub fn tasks(&self) -> &Tasks {
+        &self.tasks
+    }
+
+    /// Milliseconds since the Unix epoch. No decision depends on it.
+    pub fn read_clock_ms(&self) -> u64 {
+        self.options.clock_origin_ms + self.start_time.elapsed().as_millis() as u64
+    }
+
+    pub(crate) fn get_view(&self) -> Arc<ClusterView> {
+        self.view.borrow().clone()
+    }
+
+    pub(crate) fn is_reachable(&self, view: &ClusterView, node: NodeIndex) -> bool {
+        node == self.index || view.is_up(node) && self.transport.is_reachable(node)
+    }
+
+    /// Runs `work` on the current task. If it covers many items, other tasks move to another
+    /// thread first.
+    pub(crate) fn run_in_place<T>(&self, item_count: usize, work: impl FnOnce() -> T) -> T {
+        const LARGE_ITEM_COUNT: usize = 10_000;
+        if item_count >= LARGE_ITEM_COUNT
+            && runtime::Handle::current().runtime_flavor() == runtime::RuntimeFlavor::MultiThread
+        {
+            tokio::task::block_in_place(work)
+        } else {
+            work()
+        }
+    }
+
+    /// A number that no other call returns, and that varies between processes.
+    pub(crate) fn create_serial(&self) -> u64 {
+        self.next_serial.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn create_job_seed(&self) -> Vec<u8> {
+        [self.create_serial().to_le_bytes(), u64::from(self.index).to_le_bytes()].concat()
+    }
+
+    /// The number of the tenant's removals that this node knows to have ended.
+    pub(crate) fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
+        self.control.get_retention_status(tenant).get_closed_epoch()
+    }
+
+    pub(crate) fn get_faults(&self) -> Arc<Faults> {
+        self.control.subscribe_faults().borrow().clone()
+    }
+}

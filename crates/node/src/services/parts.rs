@@ -1,0 +1,70 @@
+//! Reads a large batch of records in parallel parts.
+
+use super::Services;
+use futures::future::{BoxFuture, FutureExt, pending};
+use hashfold_model::{Hash, Location, TenantId};
+use hashfold_replication::LocateError;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+/// Each part of a lookup contacts every node, so a larger cluster has fewer parts.
+const PART_LENGTH_PER_NODE: usize = 1024;
+const CONCURRENT_PART_COUNT: usize = 4;
+
+/// The results of a batch's parts, each with the index of its key.
+pub(crate) type PendingParts<R> = Vec<BoxFuture<'static, Vec<(u32, R)>>>;
+
+impl Services {
+    /// Like `Replication::locate_objects`, in parallel parts.
+    pub(crate) async fn locate_in_parts(
+        &self,
+        tenant: Option<TenantId>,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let locate = move |services: Services, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
+            indexes
+                .into_iter()
+                .zip(services.replication.locate_objects(tenant, &hashes).await)
+                .collect()
+        };
+        let indexes = (0..hashes.len() as u32).collect();
+        let parts = self.start_parts(&Arc::new(hashes.to_vec()), indexes, locate);
+        let mut results = vec![Err(LocateError::Unavailable); hashes.len()];
+        for part in parts {
+            part.await.into_iter().for_each(|(index, result)| results[index as usize] = result);
+        }
+        results
+    }
+
+    /// Spawns `read` for the `indexes` in each of several ranges of `keys`, with those keys in
+    /// ascending order, so that a replica reads each block of its table once. Parts run on several
+    /// threads, and reuse the buffers of earlier ones: new pages cost more than the lookups.
+    pub(crate) fn start_parts<R: Send + 'static, F: Future<Output = Vec<(u32, R)>> + Send>(
+        &self,
+        keys: &Arc<Vec<Hash>>,
+        indexes: Vec<u32>,
+        read: impl FnOnce(Services, Vec<u32>, Vec<Hash>) -> F + Clone + Send + 'static,
+    ) -> PendingParts<R> {
+        let part_length = PART_LENGTH_PER_NODE * self.view.borrow().members().len().max(1);
+        let part_count = indexes.len().div_ceil(part_length);
+        let mut parts = vec![Vec::new(); part_count];
+        for index in indexes {
+            parts[keys[index as usize].select_range(part_count)].push(index);
+        }
+        let permits = Arc::new(Semaphore::new(CONCURRENT_PART_COUNT));
+        let start_part = |mut indexes: Vec<u32>| {
+            let (services, permits, keys, read) =
+                (self.clone(), permits.clone(), keys.clone(), read.clone());
+            let result = self.tasks.spawn_with_result(async move {
+                let _permit = permits.acquire().await;
+                indexes.sort_by_cached_key(|index| keys[*index as usize].get_prefix());
+                let keys = indexes.iter().map(|index| keys[*index as usize]).collect();
+                read(services, indexes, keys).await
+            });
+            // A node that stops must not take a part's absent results for its answers.
+            async { if let Some(results) = result.await { results } else { pending().await } }
+                .boxed()
+        };
+        parts.into_iter().map(start_part).collect()
+    }
+}
