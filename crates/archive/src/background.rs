@@ -111,7 +111,12 @@ impl BackgroundQueue {
     /// Limits packing to a quarter of the time while this node works on a job or receives uploads.
     pub async fn yield_to_foreground(&self) {
         let Some(resumption_time) = *self.resumption_time.lock() else { return };
-        let wait_until_idle = async {
+        self.wait_until_idle(resumption_time).await;
+    }
+
+    /// Waits until this node has no job and receives no uploads, but at most until `deadline`.
+    pub async fn wait_until_idle(&self, deadline: Instant) {
+        let waiting = async {
             drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
             let get_idle_time =
                 || Some((*self.last_upload_time.lock())? + UPLOAD_ACTIVITY_DURATION);
@@ -119,7 +124,7 @@ impl BackgroundQueue {
                 sleep_until(time).await;
             }
         };
-        _ = timeout_at(resumption_time, wait_until_idle).await;
+        _ = timeout_at(deadline, waiting).await;
     }
 
     async fn wait_for_batch(&self) -> Vec<Input> {

@@ -10,6 +10,9 @@ use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions, Result, Table, Updat
 use hashfold_transport::Tasks;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tokio::sync::RwLock;
+
+const INSERTION_LOCK_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FragmentRecord {
@@ -26,8 +29,8 @@ pub struct FragmentStore {
     pub table: Table,
     /// Separate from the node's objects, so that replication does not copy fragments.
     pub objects: ObjectStore,
-    /// Held for reading from the write of a record until its fragment is stored.
-    insertions: Arc<tokio::sync::RwLock<()>>,
+    /// A pack's lock is held for reading from the write of its record until its fragment is stored.
+    insertion_locks: Arc<[RwLock<()>]>,
 }
 
 impl FragmentStore {
@@ -38,8 +41,14 @@ impl FragmentStore {
         Ok(Self {
             table: open_table(disk, "fragment_records", tasks)?,
             objects,
-            insertions: Arc::default(),
+            insertion_locks: (0..INSERTION_LOCK_COUNT).map(|_| RwLock::new(())).collect(),
         })
+    }
+
+    /// Selects by the name's last bytes, since each voter rebuilds a range of the first ones.
+    fn get_insertion_lock(&self, pack: &Hash) -> &RwLock<()> {
+        let suffix = u16::from_le_bytes([pack.0[30], pack.0[31]]);
+        &self.insertion_locks[usize::from(suffix) % INSERTION_LOCK_COUNT]
     }
 
     pub fn find_record(&self, pack: &Hash) -> Result<Option<FragmentRecord>> {
@@ -64,8 +73,9 @@ impl FragmentStore {
 
     /// Returns whether `object` is a fragment, and is now synced.
     pub async fn insert_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
-        let _insertion = self.insertions.read().await;
-        self.write_fragment(object, renewed_at_ms).await
+        let Some(fragment) = Fragment::parse(object.bytes()) else { return Ok(false) };
+        let _insertion = self.get_insertion_lock(&fragment.layout.pack).read().await;
+        self.write_fragment(fragment, object, renewed_at_ms).await
     }
 
     /// Keeps any other fragment of the pack instead, because a coverage may count on that one.
@@ -74,20 +84,21 @@ impl FragmentStore {
         object: Object,
         renewed_at_ms: u64,
     ) -> Result<bool> {
-        let Some(Fragment { layout, .. }) = Fragment::parse(object.bytes()) else {
-            return Ok(false);
-        };
-        let _insertion = self.insertions.write().await;
-        if self.find_record(&layout.pack)?.is_some_and(|old| self.objects.is_durable(&old.hash)) {
+        let Some(fragment) = Fragment::parse(object.bytes()) else { return Ok(false) };
+        let pack = fragment.layout.pack;
+        let _insertion = self.get_insertion_lock(&pack).write().await;
+        if self.find_record(&pack)?.is_some_and(|old| self.objects.is_durable(&old.hash)) {
             return Ok(false);
         }
-        self.write_fragment(object, renewed_at_ms).await
+        self.write_fragment(fragment, object, renewed_at_ms).await
     }
 
-    async fn write_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
-        let Some(Fragment { layout, index, .. }) = Fragment::parse(object.bytes()) else {
-            return Ok(false);
-        };
+    async fn write_fragment(
+        &self,
+        Fragment { layout, index, .. }: Fragment,
+        object: Object,
+        renewed_at_ms: u64,
+    ) -> Result<bool> {
         let (hash, mut replaced_hash) = (object.handle().hash, None);
         self.table.update_batch(&[layout.pack], |_, value| {
             let old = decode_record::<FragmentRecord>(value);
@@ -104,11 +115,11 @@ impl FragmentStore {
     }
 
     /// Whether a recorded fragment is absent, and not merely still being written.
-    pub async fn is_lost(&self, record: &FragmentRecord) -> bool {
+    pub async fn is_lost(&self, pack: &Hash, record: &FragmentRecord) -> bool {
         if self.objects.is_durable(&record.hash) {
             return false;
         }
-        drop(self.insertions.write().await);
+        drop(self.get_insertion_lock(pack).write().await);
         !self.objects.is_durable(&record.hash)
     }
 

@@ -8,7 +8,7 @@ use crate::state::State;
 use crate::{ArchiveError, Priority, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{Hash, Kind, Location, Set};
-use hashfold_replication::TransferMeter;
+use hashfold_replication::{TransferMeter, split_by_size};
 use hashfold_store::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -70,18 +70,7 @@ impl Receipt {
 
 /// Splits `inputs` into consecutive groups of at most `max_bytes`, or of one larger object.
 pub fn split_inputs(inputs: Vec<Input>, max_bytes: u64) -> Vec<Vec<Input>> {
-    let (mut groups, mut group_bytes) = (Vec::<Vec<Input>>::new(), 0u64);
-    for input in inputs {
-        group_bytes = group_bytes.saturating_add(input.get_weight());
-        match groups.last_mut() {
-            Some(group) if group_bytes <= max_bytes => group.push(input),
-            _ => {
-                group_bytes = input.get_weight();
-                groups.push(vec![input]);
-            }
-        }
-    }
-    groups
+    split_by_size(&inputs, max_bytes, Input::get_weight).map(|(group, _)| group.to_vec()).collect()
 }
 
 /// The contents of one pack.

@@ -6,8 +6,11 @@
 //! decodes a pack once for many lost disks.
 
 use crate::coding::PackLayout;
+use crate::packer::BATCH_BYTES;
 use crate::{ArchiveError, Result, state::State};
+use futures::future::join_all;
 use hashfold_model::{DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, NodeIndex};
+use hashfold_replication::split_by_size;
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +24,9 @@ const ROUND_FRAGMENT_COUNT: usize = 1 << 18;
 /// A survey is skipped while at most one in this many disks has changed since the last. It then
 /// leaves every pack that many spare fragments. A new pack has one for every 20 disks.
 const TOLERANCE_DIVISOR: usize = 50;
+/// The packs that are examined or rebuilt at once. Most are far smaller than a batch, and one at a
+/// time they would be rebuilt no faster than a busy cluster creates them.
+const CONCURRENT_PACK_COUNT: usize = 64;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
@@ -49,6 +55,16 @@ impl Rpc for ListFragments {
 struct PackSurvey {
     indexes: BTreeMap<NodeIndex, usize>,
     renewed_at_ms: u64,
+}
+
+/// The fragments to rebuild for one pack.
+struct Refill {
+    layout: PackLayout,
+    /// Each node with the index of its new fragment.
+    targets: Vec<(NodeIndex, usize)>,
+    renewed_at_ms: u64,
+    /// The pack then has enough fragments, or can get no more.
+    is_sufficient: bool,
 }
 
 pub fn start_tasks(state: &Arc<State>) {
@@ -149,8 +165,10 @@ impl State {
                 }
             }
             let nodes: Vec<NodeIndex> = pages.into_keys().collect();
-            for (pack, survey) in packs.range(..=covered_pack) {
-                result = self.refill_pack(*pack, survey, &nodes, voters.len()).await.and(result);
+            let packs: Vec<_> =
+                packs.into_iter().filter(|(pack, _)| *pack <= covered_pack).collect();
+            for packs in packs.chunks(CONCURRENT_PACK_COUNT) {
+                result = self.refill_packs(packs, &nodes, voters.len()).await.and(result);
             }
             next_pack = covered_pack.get_successor();
         }
@@ -158,43 +176,68 @@ impl State {
     }
 
     /// `nodes` are the voters that answered the survey.
-    async fn refill_pack(
+    async fn refill_packs(
+        &self,
+        packs: &[(Hash, PackSurvey)],
+        nodes: &[NodeIndex],
+        voter_count: usize,
+    ) -> Result<()> {
+        let plans =
+            packs.iter().map(|(pack, survey)| self.plan_refill(*pack, survey, nodes, voter_count));
+        let (mut refills, mut result) = (Vec::new(), Ok(()));
+        for plan in join_all(plans).await {
+            result = plan.map(|refill| refills.extend(refill)).and(result);
+        }
+        let get_size = |refill: &Refill| refill.layout.payload_length as u64;
+        for (batch, _) in split_by_size(&refills, BATCH_BYTES, get_size).collect::<Vec<_>>() {
+            let started_at = Instant::now();
+            let results = join_all(batch.iter().map(|refill| self.rebuild_fragments(refill))).await;
+            // Lost redundancy may take half of a busy node's time.
+            self.background.wait_until_idle(Instant::now() + started_at.elapsed()).await;
+            result = results.into_iter().fold(result, Result::and);
+        }
+        result
+    }
+
+    async fn plan_refill(
         &self,
         pack: Hash,
         survey: &PackSurvey,
         nodes: &[NodeIndex],
         voter_count: usize,
-    ) -> Result<()> {
+    ) -> Result<Option<Refill>> {
         let indexes: BTreeSet<usize> = survey.indexes.values().copied().collect();
         if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
         {
-            return Ok(());
+            return Ok(None);
         }
         let holder = *survey.indexes.keys().next().expect("a surveyed pack has a holder");
         let layout @ PackLayout { data_count, fragment_count, .. } =
             self.read_layout(holder, pack).await?;
         let required_count = data_count + (voter_count - 1) / 2 + voter_count / TOLERANCE_DIVISOR;
         if indexes.len() >= required_count.min(fragment_count) {
-            return Ok(());
+            return Ok(None);
         }
         let lost_indexes = (0..fragment_count).filter(|index| !indexes.contains(index));
         let free_nodes = nodes.iter().copied().filter(|node| !survey.indexes.contains_key(node));
         let targets: Vec<(NodeIndex, usize)> = free_nodes.zip(lost_indexes).collect();
+        let has_all_answers = nodes.len() == voter_count;
         // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
-        if indexes.len() >= data_count && !targets.is_empty() {
-            self.background.yield_to_foreground().await;
-            let started_at = Instant::now();
-            let (_, payload) = self.read_payload(pack).await?;
-            let fragments = self.tasks.run_blocking(move || layout.encode_fragments(payload)).await;
-            let fragments = fragments.ok_or(ArchiveError::Unavailable)?;
-            let selected = targets.iter().map(|(node, index)| (*node, &fragments[*index]));
-            self.send_rebuilt_fragments(selected.collect(), survey.renewed_at_ms).await?;
-            self.background.record_batch(started_at);
-            tracing::debug!(%pack, fragment_count = targets.len(), "rebuilt lost fragments");
-            if indexes.len() + targets.len() >= required_count {
-                return Ok(());
-            }
+        if indexes.len() < data_count || targets.is_empty() {
+            return if has_all_answers { Ok(None) } else { Err(ArchiveError::Unavailable) };
         }
-        if nodes.len() == voter_count { Ok(()) } else { Err(ArchiveError::Unavailable) }
+        let is_sufficient = has_all_answers || indexes.len() + targets.len() >= required_count;
+        Ok(Some(Refill { layout, targets, renewed_at_ms: survey.renewed_at_ms, is_sufficient }))
+    }
+
+    async fn rebuild_fragments(&self, refill: &Refill) -> Result<()> {
+        let (layout, payload) = self.read_payload(refill.layout.pack).await?;
+        let fragments = self.tasks.run_blocking(move || layout.encode_fragments(payload)).await;
+        let fragments = fragments.ok_or(ArchiveError::Unavailable)?;
+        let selected = refill.targets.iter().map(|(node, index)| (*node, &fragments[*index]));
+        self.send_rebuilt_fragments(selected.collect(), refill.renewed_at_ms).await?;
+        let fragment_count = refill.targets.len();
+        tracing::debug!(pack = %layout.pack, fragment_count, "rebuilt lost fragments");
+        refill.is_sufficient.then_some(()).ok_or(ArchiveError::Unavailable)
     }
 }

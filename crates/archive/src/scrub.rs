@@ -59,7 +59,7 @@ impl State {
                 self.tasks.run_blocking(move || objects.verify_object(&record.hash)).await?;
             }
             let is_expired = record.renewed_at_ms < self.control.get_pack_horizon_ms();
-            if !is_expired && self.fragments.is_lost(&record).await {
+            if !is_expired && self.fragments.is_lost(&pack, &record).await {
                 result = self.rebuild_fragment(pack, record).await.and(result);
             }
         }

@@ -20,6 +20,7 @@ mod types;
 use objects::ObjectRecord;
 pub use objects::{Grant, GrantState, UNKNOWN_PIN};
 pub use placement::SEARCH_WIDTH;
+pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
     Effort, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError, QuotaError,

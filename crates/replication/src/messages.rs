@@ -81,6 +81,8 @@ pub struct CompareRecords {
     pub table: TableId,
     pub first_key: Hash,
     pub last_key: Hash,
+    /// The sender's records from `first_key` to `last_key`.
+    pub record_count: usize,
     /// The wrapping sum of the sender's fingerprints.
     pub digest: u64,
 }

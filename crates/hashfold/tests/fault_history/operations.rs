@@ -6,12 +6,11 @@ use crate::scenario::*;
 use std::thread::sleep;
 
 #[test]
-fn promises_hold_while_five_of_seven_disks_are_replaced_by_the_runbook() {
+fn promises_hold_while_every_disk_is_replaced_by_the_runbook() {
     check_scenario(7, |fixture| {
         let nodes = shuffle_nodes(fixture, &mut create_random(), &[]);
         fixture.recorder.upload_large_blobs(&nodes, 100);
-        // The load keeps adding data while repair is throttled, so each wait is longer than the last.
-        for (index, node) in nodes.iter().enumerate().take(5) {
+        for (index, node) in nodes.iter().enumerate() {
             // The operator knows one endpoint, and asks nothing else.
             let endpoint = [nodes[(index + 3) % nodes.len()]];
             wait_until("the permission to stop a node", || {

@@ -78,6 +78,10 @@ impl Changes {
         self.nodes.contains_key(&node)
     }
 
+    pub fn has_data_loss(&self) -> bool {
+        self.nodes.values().any(|change| change.cause == Cause::DataLoss)
+    }
+
     /// Ends the grace period of the nodes that are back. Returns whether there were any.
     pub fn expedite_returns(&mut self, now: Instant) -> bool {
         let changes = self.nodes.values_mut();

@@ -148,7 +148,7 @@ pub async fn find_missing_objects(state: &Arc<State>, changes: &Changes) -> bool
             || !has_original_holder(&view, record)
             || holders.iter().any(|node| changes.contains(*node))
     };
-    let (mut pacer, mut next_key) = (Pacer::new(), Some(Hash::default()));
+    let (mut pacer, mut next_key) = (Pacer::for_changes(changes), Some(Hash::default()));
     while let Some(start) = next_key {
         let scan =
             move |state: &Arc<State>| state.object_table.table.scan(start, PAGE_RECORD_COUNT);

@@ -13,7 +13,7 @@ use crate::transfer::estimate_length;
 use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Replica;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 const PAGE_OBJECT_COUNT: usize = 4096;
 /// What listing one object, and checking it with its holders, count toward the rate limit.
@@ -23,6 +23,11 @@ const MAX_COPY_BATCH_BYTES: u64 = 8 << 20;
 /// A record follows its copies within this time, unless the upload has failed. A record that
 /// stays unreachable gets no longer, because it must not block a drain for the sake of a hint.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
+/// Uploads, deletions and the other holders' repairs race with a pass, so a few objects of every
+/// long pass fail once. Repeating the whole pass for them would never end under load.
+const REPAIR_RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
+const MAX_DEFERRED_COUNT: usize = 1 << 16;
 
 /// Lists the local durable copies in pages.
 pub struct ReplicaScanner {
@@ -54,13 +59,21 @@ struct Pass<'a> {
     pacer: Pacer,
     /// Nodes that failed or were full. The pass sends them nothing more.
     failed_nodes: Set<NodeIndex>,
+    /// Drops each copy of which this node is no holder, once the holders have confirmed theirs.
+    drops_copies: bool,
+    /// They are collected together, since a collection takes seconds however small it is.
+    revoked_replicas: Vec<Replica>,
+    /// They are tried again.
+    failed_replicas: Vec<Replica>,
+    /// The copies whose last attempt failed.
+    failure_count: u64,
 }
 
 /// Returns whether this node has no copy left that it should not hold.
 pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
     let changes = state.repair.changes.lock().clone();
     let view = router.view();
-    let mut pass = Pass::new(&state, &router);
+    let mut pass = Pass::new(&state, &router, Pacer::new(), true);
     let mut segments = SegmentCache::new(view, |position| {
         let holders = view.select_holders(position);
         let has_enough_holders = holders.len() >= router.get_required_count(holders.len());
@@ -79,11 +92,12 @@ pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
             misplaced_count += u64::from(!is_holder && !can_hand_off);
             !is_holder && can_hand_off
         });
-        misplaced_count += pass.restore_placement(page, true).await;
+        pass.process_page(page).await;
         if pass.is_view_outdated() {
             return false;
         }
     }
+    misplaced_count += pass.finish().await;
     if misplaced_count == 0 {
         *state.repair.unrecorded_copies.lock() = Map::default();
     }
@@ -98,7 +112,7 @@ pub async fn repair_objects(state: &Arc<State>, router: &Router, changes: &Chang
     let view = router.view();
     let all_changes = state.repair.changes.lock().clone();
     let is_affected = changes.create_filter(&all_changes, view);
-    let mut pass = Pass::new(state, router);
+    let mut pass = Pass::new(state, router, Pacer::for_changes(changes), false);
     let mut lost_copy_counts = SegmentCache::new(view, |position| {
         is_affected(position).then(|| all_changes.count_lost_copies(view, position))
     });
@@ -113,14 +127,14 @@ pub async fn repair_objects(state: &Arc<State>, router: &Router, changes: &Chang
                     .get(replica.position)
                     .is_some_and(|count| count.min(2) == lost_copy_count)
             });
-            is_complete &= pass.restore_placement(page, false).await == 0;
+            pass.process_page(page).await;
             if pass.is_view_outdated() {
                 return false;
             }
         }
         is_complete &= !scanner.has_failed;
     }
-    is_complete
+    pass.finish().await == 0 && is_complete
 }
 
 impl State {
@@ -132,33 +146,72 @@ impl State {
 }
 
 impl<'a> Pass<'a> {
-    fn new(state: &'a Arc<State>, router: &'a Router) -> Self {
-        Self { state, router, pacer: Pacer::new(), failed_nodes: Set::default() }
+    fn new(state: &'a Arc<State>, router: &'a Router, pacer: Pacer, drops_copies: bool) -> Self {
+        Self {
+            state,
+            router,
+            pacer,
+            failed_nodes: Set::default(),
+            drops_copies,
+            revoked_replicas: Vec::new(),
+            failed_replicas: Vec::new(),
+            failure_count: 0,
+        }
     }
 
     fn is_view_outdated(&self) -> bool {
         !Arc::ptr_eq(self.router.view(), &self.state.get_view())
     }
 
-    /// Copies each object to the holders that lack it, and updates its record. If `drops_copies`,
-    /// then drops the local copy unless this node is a holder. Returns the count of failures.
-    async fn restore_placement(&mut self, replicas: Vec<Replica>, drops_copies: bool) -> u64 {
-        if replicas.is_empty() {
-            return 0;
+    async fn process_page(&mut self, replicas: Vec<Replica>) {
+        self.restore_placement(replicas).await;
+        if self.revoked_replicas.len() + self.failed_replicas.len() >= MAX_DEFERRED_COUNT {
+            self.process_deferred_replicas().await;
         }
-        let state = self.state;
+    }
+
+    /// Returns the count of failures.
+    async fn finish(mut self) -> u64 {
+        self.process_deferred_replicas().await;
+        self.failure_count
+    }
+
+    async fn process_deferred_replicas(&mut self) {
+        let mut retry_delays = REPAIR_RETRY_DELAYS.into_iter();
+        loop {
+            let revoked_hashes = self.revoked_replicas.iter().map(|replica| replica.handle.hash);
+            self.state.collect_objects(revoked_hashes.collect()).await;
+            // A revoked copy that stays was granted again.
+            let replicas = self.revoked_replicas.drain(..).chain(self.failed_replicas.drain(..));
+            let find_replica =
+                |replica: Replica| self.state.store.find_replica(&replica.handle.hash);
+            let replicas: Vec<Replica> = replicas.filter_map(find_replica).collect();
+            // A handoff works only on misplaced copies, so its next pass is the retry.
+            let can_retry = !self.drops_copies && !replicas.is_empty() && !self.is_view_outdated();
+            let Some(delay) = retry_delays.next().filter(|_| can_retry) else {
+                self.failure_count += replicas.len() as u64;
+                return;
+            };
+            tracing::debug!(object_count = replicas.len(), "repeating the repair of some objects");
+            sleep(delay).await;
+            self.failed_nodes.clear();
+            self.restore_placement(replicas).await;
+        }
+    }
+
+    /// Copies each object to the holders that lack it, and updates its record.
+    async fn restore_placement(&mut self, replicas: Vec<Replica>) {
+        if replicas.is_empty() {
+            return;
+        }
+        let (state, drops_copies) = (self.state, self.drops_copies);
         self.pacer.reserve_bytes(state, replicas.len() as u64 * CHECKING_COST_BYTES).await;
-        let records = self.read_object_records(&replicas, drops_copies).await;
-        let (deleted, kept): (Vec<_>, Vec<_>) =
+        let records = self.read_object_records(&replicas).await;
+        let (revoked, kept): (Vec<_>, Vec<_>) =
             replicas.into_iter().zip(records).partition(|(replica, record)| {
                 record.as_ref().is_some_and(|record| state.is_revoked(replica.handle.hash, record))
             });
-        let deleted_hashes: Vec<Hash> =
-            deleted.iter().map(|(replica, _)| replica.handle.hash).collect();
-        state.collect_objects(deleted_hashes.clone()).await;
-        // A copy that stays was granted again, and the next pass checks it.
-        let mut failure_count =
-            deleted_hashes.iter().filter(|hash| state.store.is_durable(hash)).count() as u64;
+        self.revoked_replicas.extend(revoked.into_iter().map(|(replica, _)| replica));
         let (replicas, records): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
 
         let view = self.router.view();
@@ -178,15 +231,16 @@ impl<'a> Pass<'a> {
         self.copy_missing_replicas(&objects, &mut confirmations).await;
 
         let (mut new_records, mut dropped_hashes) = (Vec::new(), Vec::new());
+        let mut failed_hashes = Set::default();
         for (((handle, position, holders), mut confirmed), record) in
             objects.into_iter().zip(confirmations).zip(records)
         {
             if confirmed.len() < self.router.get_required_count(holders.len()) {
-                failure_count += 1;
+                failed_hashes.insert(handle.hash);
                 continue;
             }
             if is_dropped(&holders) && record.is_none() && state.awaits_record(handle.hash) {
-                failure_count += 1;
+                failed_hashes.insert(handle.hash);
             } else if is_dropped(&holders) {
                 state.repair.unrecorded_copies.lock().remove(&handle.hash);
                 dropped_hashes.push(handle.hash);
@@ -202,32 +256,28 @@ impl<'a> Pass<'a> {
             }
         }
         // A record that keeps another placement may still name this node.
-        let stale_hashes = self.write_placements(new_records).await;
-        failure_count += stale_hashes.len() as u64;
-        dropped_hashes.retain(|hash| !stale_hashes.contains(hash));
+        failed_hashes.extend(self.write_placements(new_records).await);
+        dropped_hashes.retain(|hash| !failed_hashes.contains(hash));
         if !dropped_hashes.is_empty() {
             let dropped_count = dropped_hashes.len() as u64;
             let removed =
                 state.run_blocking(move |state| state.store.remove_objects(&dropped_hashes)).await;
-            failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
+            self.failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
         }
-        failure_count
+        let failed = replicas.into_iter().filter(|copy| failed_hashes.contains(&copy.handle.hash));
+        self.failed_replicas.extend(failed);
     }
 
     /// Before a drop, one replica cannot show that the record does not name this node. Nor can it
     /// show a revocation: it may have missed a later upload, whose copies would then go unrepaired.
-    async fn read_object_records(
-        &self,
-        replicas: &[Replica],
-        drops_copies: bool,
-    ) -> Vec<Option<ObjectRecord>> {
+    async fn read_object_records(&self, replicas: &[Replica]) -> Vec<Option<ObjectRecord>> {
         let state = self.state;
         let hashes: Vec<Hash> = replicas.iter().map(|replica| replica.handle.hash).collect();
         let mut records = state.read_records::<ObjectRecord>(&hashes).await;
         let is_inconclusive = |hash: Hash, record: &Option<ObjectRecord>| match record {
             Some(record) if state.is_revoked(hash, record) => true,
             Some(record) if record.placement.holders.contains(&state.local_index) => false,
-            _ => drops_copies,
+            _ => self.drops_copies,
         };
         let inconclusive = hashes
             .iter()

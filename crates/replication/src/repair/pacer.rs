@@ -1,21 +1,32 @@
 //! Limits the average rate of one background task.
 
+use super::changes::Changes;
 use crate::state::State;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 /// While jobs use the node, background work runs at this fraction of its rate.
-const BUSY_RATE_DIVISOR: u64 = 8;
+const BUSY_RATE_DIVISOR: u32 = 8;
+/// The same after a loss of data, when a further failure may lose the last copy.
+const URGENT_BUSY_RATE_DIVISOR: u32 = 2;
 const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
 
 pub struct Pacer {
     next_start: Instant,
     is_busy: bool,
+    busy_rate_divisor: u32,
 }
 
 impl Pacer {
     pub fn new() -> Self {
-        Self { next_start: Instant::now(), is_busy: false }
+        Self { next_start: Instant::now(), is_busy: false, busy_rate_divisor: BUSY_RATE_DIVISOR }
+    }
+
+    pub fn for_changes(changes: &Changes) -> Self {
+        match changes.has_data_loss() {
+            true => Self { busy_rate_divisor: URGENT_BUSY_RATE_DIVISOR, ..Self::new() },
+            false => Self::new(),
+        }
     }
 
     /// Waits until earlier work is paid for, and charges `size_bytes` to the next call.
@@ -30,7 +41,7 @@ impl Pacer {
             *busy_until = Some(now + Duration::from_secs(1));
         }
         self.is_busy = busy_until.is_some_and(|time| time > now);
-        let divisor = if self.is_busy { BUSY_RATE_DIVISOR } else { 1 };
+        let divisor = if self.is_busy { self.busy_rate_divisor.into() } else { 1 };
         let bytes_per_second = (state.options.repair_bytes_per_second / divisor).max(1);
         self.next_start =
             now + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
@@ -40,7 +51,7 @@ impl Pacer {
     /// machine, even that fraction of the rate would take half of it.
     pub fn charge_duration(&mut self, started_at: Instant) {
         if self.is_busy {
-            let pause = MAX_BUSY_PAUSE.min(started_at.elapsed() * (BUSY_RATE_DIVISOR as u32 - 1));
+            let pause = MAX_BUSY_PAUSE.min(started_at.elapsed() * (self.busy_rate_divisor - 1));
             self.next_start = self.next_start.max(Instant::now() + pause);
         }
     }

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_model::{Hash, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Update;
-use std::sync::Arc;
+use std::{mem::take, sync::Arc};
 
 const PAGE_RECORD_COUNT: usize = 8192;
+/// Most segments have far less than a page, and each costs a round trip and a sync.
+const MAX_CONCURRENT_PAGE_COUNT: usize = 32;
 
 type Entry = (Hash, Bytes);
 
@@ -41,9 +43,9 @@ struct RangeScanner<'a> {
 }
 
 impl<'a> RangeScanner<'a> {
-    fn new(state: &'a Arc<State>, table: TableId) -> Self {
+    fn new(state: &'a Arc<State>, table: TableId, pacer: Pacer) -> Self {
         let entries = Vec::new().into_iter();
-        Self { state, table, pacer: Pacer::new(), entries, next_key: Some(Hash::default()) }
+        Self { state, table, pacer, entries, next_key: Some(Hash::default()) }
     }
 
     /// Returns the next records of the range, none at its end, or `None` on a storage error.
@@ -99,7 +101,7 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
     let mut failed_nodes = Set::default();
     for table in TABLES {
         let (segments, version) = list_segments(&state, &router, table).await;
-        let mut scanner = RangeScanner::new(&state, table);
+        let mut scanner = RangeScanner::new(&state, table, Pacer::new());
         for (range, holders) in segments {
             let has_enough_holders = holders.len() >= router.get_required_count(holders.len());
             let has_lost_copy = changes.count_lost_copies(router.view(), range.0) > 0;
@@ -198,32 +200,48 @@ pub async fn repair_records(state: &Arc<State>, router: &Router, changes: &Chang
     let mut is_complete = true;
     for table in TABLES {
         let (segments, _) = list_segments(state, router, table).await;
-        let mut scanner = RangeScanner::new(state, table);
-        for (range, mut holders) in segments {
+        let mut scanner = RangeScanner::new(state, table, Pacer::for_changes(changes));
+        let mut pages = Vec::<(Vec<Entry>, NodeList)>::new();
+        for (range, holders) in segments {
             if !is_affected(range.0) {
                 continue;
             }
             loop {
-                holders.retain(|node| *node != state.local_index && !failed_nodes.contains(node));
                 let page = scanner.read_page(range).await;
                 is_complete &= page.is_some();
                 let Some(page) = page.filter(|page| !page.is_empty()) else { break };
-                let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
-                let compute =
-                    |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
-                let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
-                let repairs = holders
-                    .iter()
-                    .map(|node| repair_page(state, *node, table, &page, &fingerprints));
-                for (node, reply) in holders.iter().zip(join_all(repairs).await) {
-                    if reply.is_none() {
-                        failed_nodes.insert(*node);
-                    }
+                pages.push((page, holders.clone()));
+                let record_count: usize = pages.iter().map(|(page, _)| page.len()).sum();
+                if record_count >= PAGE_RECORD_COUNT || pages.len() == MAX_CONCURRENT_PAGE_COUNT {
+                    repair_pages(state, table, take(&mut pages), &mut failed_nodes).await;
                 }
             }
         }
+        repair_pages(state, table, pages, &mut failed_nodes).await;
     }
     is_complete && failed_nodes.is_empty()
+}
+
+/// Repairs each page on its other holders, unless they are among `failed_nodes`.
+async fn repair_pages(
+    state: &Arc<State>,
+    table: TableId,
+    pages: Vec<(Vec<Entry>, NodeList)>,
+    failed_nodes: &mut Set<NodeIndex>,
+) {
+    let is_target = |node: &NodeIndex| *node != state.local_index && !failed_nodes.contains(node);
+    let repairs = pages.into_iter().map(|(page, mut holders)| async move {
+        holders.retain(|node| is_target(node));
+        let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
+        let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
+        let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
+        let repairs =
+            holders.iter().map(|node| repair_page(state, *node, table, &page, &fingerprints));
+        let replies = join_all(repairs).await;
+        holders.into_iter().zip(replies).filter_map(|(node, reply)| reply.is_none().then_some(node))
+    });
+    let failures = join_all(repairs).await;
+    failed_nodes.extend(failures.into_iter().flatten());
 }
 
 /// Sends `node` the records of `page` that it lacks.
@@ -235,8 +253,8 @@ async fn repair_page(
     fingerprints: &[u64],
 ) -> Option<()> {
     let (first_key, last_key) = (page.first()?.0, page.last()?.0);
-    let request =
-        CompareRecords { table, first_key, last_key, digest: compute_digest(fingerprints) };
+    let (record_count, digest) = (page.len(), compute_digest(fingerprints));
+    let request = CompareRecords { table, first_key, last_key, record_count, digest };
     let Comparison::Different(known) =
         state.call(node, request, size_of_val(fingerprints) as u64).await?
     else {
@@ -254,12 +272,14 @@ pub async fn handle_compare(
     _sender: NodeIndex,
     request: CompareRecords,
 ) -> Option<Comparison> {
-    let CompareRecords { table, first_key, last_key, digest } = request;
+    let CompareRecords { table, first_key, last_key, record_count, digest } = request;
     let compare = move |state: &Arc<State>| {
         let mut fingerprints = Vec::new();
-        let (mut start, mut limit) = (Some(first_key), PAGE_RECORD_COUNT / 8);
+        let (mut start, mut limit) = (Some(first_key), record_count.min(PAGE_RECORD_COUNT) + 1);
         // Beyond the bound, the sender only repeats some records that are already here.
-        while let Some(key) = start.filter(|key| *key <= last_key && limit <= PAGE_RECORD_COUNT) {
+        while let Some(key) = start.filter(|key| *key <= last_key)
+            && fingerprints.len() <= PAGE_RECORD_COUNT
+        {
             let entries = log_storage_error(state.get_table(table).table.scan(key, limit))?;
             fingerprints.extend(
                 entries.iter().take_while(|(key, _)| *key <= last_key).map(compute_fingerprint),
@@ -268,7 +288,7 @@ pub async fn handle_compare(
                 .last()
                 .filter(|_| entries.len() == limit)
                 .and_then(|(key, _)| key.get_successor());
-            limit *= 8;
+            limit = PAGE_RECORD_COUNT.min(2 * limit);
         }
         let is_equal = compute_digest(&fingerprints) == digest;
         Some(if is_equal { Comparison::Equal } else { Comparison::Different(fingerprints) })

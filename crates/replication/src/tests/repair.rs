@@ -139,6 +139,29 @@ async fn a_wiped_node_regains_its_data_without_a_grace_period() {
     assert!(started_at.elapsed() < GRACE_PERIOD / 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repair_ends_although_some_objects_fail_at_any_time() {
+    let mut cluster = TestCluster::start(5);
+    let data = TestData::store(&cluster, 0).await;
+    cluster.wipe_node(1);
+    // As under load: the new disk always refuses some objects, and each of them only briefly.
+    let (state, hashes) = (&cluster.get_replication(1).state, list_hashes(&data.objects));
+    let refuse_objects = async {
+        for hashes in hashes.chunks(10).cycle() {
+            let _marks = state.mark_objects(hashes.to_vec());
+            sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let is_repaired = |cluster: &TestCluster| {
+        data.is_placed(cluster) && sum_health(cluster, |health| health.pending_repair_count) == 0
+    };
+    tokio::select! {
+        biased;
+        () = refuse_objects => unreachable!(),
+        () = cluster.wait_until("no repair is pending", is_repaired) => {}
+    }
+}
+
 /// Returns a key whose only copy is on a draining node, whose next handoff is not due.
 async fn wipe_holders_beside_draining_node(cluster: &mut TestCluster) -> (Hash, NodeIndex) {
     let key = create_key(0);
