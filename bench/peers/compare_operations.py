@@ -3,9 +3,10 @@
 Usage: run_isolated.sh python compare_operations.py --work-directory DIR [NAME...]
 
 Both get one thread or slot for each core that the process may use. Every run starts from the
-compressed files, and Hashfold's has a new salt, so that no step is memoized. The files are already
-opened and stored, and the modules compiled. An operation whose result is as large as its input is
-followed by a spatial mean, so that the download is not what is timed.
+compressed files: Hashfold's has a new salt, so that no step is memoized, and Dask's has new file
+handles, so that HDF5 has cached no decoded chunk. The files are already opened and stored, and the
+modules compiled. An operation whose result is as large as its input is followed by a spatial mean,
+so that the download is not what is timed.
 """
 
 import argparse
@@ -90,7 +91,8 @@ def measure_cpu_seconds() -> float:
     return float(sum(sum(process.cpu_times()[:4]) for process in psutil.process_iter()))
 
 
-def time_operation(operation: Callable[[Any], Any], tas: Any) -> tuple[list[float], Any]:
+def time_operation(operation: Callable[[Any], Any], dataset: xr.Dataset) -> tuple[list[float], Any]:
+    tas = dataset.tas.assign_attrs(units="K")
     start_time, start_cpu_seconds = time.perf_counter(), measure_cpu_seconds()
     result = operation(tas).compute()
     times = [time.perf_counter() - start_time, measure_cpu_seconds() - start_cpu_seconds]
@@ -113,26 +115,28 @@ def main() -> None:
     for month, path in enumerate(paths):
         compare_xarray.write_month(path, month)
     core_count = len(os.sched_getaffinity(0))
-    arrays = {
-        "dask": xr.open_mfdataset(paths, chunks={"time": -1}).tas.assign_attrs(units="K"),
-        "hashfold": hashfold.open_dataset(paths).tas.assign_attrs(units="K"),
+    openers: dict[str, Callable[[], xr.Dataset]] = {
+        "dask": lambda: xr.open_mfdataset(paths, chunks={"time": -1}),
+        "hashfold": lambda: hashfold.open_dataset(paths),
     }
     directory = options.work_directory / "cluster"
     with hashfold.LocalCluster(directory, node_count=1, slot_count=core_count) as cluster:
         cluster.put_paths(paths)
         for name in options.names:
             # Compiles Numba's functions and the modules.
-            for tas in arrays.values():
-                time_operation(OPERATIONS[name], tas.isel(lat=slice(2), lon=slice(2)))
-            times: dict[str, list[list[float]]] = {system: [] for system in arrays}
+            for open_files in openers.values():
+                with open_files() as dataset:
+                    time_operation(OPERATIONS[name], dataset.isel(lat=slice(2), lon=slice(2)))
+            times: dict[str, list[list[float]]] = {system: [] for system in openers}
             for _ in range(options.repeats):
                 add_step = functools.partialmethod(
                     hashfold.Graph.add_step, salt=os.urandom(8).hex()
                 )
                 results = []
                 with mock.patch.object(hashfold.Graph, "add_step", add_step):
-                    for system, tas in arrays.items():
-                        seconds, result = time_operation(OPERATIONS[name], tas)
+                    for system, open_files in openers.items():
+                        with open_files() as dataset:
+                            seconds, result = time_operation(OPERATIONS[name], dataset)
                         times[system].append(seconds)
                         results.append(result.transpose(*sorted(result.dims)))
                 xr.testing.assert_allclose(*results, rtol=1e-3, atol=1e-3)
