@@ -1,8 +1,22 @@
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 
 import hashfold
 import pytest
 import xarray as xr
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--fail-on-skip", action="store_true", help="report skipped tests as failed")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(
+    item: pytest.Item,
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    if report.skipped and item.config.getoption("--fail-on-skip"):
+        report.outcome, report.longrepr = "failed", f"the test was skipped: {report.longrepr}"
+    return report
 
 
 @pytest.fixture(scope="session")

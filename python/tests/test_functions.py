@@ -4,8 +4,9 @@ The tests of Python functions are skipped until `python -m hashfold install-runt
 """
 
 import functools
+import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import hashfold
@@ -19,12 +20,24 @@ from hashfold.functions import runtime
 from scipy.stats import linregress
 from support import REPOSITORY, count_executions, create_dataset
 
-pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+pytestmark = [
+    pytest.mark.usefixtures("cluster"),
+    pytest.mark.filterwarnings("ignore"),
+    # Each cluster compiles the runtime.
+    pytest.mark.xdist_group("runtime"),
+]
 needs_runtime = pytest.mark.skipif(not runtime.is_runtime_installed(), reason="no runtime")
 
 Arrays = tuple[xr.DataArray, xr.DataArray]
 TOOLBOX = REPOSITORY / "procedures/modules/toolbox.wasm"
 WEIGHTS = np.linspace(0, 1, 20)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[hashfold.Client]:
+    """A node compiles with one thread for each slot."""
+    with hashfold.LocalCluster(node_count=2, slot_count=min(16, os.cpu_count() or 1)) as client:
+        yield client
 
 
 @pytest.fixture(scope="module")

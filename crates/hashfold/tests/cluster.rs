@@ -179,8 +179,9 @@ fn foreground_nodes_form_a_cluster_from_shared_settings_and_serve_tls() {
 }
 
 #[test]
+#[ignore = "needs user namespaces"]
 fn default_disk_cache_fits_a_small_file_system() {
-    let Some(file_system) = SmallFileSystem::create(400 << 20) else { return };
+    let file_system = SmallFileSystem::create(400 << 20);
     let cluster = Cluster::start(1);
     cluster.kill_all_nodes();
     let data_directory = cluster.get_node(0).data_directory;

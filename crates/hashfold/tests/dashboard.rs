@@ -1,4 +1,4 @@
-//! The dashboard in a real browser. The tests are skipped without `chromedriver`.
+//! The dashboard in a real browser.
 
 mod common;
 
@@ -46,8 +46,9 @@ fn wait_for_timeline(
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn the_operator_sees_nodes_live_jobs_a_timeline_and_the_bill() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(5);
     let mut graph = GraphText::new();
     for index in 0..3 {
@@ -88,8 +89,9 @@ fn the_operator_sees_nodes_live_jobs_a_timeline_and_the_bill() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn a_viewer_sees_only_its_tenant_and_only_while_its_token_is_valid() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(1);
     GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
     let other_token = cluster.create_token("alpha", "submitter");
@@ -108,8 +110,9 @@ fn a_viewer_sees_only_its_tenant_and_only_while_its_token_is_valid() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn a_thousand_nodes_make_a_small_page_and_markup_stays_text() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(1);
     browser.open_page(&cluster.get_node(0).endpoint);
     let result = browser.run_script(
@@ -142,8 +145,9 @@ fn a_thousand_nodes_make_a_small_page_and_markup_stays_text() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn a_failed_job_shows_its_step_and_message_and_one_price() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(1);
     let mut graph = GraphText::new();
     graph.add_step("parse", "exit 7 <b>bad</b> row", &[]).add_step("total", "sum", &["parse"]);
@@ -172,8 +176,9 @@ fn a_failed_job_shows_its_step_and_message_and_one_price() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn every_job_is_found_by_paging_search_and_link() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(1);
     let running_job = submit_endless_job(&cluster, "endless");
     GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
@@ -217,8 +222,9 @@ fn every_job_is_found_by_paging_search_and_link() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn data_is_marked_as_old_while_the_node_is_paused_or_lacks_a_majority() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(5);
     open_dashboard(&browser, &cluster, 0);
     browser.run_script(
@@ -243,8 +249,9 @@ fn data_is_marked_as_old_while_the_node_is_paused_or_lacks_a_majority() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn a_refresh_keeps_the_focus_the_selection_and_a_click_in_progress() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start(1);
     let [first_job, second_job] =
         ["first", "second"].map(|label| submit_endless_job(&cluster, label));
@@ -274,8 +281,9 @@ fn a_refresh_keeps_the_focus_the_selection_and_a_click_in_progress() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn a_running_step_occupies_one_slot_throughout_and_under_every_coordinator() {
-    let Some(browser) = Browser::start() else { return };
+    let browser = Browser::start();
     let cluster = Cluster::start_with(5, &["--slots", "1"], &[]);
     let job = submit_endless_job(&cluster, "long step");
     let coordinator = get_count(&cluster.get_job_status(&job), "coordinator") as usize;

@@ -67,6 +67,7 @@ fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
 }
 
 #[test]
+#[ignore = "needs chromedriver"]
 fn injected_corruption_is_a_determinism_fault() {
     let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_FAULT", "corrupt-output=1")]);
     let mut graph = GraphText::new();
@@ -74,18 +75,15 @@ fn injected_corruption_is_a_determinism_fault() {
     graph.add_step("tree", "split 3", &["toolbox"]).set_key("result", "directory");
     graph.set_key("output", true).write_file(&cluster.workspace, "graph");
     let output = cluster.run_command(&["run", "graph"]);
-    let browser = Browser::start().inspect(|browser| {
-        let job = get_text(&output.get_last_record(), "job").to_owned();
-        browser.open_page(&format!("{}/#{job}", cluster.get_node(0).endpoint));
-        browser.sign_in(&cluster.get_client_options().token);
-        browser.wait_for_text("#job", &job);
-    });
+    let browser = Browser::start();
+    let job = get_text(&output.get_last_record(), "job").to_owned();
+    browser.open_page(&format!("{}/#{job}", cluster.get_node(0).endpoint));
+    browser.sign_in(&cluster.get_client_options().token);
+    browser.wait_for_text("#job", &job);
     for name in ["blob", "tree"] {
         let record = output.find_record(name);
         cluster.run_command(&["verify", get_text(&record, "computation")]).expect_status(3);
     }
-    if let Some(browser) = browser {
-        let text = browser.wait_for_text("#job", "“tree” has a determinism fault");
-        assert!(text.contains("“blob”") && text.contains("executions disagreed"), "{text}");
-    }
+    let text = browser.wait_for_text("#job", "“tree” has a determinism fault");
+    assert!(text.contains("“blob”") && text.contains("executions disagreed"), "{text}");
 }

@@ -1,5 +1,5 @@
 //! Runs graphs over unconverted CMIP files from the command line, and compares the results with
-//! the values that xarray computed. The tests are skipped unless `HASHFOLD_CMIP_DIRECTORY` is set.
+//! the values that xarray computed.
 //!
 //! The programs are those of `procedures/arrays`, with the byte offsets that the Python package
 //! would find.
@@ -21,12 +21,11 @@ struct Reduction {
 }
 
 impl Reduction {
-    /// Returns the results and the file's reference values, or `None` without the data.
-    fn run_on_cluster(&self) -> Option<(Vec<Vec<f64>>, Value)> {
-        let Some(directory) = std::env::var_os("HASHFOLD_CMIP_DIRECTORY").map(PathBuf::from) else {
-            eprintln!("skipped: HASHFOLD_CMIP_DIRECTORY is not set");
-            return None;
-        };
+    /// Returns the results and the file's reference values.
+    fn run_on_cluster(&self) -> (Vec<Vec<f64>>, Value) {
+        let directory = PathBuf::from(
+            std::env::var_os("HASHFOLD_CMIP_DIRECTORY").expect("HASHFOLD_CMIP_DIRECTORY is set"),
+        );
         let references = std::fs::read(directory.join("reference-values.json")).unwrap();
         let output = json!({"reducer": {self.reducer: {"skips_nan": true}}, "dtype": "float64"});
         let expression = json!({
@@ -49,10 +48,7 @@ impl Reduction {
         let values: Vec<f64> =
             bytes.as_chunks().0.iter().map(|word| f64::from_le_bytes(*word)).collect();
         let references: Value = serde_json::from_slice(&references).unwrap();
-        Some((
-            values.chunks(self.shape[0]).map(Vec::from).collect(),
-            references[self.file_name].clone(),
-        ))
+        (values.chunks(self.shape[0]).map(Vec::from).collect(), references[self.file_name].clone())
     }
 }
 
@@ -81,13 +77,13 @@ fn assert_close(values: impl IntoIterator<Item = f64>, expected: &Value) {
 }
 
 fn check_weighted_means(reduction: Reduction) {
-    if let Some((sums, expected)) = reduction.run_on_cluster() {
-        let means = sums[0].iter().zip(&sums[1]).map(|(sum, weight)| sum / weight);
-        assert_close(means, &expected["area_weighted_mean_by_time"]);
-    }
+    let (sums, expected) = reduction.run_on_cluster();
+    let means = sums[0].iter().zip(&sums[1]).map(|(sum, weight)| sum / weight);
+    assert_close(means, &expected["area_weighted_mean_by_time"]);
 }
 
 #[test]
+#[ignore = "needs HASHFOLD_CMIP_DIRECTORY"]
 fn cosine_weighted_means_of_an_uncompressed_netcdf4_file() {
     let instructions = json!([
         read_array("float32", json!([]), 12 * 8192, &[[49064, 12 * 32768]], [8192, 128, 1]),
@@ -107,6 +103,7 @@ fn cosine_weighted_means_of_an_uncompressed_netcdf4_file() {
 }
 
 #[test]
+#[ignore = "needs HASHFOLD_CMIP_DIRECTORY"]
 fn area_weighted_means_of_a_compressed_netcdf4_file_with_missing_values() {
     const CELL_COUNT: usize = 291 * 360;
     let offsets = [
@@ -132,6 +129,7 @@ fn area_weighted_means_of_a_compressed_netcdf4_file_with_missing_values() {
 }
 
 #[test]
+#[ignore = "needs HASHFOLD_CMIP_DIRECTORY"]
 fn monthly_climatology_of_a_netcdf3_file() {
     // Each of the 300 records has 10 words, of which the fourth is the reference point.
     let mut point = read_array("float32", json!([]), 2991, &[[9368 + 12, 4 * 2991]], [10, 120, 0]);
@@ -143,9 +141,8 @@ fn monthly_climatology_of_a_netcdf3_file() {
         results: vec![0],
         reducer: "mean",
     };
-    if let Some((mut means, expected)) = reduction.run_on_cluster() {
-        // The series starts in December.
-        means[0].rotate_left(1);
-        assert_close(means.remove(0), &expected["point_monthly_climatology"]);
-    }
+    let (mut means, expected) = reduction.run_on_cluster();
+    // The series starts in December.
+    means[0].rotate_left(1);
+    assert_close(means.remove(0), &expected["point_monthly_climatology"]);
 }

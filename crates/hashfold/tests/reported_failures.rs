@@ -117,8 +117,9 @@ fn a_chain_finishes_after_its_nodes_are_paused_resumed_and_wiped() {
 
 /// <https://github.com/bazelbuild/bazel/issues/4276>: a worker's full disk poisoned the cache.
 #[test]
+#[ignore = "needs user namespaces"]
 fn a_node_with_a_disk_smaller_than_its_outputs_memoizes_no_truncated_result() {
-    let Some(file_system) = SmallFileSystem::create(16 << 20) else { return };
+    let file_system = SmallFileSystem::create(16 << 20);
     let cluster = Cluster::start_with(5, &["--slots", "1"], &[("HASHFOLD_MEMORY_CACHE", "16MiB")]);
     cluster.kill_nodes(&[1]);
     let data_directory = cluster.get_node(1).data_directory;

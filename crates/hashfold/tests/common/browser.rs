@@ -14,16 +14,15 @@ pub struct Browser {
 }
 
 impl Browser {
-    /// Returns `None` if `chromedriver` is not installed, unless `REQUIRE_BROWSER` is set.
-    pub fn start() -> Option<Self> {
+    pub fn start() -> Self {
         let profile_directory = tempfile::tempdir().unwrap();
         let mut command = Command::new("chromedriver");
         command.arg("--port=0").env("TMPDIR", profile_directory.path());
-        let Ok(driver) = command.stdout(Stdio::piped()).process_group(0).spawn() else {
-            assert!(std::env::var_os("REQUIRE_BROWSER").is_none(), "chromedriver is not installed");
-            eprintln!("skipped: chromedriver is not installed");
-            return None;
-        };
+        let driver = command
+            .stdout(Stdio::piped())
+            .process_group(0)
+            .spawn()
+            .expect("chromedriver is on PATH");
         let mut browser = Self { driver, session_url: String::new(), profile_directory };
         let lines = BufReader::new(browser.driver.stdout.as_mut().unwrap()).lines();
         let port = lines.map_while(Result::ok).find_map(|line| {
@@ -45,7 +44,7 @@ impl Browser {
         let options = json!({"goog:chromeOptions": {"args": arguments}});
         let session = browser.send_command("", json!({"capabilities": {"alwaysMatch": options}}));
         browser.session_url += &format!("/{}", get_text(&session, "sessionId"));
-        Some(browser)
+        browser
     }
 
     #[track_caller]

@@ -16,26 +16,17 @@ pub struct SmallFileSystem {
 }
 
 impl SmallFileSystem {
-    /// Returns `None` where user namespaces are disabled, unless `REQUIRE_NAMESPACES` is set.
-    pub fn create(size_bytes: u64) -> Option<Self> {
-        let file_system = Self::mount(size_bytes);
-        if file_system.is_none() {
-            assert!(std::env::var_os("REQUIRE_NAMESPACES").is_none(), "cannot mount a tmpfs");
-            eprintln!("skipped: `unshare --map-root-user --mount` cannot mount a tmpfs");
-        }
-        file_system
-    }
-
-    fn mount(size_bytes: u64) -> Option<Self> {
+    pub fn create(size_bytes: u64) -> Self {
         let mount_point = tempfile::tempdir().unwrap();
         let script =
             format!(r#"mount -t tmpfs -o size={size_bytes} tmpfs "$0" && echo && exec cat"#);
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(mount_point.path());
-        let namespace_owner = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
+        let namespace_owner = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut file_system = Self { namespace_owner, mount_point };
-        file_system.namespace_owner.stdout.take()?.read_exact(&mut [0]).ok()?;
-        Some(file_system)
+        let mut output = file_system.namespace_owner.stdout.take().unwrap();
+        output.read_exact(&mut [0]).expect("`unshare --map-root-user --mount` can mount a tmpfs");
+        file_system
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -198,9 +198,9 @@ fn promises_hold_while_disks_refuse_writes() {
 }
 
 #[test]
+#[ignore = "needs user namespaces"]
 fn promises_hold_on_full_file_systems() {
-    let file_systems: Option<Vec<_>> = (0..5).map(|_| SmallFileSystem::create(256 << 20)).collect();
-    let Some(file_systems) = file_systems else { return };
+    let file_systems: Vec<_> = (0..5).map(|_| SmallFileSystem::create(256 << 20)).collect();
     let fixture = Fixture::create(5, get_seed());
     (0..5).for_each(|node| file_systems[node].link_directory(&fixture.get_data_directory(node)));
     run_scenario(fixture, |fixture| {

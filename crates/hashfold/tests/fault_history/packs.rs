@@ -74,7 +74,7 @@ fn accepted_jobs_finish_after_the_silent_loss_of_12_of_25_nodes() {
 
 /// Above 64 nodes, small messages and fragments travel over the grid.
 #[test]
-#[ignore = "it starts 67 processes"]
+#[ignore = "needs memory for 67 node processes"]
 fn accepted_jobs_finish_after_the_silent_loss_of_33_of_67_nodes() {
     check_loss_in_large_cluster(67);
 }
