@@ -31,6 +31,9 @@ pub struct NodeOptions {
     /// for each of this many peers. That saves messages and adds a hop.
     pub max_record_peer_count: usize,
     pub execution_stack_bytes: usize,
+    /// The pause between two sweeps for objects that nothing needs. A write that takes longer than
+    /// this from its copies to its record may have to be repeated.
+    pub sweep_interval: Duration,
     /// Must differ at every start.
     pub seed: u64,
     /// Milliseconds since the Unix epoch at start.
@@ -55,6 +58,7 @@ impl NodeOptions {
             placement: PlacementPolicy::Planned,
             max_record_peer_count: 64,
             execution_stack_bytes: 64 << 20,
+            sweep_interval: Duration::from_secs(3600),
             clock_origin_ms: 0,
         }
     }

@@ -148,6 +148,14 @@ pub struct DelegateAttachment {
 }
 define_rpc!(DelegateAttachment, 411, bool, Lane::Bulk);
 
+/// To the tenant's maintainer: no retained root seems to need these. The next sweep repeats it.
+#[derive(Serialize, Deserialize)]
+pub struct ReportUnusedObjects {
+    pub tenant: TenantId,
+    pub hashes: Vec<Hash>,
+}
+define_rpc!(ReportUnusedObjects, 412, (), Lane::Bulk);
+
 /// From a nested run to its job's coordinator. The reply is false if the job's run has ended.
 #[derive(Serialize, Deserialize)]
 pub struct ReportSpending {

@@ -227,18 +227,18 @@ impl Replication {
         }
     }
 
-    /// The grant for each restored object: `default`, unless its record shows that it is no upload.
+    /// The grant for each restored object: the valid one of its record, or else `default`.
     pub async fn select_restoration_grants(&self, default: &Grant, hashes: &[Hash]) -> Vec<Grant> {
         let tenant = default.tenant;
         let records = self.state.search_records::<ObjectRecord>(hashes, |_| false).await;
         let select_grant =
             |(hash, (record, status)): (&Hash, (Option<ObjectRecord>, Result<(), _>))| {
-                let is_held = |record: &ObjectRecord| {
+                let is_granted = |record: &ObjectRecord| {
                     let state = self.state.get_grant_state(Some(tenant), *hash, record);
-                    status.is_ok() && state == Ok(GrantState::HeldForRoot)
+                    status.is_ok() && state.is_ok_and(|state| state != GrantState::Revoked)
                 };
                 let grant =
-                    record.filter(is_held).and_then(|record| record.find_grant(tenant).cloned());
+                    record.filter(is_granted).and_then(|record| record.find_grant(tenant).cloned());
                 grant.unwrap_or_else(|| default.clone())
             };
         hashes.iter().zip(records).map(select_grant).collect()

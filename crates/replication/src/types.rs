@@ -170,12 +170,24 @@ pub struct GrantedObject {
     /// The grant has every acknowledged epoch and pin.
     pub is_complete: bool,
     pub(crate) tenant: TenantId,
+    pub(crate) tombstone: u64,
     pub(crate) record: ObjectRecord,
 }
 
 impl GrantedObject {
     pub fn get_grant(&self) -> &Grant {
         self.record.find_grant(self.tenant).expect("the state was derived from this grant")
+    }
+
+    pub fn has_tombstone(&self) -> bool {
+        self.tombstone > 0
+    }
+
+    /// Whether only a deletion may remove the object. `was_record_lost` tells whether all replicas
+    /// of its record were ever lost.
+    pub fn may_be_upload(&self, was_record_lost: bool) -> bool {
+        self.state == GrantState::Uploaded
+            || self.get_grant().may_be_restored_upload(self.tombstone, was_record_lost)
     }
 
     pub fn get_location(&self) -> Location {

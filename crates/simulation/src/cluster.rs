@@ -191,6 +191,8 @@ impl Cluster {
             relocation_threshold_bytes: settings.memory_cache_bytes / 64,
             execution_timeout: Duration::from_micros(4 * settings.memory_cache_bytes),
             check_rate: settings.check_rate,
+            // Shorter than many pauses and partitions, so that sweeps race with unfinished writes.
+            sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
             // Not drawn, so that every seed keeps its other settings.
             max_record_peer_count: if index.is_multiple_of(2) { 0 } else { 64 },
             clock_origin_ms: CLOCK_ORIGIN_MS

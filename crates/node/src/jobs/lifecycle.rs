@@ -241,10 +241,11 @@ impl Jobs {
             let report = build_report(&mut driver.progress, live, observer.options);
             let report = StoredReport { outputs: Vec::new(), ..report };
             let totals = live.status.lock().totals;
+            let mut guard = RemovalGuard::for_inputs(&self.retention, entry.spec.tenant);
             let finish = self.create_finish_command(entry, EndState::Cancelled, totals, &report);
             if let Ok(finish) = finish.await
                 && let commands = sample.iter().cloned().chain([settle, finish]).collect()
-                && self.control.propose(Command::Batch(commands)).await.is_ok()
+                && let Ok(Ok(_)) = self.retention.propose_results(&mut guard, &[], commands).await
             {
                 return;
             }

@@ -20,5 +20,6 @@ mod reruns;
 mod restoration;
 mod sampled_checks;
 mod static_graphs;
+mod sweep;
 mod upgrade;
 mod verification;

@@ -6,6 +6,8 @@ use smallvec::SmallVec;
 
 /// The pin of a grant that was rebuilt after its record was lost. Any root may need the object.
 pub const UNKNOWN_PIN: u64 = 0;
+/// No tenant has this ID. Its revoked grant marks an object whose copies had no record.
+const ABANDONMENT_TENANT: TenantId = TenantId(u32::MAX);
 
 /// Replicas keep the greatest of each epoch, and the union of the pins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,8 @@ pub struct Grant {
     upload_epoch: Option<u64>,
     /// When the object was last stored for a root. Releasing that root can remove it.
     root_epoch: Option<u64>,
+    /// When the object was last restored without its record, which may have shown an upload.
+    restoration_epoch: Option<u64>,
     /// The counter of record format 1: even for an upload, and odd after its deletion.
     version_1_counter: Option<u32>,
     /// Sorted. The control log maps each pin to the roots that may need the object.
@@ -24,7 +28,7 @@ pub struct Grant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum GrantState {
     Revoked,
-    /// The object is a result or a description.
+    /// The object is a result, a description or a report, or was restored.
     HeldForRoot,
     Uploaded,
 }
@@ -50,8 +54,14 @@ impl From<GrantV1> for Grant {
 impl Grant {
     /// Grants nothing.
     pub(crate) fn new(tenant: TenantId) -> Self {
-        let pins = SmallVec::new();
-        Self { tenant, upload_epoch: None, root_epoch: None, version_1_counter: None, pins }
+        Self {
+            tenant,
+            upload_epoch: None,
+            root_epoch: None,
+            restoration_epoch: None,
+            version_1_counter: None,
+            pins: SmallVec::new(),
+        }
     }
 
     pub fn for_upload(tenant: TenantId, epoch: u64) -> Self {
@@ -67,9 +77,14 @@ impl Grant {
         Self { pins: [pin].into(), ..Self::new(tenant) }
     }
 
-    /// Assumes the most about an object whose record may have been lost.
+    /// For an object whose record is lost or unreachable.
     pub(crate) fn for_restoration(tenant: TenantId, epoch: u64) -> Self {
-        Self { upload_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
+        Self { restoration_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
+    }
+
+    /// Revoked from the start, like a deletion of format 1, so it needs no tombstone.
+    pub(super) fn for_abandonment() -> Self {
+        Self { version_1_counter: Some(1), ..Self::new(ABANDONMENT_TENANT) }
     }
 
     pub(crate) fn for_restored_description(tenant: TenantId, epoch: u64) -> Self {
@@ -80,10 +95,19 @@ impl Grant {
         self.upload_epoch.or(self.version_1_counter.filter(|counter| counter % 2 == 0).map(|_| 0))
     }
 
+    /// Whether the object was restored, and this grant cannot show that it was no upload before.
+    /// It can if the original record has been merged in. With `was_record_lost`, its other epochs
+    /// were written after the loss.
+    pub(crate) fn may_be_restored_upload(&self, tombstone: u64, was_record_lost: bool) -> bool {
+        let has_other_epoch =
+            self.upload_epoch.or(self.root_epoch).is_some() || self.version_1_counter.is_some();
+        self.restoration_epoch >= Some(tombstone) && (was_record_lost || !has_other_epoch)
+    }
+
     pub(super) fn get_state(&self, tombstone: u64) -> GrantState {
         if self.get_upload_epoch() >= Some(tombstone) {
             GrantState::Uploaded
-        } else if self.root_epoch >= Some(tombstone) {
+        } else if self.root_epoch.max(self.restoration_epoch) >= Some(tombstone) {
             GrantState::HeldForRoot
         } else {
             GrantState::Revoked
@@ -104,6 +128,7 @@ impl Grant {
         let known = self.clone();
         self.upload_epoch = self.upload_epoch.max(other.upload_epoch);
         self.root_epoch = self.root_epoch.max(other.root_epoch);
+        self.restoration_epoch = self.restoration_epoch.max(other.restoration_epoch);
         self.version_1_counter = self.version_1_counter.max(other.version_1_counter);
         self.pins.extend_from_slice(&other.pins);
         self.pins.sort_unstable();

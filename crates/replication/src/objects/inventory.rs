@@ -86,8 +86,12 @@ impl State {
                 ) {
                     (GrantState::Revoked, _) => {}
                     (_, Kind::Blob) if is_counted => inventory.blob_bytes += record.size,
-                    (GrantState::Uploaded, Kind::Tree) if request.lists_trees => {
-                        inventory.trees.push(*hash)
+                    (_, Kind::Tree) if request.lists_trees => {
+                        let object =
+                            self.find_granted_object(request.tenant, *hash, record).ok()?;
+                        inventory
+                            .trees
+                            .extend(object.filter(|o| o.may_be_upload(false)).map(|o| o.hash))
                     }
                     _ => {}
                 }

@@ -12,6 +12,7 @@ mod quota;
 mod record;
 mod replicas;
 mod stream;
+mod sweep;
 mod tombstones;
 mod upload;
 

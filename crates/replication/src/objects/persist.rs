@@ -195,7 +195,7 @@ impl State {
             SegmentCache::new(router.view(), |position| router.select_write_targets(position));
         let (mut recorded_indexes, mut queries) = (Vec::new(), Vec::new());
         for (index, record) in indexes.into_iter().zip(records) {
-            let Some(record) = record else { continue };
+            let Some(record) = record.filter(ObjectRecord::has_placement) else { continue };
             replicas[index].recorded_grant = record.find_grant(grant.tenant).cloned();
             let placement = record.placement;
             replicas[index].position = placement.position;

@@ -43,6 +43,15 @@ impl ObjectRecord {
         Self { kind: handle.kind, size: handle.size, placement, grants: SmallVec::new() }
     }
 
+    /// The record for copies that have none. Its placement overrides no other.
+    pub fn for_abandonment(handle: Handle) -> Self {
+        Self::new(handle, 0, NodeList::new()).with_grant(&Grant::for_abandonment())
+    }
+
+    pub fn has_placement(&self) -> bool {
+        self.placement.position > 0 || !self.placement.holders.is_empty()
+    }
+
     pub fn with_grant(mut self, grant: &Grant) -> Self {
         self.merge_grant(grant);
         self
@@ -222,7 +231,7 @@ mod tests {
         let mut bytes = Vec::new();
         let record = create_record(9, Grant::for_upload(TenantId(7), 4));
         record.with_grant(&Grant::for_pin(TenantId(7), 5)).encode_into(&mut bytes);
-        assert_eq!(bytes, [2, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 1, 5]);
+        assert_eq!(bytes, [2, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 0, 1, 5]);
     }
 
     #[test]

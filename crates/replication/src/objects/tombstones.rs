@@ -34,6 +34,20 @@ impl State {
         })
     }
 
+    /// `None` unless `record` has a valid grant for `tenant`.
+    pub(super) fn find_granted_object(
+        &self,
+        tenant: TenantId,
+        hash: Hash,
+        record: ObjectRecord,
+    ) -> Result<Option<GrantedObject>, Unavailable> {
+        let Some(grant) = record.find_grant(tenant) else { return Ok(None) };
+        let tombstone = self.read_tombstone(tenant, hash)?;
+        let state = grant.get_state(tombstone);
+        let object = GrantedObject { hash, state, is_complete: false, tenant, tombstone, record };
+        Ok((state != GrantState::Revoked).then_some(object))
+    }
+
     /// Whether the record has grants, and all of them are known to be revoked.
     pub fn is_revoked(&self, hash: Hash, record: &ObjectRecord) -> bool {
         !record.grants.is_empty()
@@ -108,11 +122,9 @@ impl State {
                 let absence = status.map_or(LocateError::Unavailable, |()| LocateError::NotFound);
                 let (record, is_complete) =
                     (record.ok_or(absence)?, merges_replicas && status.is_ok());
-                match self.get_grant_state(Some(tenant), *hash, &record) {
-                    Ok(GrantState::Revoked) => Err(absence),
-                    Ok(state) => {
-                        Ok(GrantedObject { hash: *hash, state, is_complete, tenant, record })
-                    }
+                match self.find_granted_object(tenant, *hash, record) {
+                    Ok(Some(object)) => Ok(GrantedObject { is_complete, ..object }),
+                    Ok(None) => Err(absence),
                     Err(Unavailable) => Err(LocateError::Unavailable),
                 }
             };

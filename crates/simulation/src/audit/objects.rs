@@ -3,18 +3,19 @@
 use super::{Audit, AuditResult};
 use crate::checker::Promise;
 use crate::client::{Result, describe_error};
-use crate::cluster::{StopKind, wait_until};
+use crate::cluster::wait_until;
 use crate::dataset::Upload;
 use crate::engine::generate_blob;
 use crate::scenario::TENANTS;
-use hashfold_control::Attachment;
-use hashfold_model::{Hash, Set, TenantId};
+use hashfold_control::{Attachment, JobEnd, JobEntry};
+use hashfold_model::{Handle, Hash, Set, TenantId};
 use hashfold_oracle::Expectation;
 use std::time::Duration;
 
 const DOWNLOADED_OBJECT_COUNT: usize = 10;
 const FOREIGN_OBJECT_COUNT: usize = 20;
 const MAX_JOB_COUNT: usize = 100_000;
+const MAX_COPY_COUNT: usize = 100_000;
 /// Longer than the grace period of repair.
 const RECLAMATION_TIMEOUT: Duration = Duration::from_secs(150);
 
@@ -77,57 +78,34 @@ impl Audit {
         Ok(())
     }
 
-    /// Releases every job, and deletes every upload. Returns the hashes of the jobs' descriptions.
-    async fn remove_everything(&mut self, tenant: TenantId) -> Result<Vec<Hash>> {
-        let entries = self.client.call(|node| async move {
+    async fn list_jobs(&mut self, tenant: TenantId) -> Result<Vec<JobEntry>> {
+        let listing = self.client.call(|node| async move {
             node.control().wait_for_read_barrier().await.map_err(describe_error)?;
             node.control().list_jobs(tenant, 0, MAX_JOB_COUNT).map_err(describe_error)
         });
-        let mut descriptions = Vec::new();
-        for entry in self.random.shuffle_items(entries.await?) {
+        listing.await
+    }
+
+    /// Releases every job, and deletes every upload. Returns the hashes of the jobs' reports.
+    async fn remove_everything(&mut self, tenant: TenantId) -> Result<Vec<Hash>> {
+        let (entries, mut reports) = (self.list_jobs(tenant).await?, Vec::new());
+        for entry in self.random.shuffle_items(entries) {
             self.client.release_job(tenant, entry.id).await?;
-            if let Attachment::Stored(handle) = entry.spec.description {
-                descriptions.push(handle.hash);
+            if let Some(JobEnd { report: Attachment::Stored(handle), .. }) = entry.end {
+                reports.push(handle.hash);
             }
         }
         let hashes = self.cluster.checker.list_sent_objects(tenant);
         match self.client.delete_objects(tenant, hashes, true).await?.first() {
             Some((hash, status)) => Err(format!("{hash} is kept: {status:?}")),
-            None => Ok(descriptions),
+            None => Ok(reports),
         }
     }
 
-    /// Those of `hashes` that a tenant can read although they were returned only to others. A worker stored
-    /// them for a job that ended without recording them, which `docs/retention.md` lists as a limit.
-    async fn list_unreturned_outputs(&self, hashes: &[Hash]) -> Set<Hash> {
-        let (checker, node) = (&self.cluster.checker, self.list_survivors().remove(0));
-        let (results, mut outputs) = (checker.list_returned_results(), Set::default());
-        for tenant in TENANTS {
-            let returned = results.iter().filter(|result| result.tenant == tenant);
-            let mut roots = Vec::from_iter(returned.map(|result| result.handle.hash));
-            roots.extend(checker.list_sent_objects(tenant));
-            let own = checker.update_retention(tenant, |oracle, _| oracle.expand_closure(&roots));
-            let hashes = Vec::from_iter(hashes.iter().copied().filter(|hash| !own.contains(hash)));
-            let locations = node.retention.locate_current_objects(tenant, &hashes).await;
-            outputs.extend(locations.into_iter().flatten().map(|location| location.handle.hash));
-        }
-        outputs
-    }
-
-    /// Once every tenant has removed all it has, no survivor may keep a confirmed upload, a returned
-    /// result or a description. The copies of an upload that never wrote its record do remain.
+    /// Once every tenant has removed all it has, the survivors must keep the jobs' reports, and no
+    /// other durable copy.
     pub(super) async fn check_reclamation(&mut self) -> AuditResult {
-        let checker = self.cluster.checker.clone();
-        // A node whose control log is stuck still repairs removed objects, and only the next scrub
-        // would collect those copies.
-        let mut running_nodes = self.loss.lost_nodes.clone();
-        running_nodes.retain(|index| self.cluster.find_node(*index).is_some());
-        self.cluster.destroy_machines(&running_nodes, StopKind::Kill).await;
-        let mut hashes =
-            Vec::from_iter(checker.list_returned_results().iter().map(|result| result.handle.hash));
-        hashes.extend(checker.list_uploaded_objects());
-        hashes.extend(checker.list_readable_objects().into_iter().map(|(_, hash)| hash));
-        let mut descriptions = Vec::new();
+        let mut reports = Set::default();
         for tenant in TENANTS {
             // A submission that its client gave up may start a job at any time.
             let removal = loop {
@@ -142,34 +120,35 @@ impl Audit {
                     break removal;
                 }
             };
-            descriptions.extend(removal.map_err(|error| {
+            reports.extend(removal.map_err(|error| {
                 (Promise::Deletion, format!("{tenant:?} cannot remove everything: {error}"))
             })?);
         }
-        let unreturned_hashes = self.list_unreturned_outputs(&hashes).await;
-        hashes.retain(|hash| !unreturned_hashes.contains(hash));
-        hashes.extend(&descriptions);
         let survivors = self.list_survivors();
         let find_copy = || {
-            let mut copies =
-                survivors.iter().flat_map(|node| hashes.iter().map(move |hash| (node, *hash)));
-            copies.find(|(node, hash)| node.control().is_ready() && node.store().is_durable(hash))
+            survivors.iter().filter(|node| node.control().is_ready()).find_map(|node| {
+                let copies = node.store().list_replicas(Hash::default(), MAX_COPY_COUNT).ok()?;
+                let copy = copies.into_iter().find(|copy| !reports.contains(&copy.handle.hash))?;
+                Some((node, copy.handle))
+            })
         };
         wait_until(RECLAMATION_TIMEOUT, || find_copy().is_none()).await;
-        let Some((node, hash)) = find_copy() else { return Ok(()) };
-        let mut owners = Vec::new();
-        for tenant in TENANTS {
-            let object = node.replication().read_grants(tenant, &[hash], true).await.remove(0);
-            owners
-                .extend(object.ok().map(|o| (o.get_location().handle.kind, o.get_grant().clone())));
+        if let Some((node, Handle { kind, hash, .. })) = find_copy() {
+            let mut grants = Vec::new();
+            for tenant in TENANTS {
+                let object = node.replication().read_grants(tenant, &[hash], true).await.remove(0);
+                grants.push(object.map(|object| object.get_grant().clone()));
+            }
+            let index = node.transport().get_local_index();
+            let description = format!(
+                "node {index} keeps {kind:?} {hash}, which nothing needs, with the grants {grants:?}"
+            );
+            return Err((Promise::Deletion, description));
         }
-        let index = node.transport().get_local_index();
-        let kind = if descriptions.contains(&hash) { "description" } else { "object" };
-        Err((
-            Promise::Deletion,
-            format!(
-                "node {index} keeps {kind} {hash}, which nothing needs, with the grants {owners:?}"
-            ),
-        ))
+        let has_copy = |hash: &Hash| survivors.iter().any(|node| node.store().is_durable(hash));
+        match reports.iter().find(|hash| !has_copy(hash)) {
+            Some(hash) => Err((Promise::Durability, format!("report {hash} has no durable copy"))),
+            None => Ok(()),
+        }
     }
 }

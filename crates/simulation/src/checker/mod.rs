@@ -14,7 +14,7 @@ use hashfold_model::{Graph, Handle, Hash, JobId, Map, Set, StepIndex, TenantId};
 use hashfold_node::JobOptions;
 use hashfold_oracle::{BillingOracle, RequestId, RetentionOracle};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,8 +78,6 @@ struct History {
     /// A workload that contains each computation.
     steps: Map<Hash, (Arc<Workload>, StepIndex)>,
     jobs: BTreeMap<JobId, Job>,
-    /// The objects of every confirmed upload.
-    uploaded_objects: BTreeSet<Hash>,
     first_results: Map<Hash, Handle>,
     returned_results: BTreeMap<(Hash, TenantId), ReturnedResult>,
     retaining_jobs: Map<(Hash, TenantId), Vec<RetainingJobs>>,

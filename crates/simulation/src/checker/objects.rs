@@ -43,15 +43,9 @@ impl Checker {
     }
 
     pub fn confirm_upload(&self, tenant: TenantId, roots: &[Hash], start: u64) {
-        let closure = self.update_retention(tenant, |oracle, end| {
-            oracle.confirm_upload(roots, Interval { start, end });
-            oracle.expand_closure(roots)
+        self.update_retention(tenant, |oracle, end| {
+            oracle.confirm_upload(roots, Interval { start, end })
         });
-        self.0.lock().uploaded_objects.extend(closure);
-    }
-
-    pub fn list_uploaded_objects(&self) -> BTreeSet<Hash> {
-        self.0.lock().uploaded_objects.clone()
     }
 
     pub fn may_be_released(&self, tenant: TenantId, job: JobId) -> bool {

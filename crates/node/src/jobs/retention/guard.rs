@@ -5,7 +5,7 @@
 //! request that names an announced object waits, and no request makes a removal fail.
 
 use super::create_unavailable_error;
-use super::roots::ReachedObjects;
+use super::roots::{ReachedObjects, find_stored_hash};
 use crate::{Answer, JobError, Retention};
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
 use hashfold_model::{Hash, Outcome, Set, TenantId};
@@ -203,15 +203,19 @@ impl Retention {
         Err(create_contention_error())
     }
 
-    /// [`Self::propose_root`] for the results among `answers`.
+    /// [`Self::propose_root`] for the results among `answers`, and the report of a `Finish`.
     pub(in crate::jobs) async fn propose_results(
         &self,
         guard: &mut RemovalGuard,
         answers: &[Answer],
         commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
-        let hashes: Vec<Hash> =
-            answers.iter().filter_map(Answer::get_result).map(|result| result.hash).collect();
+        let results = answers.iter().filter_map(Answer::get_result).map(|result| result.hash);
+        let reports = commands.iter().filter_map(|command| match command {
+            Command::Finish { end, .. } => find_stored_hash(&end.report),
+            _ => None,
+        });
+        let hashes: Vec<Hash> = results.chain(reports).collect();
         // A worker may have granted one in an epoch that had already ended.
         self.check_tombstones(guard.tenant, &hashes).await?;
         self.propose_root(guard, &hashes, commands).await

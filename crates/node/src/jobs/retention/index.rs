@@ -10,12 +10,14 @@ use crate::jobs::types::JobSettings;
 use crate::{JobError, JobOptions, Retention};
 use hashfold_control::{Command, RetentionCommand, Root, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
-use hashfold_replication::{Grant, LocateError};
+use hashfold_replication::{Grant, GrantedObject, LocateError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const TREES_PER_MIGRATED_ROOT: usize = 4096;
+/// The pin of every stored report. Its roots are the jobs that have one.
+pub(super) const REPORT_PIN: u64 = u64::MAX;
 
 /// Keeps one node from indexing a root twice. Several nodes may, which only adds pins.
 #[derive(Default)]
@@ -121,6 +123,8 @@ impl Retention {
         let pins = self.pin_objects(tenant, &hashes).await?;
         let mut pins: BTreeMap<u64, RootSet> =
             pins.into_iter().map(|pin| (pin, roots.clone())).collect();
+        let report_roots = self.pin_reports(tenant, &roots).await?;
+        pins.extend((!report_roots.is_empty()).then_some((REPORT_PIN, report_roots)));
         let mut expiries = Vec::new();
         for RootContents { root, job, .. } in group {
             let Some((job, options)) = job else { continue };
@@ -140,6 +144,37 @@ impl Retention {
         Ok(())
     }
 
+    /// Returns those of `roots` that have a stored report.
+    async fn pin_reports(&self, tenant: TenantId, roots: &RootSet) -> Result<RootSet, JobError> {
+        let (mut report_roots, mut hashes) = (Vec::new(), Vec::new());
+        for root in roots.iter() {
+            if let Some((hash, _)) = self.find_root_report(tenant, root)? {
+                report_roots.push(root);
+                hashes.push(hash);
+            }
+        }
+        let objects = self.read_granted_objects(tenant, &hashes).await?;
+        if !objects.is_empty() {
+            let grant = Grant::for_pin(tenant, REPORT_PIN);
+            self.replication
+                .extend_grants(objects, &grant)
+                .await
+                .map_err(create_unavailable_error)?;
+        }
+        Ok(report_roots.into_iter().collect())
+    }
+
+    /// Omits those of `hashes` that are not granted.
+    async fn read_granted_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Result<Vec<GrantedObject>, JobError> {
+        let results = self.replication.read_grants(tenant, hashes, false).await.into_iter();
+        let results = results.filter(|result| !matches!(result, Err(LocateError::NotFound)));
+        results.map(|result| result.map_err(create_unavailable_error)).collect()
+    }
+
     /// Returns pins of which everything that `hashes` reach has one.
     async fn pin_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Result<Vec<u64>, JobError> {
         let mut reached = ReachedObjects::new(tenant);
@@ -147,15 +182,7 @@ impl Retention {
         let read_hashes: Set<Hash> =
             objects.iter().map(|object| object.hash).chain(hashes.iter().copied()).collect();
         reached.hashes.retain(|hash| !read_hashes.contains(hash));
-        for result in self.replication.read_grants(tenant, &reached.hashes, false).await {
-            match result {
-                Ok(object) => objects.push(object),
-                Err(error @ LocateError::Unavailable) => {
-                    return Err(create_unavailable_error(error));
-                }
-                Err(_) => {}
-            }
-        }
+        objects.extend(self.read_granted_objects(tenant, &reached.hashes).await?);
 
         // A pin that the log lacks may be on one replica only, so it covers nothing.
         let mut is_committed = BTreeMap::<u64, bool>::new();

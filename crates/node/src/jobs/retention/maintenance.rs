@@ -2,7 +2,7 @@
 
 use crate::{JobError, Retention};
 use hashfold_control::{CLOCK_STEP_MS, Command, RetentionCommand, RetentionStatus};
-use hashfold_model::{ClusterView, Hash, Map, TenantId};
+use hashfold_model::{ClusterView, Hash, Map, NodeIndex, TenantId};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -10,8 +10,13 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Indexing waits until no job runs, but at most this long. A failed task waits as long.
 const MAX_DELAY: Duration = Duration::from_secs(30);
-/// The last attempt is after about an hour. Repair and scrub collect what remains.
+/// The last attempt is after about an hour. The sweep collects what remains.
 const COLLECTION_ATTEMPT_COUNT: u32 = 12;
+
+/// The node that indexes, expires and sweeps the roots and grants of `tenant`.
+pub(super) fn select_maintainer(view: &ClusterView, tenant: TenantId) -> Option<NodeIndex> {
+    view.select_holders(ClusterView::find_owned_position(tenant.0, 1)).first().copied()
+}
 
 impl Retention {
     pub(crate) fn start_retention_tasks(&self) {
@@ -20,6 +25,7 @@ impl Retention {
             self.tasks.spawn(self.clone().follow_removals(delay));
         }
         self.tasks.spawn(self.clone().maintain_tenants());
+        self.start_sweeps();
         self.tasks.spawn(self.clone().advance_expiry_clock());
     }
 
@@ -62,7 +68,7 @@ impl Retention {
         }
     }
 
-    /// Each tenant is maintained by the first holder of its position, one task at a time.
+    /// A tenant's maintainer runs one task for it at a time.
     async fn maintain_tenants(self) {
         let busy_tenants = Arc::new(Mutex::new(hashfold_model::Set::default()));
         let mut due_times = Map::<TenantId, Instant>::default();
@@ -74,10 +80,7 @@ impl Retention {
             let view = self.get_view();
             for status in self.control.list_retention_statuses() {
                 let tenant = status.tenant;
-                let is_responsible = || {
-                    let position = ClusterView::find_owned_position(tenant.0, 1);
-                    view.select_holders(position).first() == Some(&self.index)
-                };
+                let is_responsible = || select_maintainer(&view, tenant) == Some(self.index);
                 let has_work = status.needs_migration
                     || status.retention.open_removal.is_some()
                     || !status.list_unindexed_roots().is_empty();

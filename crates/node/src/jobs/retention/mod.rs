@@ -11,6 +11,7 @@ mod maintenance;
 mod removal;
 mod roots;
 mod search;
+mod sweep;
 mod uploads;
 
 pub(super) use guard::RemovalGuard;
@@ -19,6 +20,7 @@ use super::{JobError, Storage};
 use crate::Services;
 use crate::component::{Component, deref_to_services};
 use crate::faults::FaultLog;
+use crate::maintenance::Maintenance;
 use crate::worker::Worker;
 use hashfold_control::Control;
 use hashfold_model::{Hash, JobId, TenantId};
@@ -45,6 +47,7 @@ pub type Retention = Component<RetentionParts>;
 
 pub struct RetentionParts {
     services: Services,
+    maintenance: Maintenance,
     storage: Storage,
     fault_log: FaultLog,
     worker: Worker,
@@ -56,12 +59,14 @@ deref_to_services!(RetentionParts);
 impl Retention {
     pub(crate) fn start(
         services: &Services,
+        maintenance: &Maintenance,
         storage: &Storage,
         fault_log: &FaultLog,
         worker: &Worker,
     ) -> Self {
         let retention = Self::from(RetentionParts {
             services: services.clone(),
+            maintenance: maintenance.clone(),
             storage: storage.clone(),
             fault_log: fault_log.clone(),
             worker: worker.clone(),

@@ -7,22 +7,19 @@ use super::index::derive_parent_pin;
 use super::roots::{InputScope, MAX_GROUP_ROOT_COUNT, ReachedObjects, find_description_hash};
 use super::search::{Purpose, RootSearch, Verdict};
 use super::{DeletionStatus, create_unavailable_error};
-use crate::jobs::submission::list_outputs;
 use crate::jobs::types::JobSettings;
 use crate::{JobError, Retention};
 use hashfold_control::{Command, EndState, JobEntry, RetentionCommand};
 use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
-use hashfold_replication::{Effort, GrantState};
+use hashfold_replication::GrantState;
 use std::time::Duration;
 
 /// Fits one log entry. More objects take several removals, trees first.
-const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
+pub(super) const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
 /// Announcements are kept, and a request can name any number of unknown hashes.
 const MAX_ANNOUNCED_ABSENT_COUNT: usize = 16;
 /// How long a refusal waits for the removal of its description, which then continues alone.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
-const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(10);
-const DISCARD_ATTEMPT_COUNT: usize = 60;
 
 impl Retention {
     /// Runs `work` in a task of its own, so that a client that disconnects leaves no removal open.
@@ -167,20 +164,10 @@ impl Retention {
         let objects = self.list_job_objects(entry, InputScope::All).await?;
         let mut hashes: Vec<Hash> = objects.into_iter().map(|(hash, _)| hash).collect();
         // A job that started again after a new suspect may have succeeded with other outputs.
-        let faults = self.get_faults();
-        if (faults.count() > 0
-            || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded))
-            && let Ok(graph) = self.storage.load_any_job_graph(entry).await
+        if self.get_faults().count() > 0
+            || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
         {
-            let description = self.storage.hash_description(graph).await;
-            let outputs = list_outputs(&description.graph).into_iter();
-            let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
-            let records = self.replication.read_step_records(&keys, Effort::Fast).await;
-            let recorded = records.iter().flatten().flat_map(|record| &record.evidence);
-            // A conflict under a resolved key is not recorded under the computation hash.
-            let disputed = keys.iter().filter_map(|key| faults.find(key)).flat_map(|f| &f.evidence);
-            let values = recorded.chain(disputed).filter_map(|item| item.outcome.get_value());
-            hashes.extend(values.map(|value| value.hash));
+            hashes.extend(self.list_known_outputs(entry).await.unwrap_or_default());
         }
         Ok(hashes)
     }
@@ -205,32 +192,22 @@ impl Retention {
         Ok(reached.hashes)
     }
 
-    /// Removes the description of a submission that was refused, unless a job has the same one.
+    /// Removes the description of a submission that was refused, unless a job has the same one. If
+    /// that fails, the sweep removes it.
     pub(in crate::jobs) async fn discard_description(&self, tenant: TenantId, hash: Hash) {
-        let retention = self.clone();
-        let discarding = self.tasks.spawn_with_result(async move {
-            for _ in 0..DISCARD_ATTEMPT_COUNT {
-                match retention
-                    .remove_objects(tenant, &Purpose::Release(Set::default()), &[hash])
-                    .await
-                {
-                    Ok(_) => return,
-                    Err(error) => tracing::debug!(%hash, %error, "cannot remove a description yet"),
-                }
-                tokio::time::sleep(DISCARD_RETRY_DELAY).await;
-            }
-        });
-        tokio::time::timeout(DISCARD_TIMEOUT, discarding).await.ok();
+        let (node, purpose) = (self.clone(), Purpose::Release(Set::default()));
+        let removal = async move { node.remove_objects(tenant, &purpose, &[hash]).await };
+        tokio::time::timeout(DISCARD_TIMEOUT, self.run_detached(removal)).await.ok();
     }
 
-    async fn remove_objects(
+    pub(super) async fn remove_objects(
         &self,
         tenant: TenantId,
         purpose: &Purpose,
         candidates: &[Hash],
     ) -> Result<Verdict, JobError> {
         self.migrate_trees(tenant).await?;
-        if let Purpose::Deletion { .. } = purpose {
+        if !matches!(purpose, Purpose::Release(_)) {
             self.index_roots(tenant).await.ok();
         }
         let mut jobs = Vec::new();

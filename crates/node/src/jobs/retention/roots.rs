@@ -4,8 +4,8 @@ use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
 use crate::{Answer, JobError, Retention};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root};
-use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Set, TenantId};
-use hashfold_replication::{GrantedObject, LocateError};
+use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Outcome, Set, TenantId};
+use hashfold_replication::{Effort, GrantedObject, LocateError};
 use hashfold_scheduler::mark_ancestors;
 use std::sync::Arc;
 
@@ -121,7 +121,7 @@ pub(super) enum InputScope {
 }
 
 impl Retention {
-    /// The job's description, inputs and results. Its report is never removed: it holds the bill.
+    /// The job's description, inputs and results.
     /// No step can be executed again from a description that is lost, so that needs no inputs.
     pub(super) async fn list_job_objects(
         &self,
@@ -170,6 +170,39 @@ impl Retention {
             .collect())
     }
 
+    /// The values that are recorded or published for the job's outputs, which it may have stored.
+    pub(super) async fn list_known_outputs(&self, entry: &JobEntry) -> Result<Vec<Hash>, JobError> {
+        let description =
+            self.storage.hash_description(self.storage.load_any_job_graph(entry).await?).await;
+        let outputs = list_outputs(&description.graph).into_iter();
+        let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
+        let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+        let recorded = records.iter().flatten().flat_map(|record| &record.evidence);
+        // A conflict under a resolved key is not recorded under the computation hash.
+        let faults = self.get_faults();
+        let disputed = keys.iter().filter_map(|key| faults.find(key)).flat_map(|f| &f.evidence);
+        let mut outcomes: Vec<Outcome> =
+            recorded.chain(disputed).map(|item| item.outcome).collect();
+        for publication in self.control.read_local_publications(entry.spec.tenant, &keys)? {
+            if let Lookup::Found(outcome) = publication {
+                outcomes.push(outcome);
+            }
+        }
+        Ok(outcomes.iter().filter_map(|outcome| Some(outcome.get_value()?.hash)).collect())
+    }
+
+    /// The stored report of the root's job, which outlasts the job's release: it holds the bill.
+    pub(super) fn find_root_report(
+        &self,
+        tenant: TenantId,
+        root: Root,
+    ) -> Result<Option<NamedObject>, JobError> {
+        let Root::Job(ordinal) = root else { return Ok(None) };
+        let entry = self.control.read_job_root(tenant, ordinal)?;
+        let hash = entry.end.as_ref().and_then(|end| find_stored_hash(&end.report));
+        Ok(hash.map(|hash| (hash, DeletionStatus::UsedByJob(entry.id))))
+    }
+
     /// The root's job, unless it is a tree root or is released.
     pub(super) fn read_retained_job(
         &self,
@@ -199,7 +232,11 @@ impl Retention {
 }
 
 pub(super) fn find_description_hash(entry: &JobEntry) -> Option<Hash> {
-    match entry.spec.description {
+    find_stored_hash(&entry.spec.description)
+}
+
+pub(super) fn find_stored_hash(attachment: &Attachment) -> Option<Hash> {
+    match attachment {
         Attachment::Stored(handle) => Some(handle.hash),
         Attachment::Inline(_) => None,
     }

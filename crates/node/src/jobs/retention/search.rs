@@ -8,9 +8,9 @@ use super::roots::{
 };
 use super::{DeletionStatus, create_unavailable_error};
 use crate::{JobError, Retention};
-use hashfold_control::{Root, RootSet};
+use hashfold_control::{JobEntry, Root, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
-use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
+use hashfold_replication::{LocateError, UNKNOWN_PIN};
 use std::collections::BTreeMap;
 
 /// What a removal gives up.
@@ -20,6 +20,8 @@ pub(super) enum Purpose {
     Deletion { max_epoch: u64 },
     /// These jobs, and no upload.
     Release(Set<JobId>),
+    /// No root and no upload. It also spares what unfinished jobs have stored so far.
+    Sweep,
 }
 
 #[derive(Default)]
@@ -71,7 +73,12 @@ impl<'a> RootSearch<'a> {
                 }
             };
             let is_given_up = match *self.purpose {
-                Purpose::Release(_) if object.state == GrantState::Uploaded => false,
+                Purpose::Release(_) | Purpose::Sweep
+                    if object.may_be_upload(retention.storage.was_record_lost(hash)) =>
+                {
+                    false
+                }
+                Purpose::Sweep => object.is_complete,
                 Purpose::Release(_) if !object.is_complete => {
                     let message =
                         format!("an upload of object {hash} may be on nodes that are down");
@@ -145,14 +152,13 @@ impl<'a> RootSearch<'a> {
                 let job = self.retention.read_retained_job(self.tenant, root)?;
                 let key = (root, job.as_ref().is_some_and(|entry| entry.end.is_none()));
                 if !self.examined_roots.contains_key(&key) {
+                    objects.extend(self.retention.find_root_report(self.tenant, root)?);
                     let listing = match (&job, self.purpose) {
                         (Some(entry), Purpose::Release(jobs)) if jobs.contains(&entry.id) => {
                             continue;
                         }
-                        (Some(entry), _) => {
-                            (self.retention.list_job_objects(entry, InputScope::Needed).await)
-                                .map_err(|error| describe_unreadable_job(entry.id, error))
-                        }
+                        (Some(entry), _) => (self.list_kept_objects(entry).await)
+                            .map_err(|error| describe_unreadable_job(entry.id, error)),
                         (None, _) => self.list_kept_trees(root),
                     };
                     self.examined_roots
@@ -171,6 +177,16 @@ impl<'a> RootSearch<'a> {
             }
             group_length = MAX_GROUP_ROOT_COUNT.min(4 * group_length);
         }
+    }
+
+    async fn list_kept_objects(&self, entry: &JobEntry) -> Result<Vec<NamedObject>, JobError> {
+        let mut objects = self.retention.list_job_objects(entry, InputScope::Needed).await?;
+        if let (Purpose::Sweep, None) = (self.purpose, &entry.end) {
+            let outputs = self.retention.list_known_outputs(entry).await?;
+            objects
+                .extend(outputs.into_iter().map(|hash| (hash, DeletionStatus::Result(entry.id))));
+        }
+        Ok(objects)
     }
 
     fn list_kept_trees(&self, root: Root) -> Result<Vec<NamedObject>, JobError> {

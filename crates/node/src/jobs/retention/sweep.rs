@@ -1,0 +1,185 @@
+//! Finds and removes what nothing needs, whatever failure or race left it.
+//!
+//! Each node compares its copies with their records, and its records with the roots. What is unused
+//! in two successive sweeps is only a candidate: collection or a removal decides, as after a
+//! release. The interval therefore saves work in progress from being repeated, but no confirmed
+//! object depends on it.
+
+use super::index::REPORT_PIN;
+use super::maintenance::select_maintainer;
+use super::removal::MAX_REMOVAL_OBJECT_COUNT;
+use super::search::Purpose;
+use crate::rpc::{CALL_TIMEOUT, ReportUnusedObjects};
+use crate::{JobError, Retention};
+use hashfold_control::Root;
+use hashfold_model::{Hash, Kind, Map, Set, TenantId};
+use hashfold_replication::{GrantedObject, Unavailable};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{mem::take, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// Limits a sweep to 16,000 copies or records a second.
+const PAGE_DELAY: Duration = Duration::from_millis(250);
+
+/// At most [`MAX_REMOVAL_OBJECT_COUNT`] for each tenant. Later sweeps find the rest.
+type Candidates = BTreeMap<TenantId, BTreeSet<Hash>>;
+
+fn add_candidate(candidates: &mut Candidates, tenant: TenantId, hash: Hash) {
+    let hashes = candidates.entry(tenant).or_default();
+    if hashes.len() < MAX_REMOVAL_OBJECT_COUNT {
+        hashes.insert(hash);
+    }
+}
+
+/// Remembers for one sweep which pins have a root that is not given up.
+struct PinCache<'a> {
+    retention: &'a Retention,
+    pins: Map<(TenantId, u64), bool>,
+}
+
+impl PinCache<'_> {
+    fn is_retained(&self, tenant: TenantId, root: Root) -> Result<bool, JobError> {
+        Ok(self.retention.read_retained_job(tenant, root)?.is_some()
+            || !self.retention.list_root_trees(tenant, root)?.is_empty())
+    }
+
+    /// Whether a later release or deletion will judge `object`, or it is kept for good.
+    fn is_accounted_for(&mut self, object: &GrantedObject) -> Result<bool, JobError> {
+        let (grant, was_record_lost) =
+            (object.get_grant(), self.retention.storage.was_record_lost(&object.hash));
+        if object.may_be_upload(was_record_lost) || grant.pins.contains(&REPORT_PIN) {
+            return Ok(true);
+        }
+        // Its pins may be from before its removal.
+        if object.has_tombstone() {
+            return Ok(false);
+        }
+        for key in grant.pins.iter().map(|pin| (grant.tenant, *pin)) {
+            if !self.pins.contains_key(&key) {
+                let roots = self.retention.control.read_pin_roots(key.0, key.1)?;
+                let mut results = roots.iter().rev().map(|root| self.is_retained(key.0, root));
+                let result = results.find(|result| !matches!(result, Ok(false)));
+                self.pins.insert(key, result.transpose()?.is_some());
+            }
+            if self.pins[&key] {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Retention {
+    pub(super) fn start_sweeps(&self) {
+        let reported = Arc::new(Mutex::new(Candidates::new()));
+        self.tasks.spawn(self.clone().run_sweeps());
+        self.tasks.spawn(self.clone().remove_unused_objects(reported.clone()));
+        self.transport.register(move |_, ReportUnusedObjects { tenant, hashes }| {
+            let mut reported = reported.lock();
+            hashes.into_iter().for_each(|hash| add_candidate(&mut reported, tenant, hash));
+            async {}
+        });
+    }
+
+    async fn run_sweeps(self) {
+        let interval = self.options.sweep_interval;
+        // A random phase spreads the nodes.
+        let random_bits = Kind::Blob.hash_bytes(&self.options.seed.to_le_bytes()).get_prefix();
+        sleep(interval.mul_f64(random_bits as f64 / u64::MAX as f64)).await;
+        let (mut unrecorded_hashes, mut unused_objects) = Default::default();
+        loop {
+            self.control.wait_until_ready().await;
+            unrecorded_hashes =
+                self.sweep_copies(&unrecorded_hashes).await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, "cannot sweep the copies");
+                    Set::default()
+                });
+            unused_objects = self.sweep_grants(&unused_objects).await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot sweep the grants");
+                Candidates::new()
+            });
+            sleep(interval).await;
+        }
+    }
+
+    /// Collects the local copies that are revoked, or have had no record since the previous sweep.
+    /// Returns those that remain without a valid grant.
+    async fn sweep_copies(&self, previous_hashes: &Set<Hash>) -> Result<Set<Hash>, Unavailable> {
+        let (mut next_hash, mut remaining_hashes) = (Some(Hash::default()), Set::default());
+        while let Some(start) = next_hash {
+            let view = self.get_view();
+            let is_exhaustive = self.maintenance.is_search_exhaustive();
+            let mut copies;
+            (copies, next_hash) = self.replication.scan_ungranted_copies(start).await?;
+            let hashes = Vec::from_iter(copies.iter().map(|copy| copy.hash));
+            // A copy whose record is lost may be all that is left of confirmed data.
+            copies.retain(|copy| {
+                previous_hashes.contains(&copy.hash) && self.has_kept_record(&copy.hash)
+            });
+            if !copies.is_empty() && !is_exhaustive {
+                self.maintenance.confirm_record_handoff().await;
+            } else if !copies.is_empty() && self.replication.is_view_current(&view).await {
+                self.replication.abandon_objects(&copies).await.ok();
+            }
+            self.replication.collect_objects(hashes.clone()).await;
+            remaining_hashes.extend(hashes.into_iter().filter(|hash| self.store.is_durable(hash)));
+            sleep(PAGE_DELAY).await;
+        }
+        Ok(remaining_hashes)
+    }
+
+    /// Whether a record of `hash` would have a replica that is neither lost nor down.
+    fn has_kept_record(&self, hash: &Hash) -> bool {
+        let position = hash.get_prefix();
+        self.maintenance
+            .find_losses()
+            .is_some_and(|l| !l.was_lost(position) && !l.is_unreachable(position))
+    }
+
+    /// Returns the objects of the local records that are held for no retained root, and reports
+    /// those that `previous_objects` has too.
+    async fn sweep_grants(&self, previous_objects: &Candidates) -> Result<Candidates, JobError> {
+        let mut cache = PinCache { retention: self, pins: Map::default() };
+        let (mut next_hash, mut unused_objects) = (Some(Hash::default()), Candidates::new());
+        while let Some(start) = next_hash {
+            let page = self.replication.scan_held_objects(start).await;
+            let objects;
+            (objects, next_hash) = page.map_err(super::create_unavailable_error)?;
+            for object in objects {
+                if !cache.is_accounted_for(&object)? {
+                    add_candidate(&mut unused_objects, object.get_grant().tenant, object.hash);
+                }
+            }
+            sleep(PAGE_DELAY).await;
+        }
+        for (&tenant, hashes) in &unused_objects {
+            let previous_hashes = previous_objects.get(&tenant).into_iter();
+            let hashes: Vec<Hash> = previous_hashes
+                .flat_map(|previous| previous.intersection(hashes))
+                .copied()
+                .collect();
+            if let (Some(node), [_, ..]) =
+                (select_maintainer(&self.get_view(), tenant), &hashes[..])
+            {
+                let request = ReportUnusedObjects { tenant, hashes };
+                self.transport.call(node, request, CALL_TIMEOUT).await.ok();
+            }
+        }
+        Ok(unused_objects)
+    }
+
+    /// One removal for each tenant and interval, so that its roots are not read for every node.
+    async fn remove_unused_objects(self, reported: Arc<Mutex<Candidates>>) {
+        loop {
+            sleep(self.options.sweep_interval).await;
+            let candidates = take(&mut *reported.lock());
+            for (tenant, hashes) in candidates {
+                let hashes = Vec::from_iter(hashes);
+                if let Err(error) = self.remove_objects(tenant, &Purpose::Sweep, &hashes).await {
+                    tracing::debug!(tenant = tenant.0, %error, "cannot remove unused objects");
+                }
+            }
+        }
+    }
+}

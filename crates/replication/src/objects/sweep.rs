@@ -1,0 +1,51 @@
+//! Lists this node's copies and grants, for the sweep that compares them with the roots.
+
+use super::{GrantState, ObjectRecord};
+use crate::records::Record;
+use crate::state::{State, log_storage_error};
+use crate::{GrantedObject, LocateError, Replication, Unavailable};
+use hashfold_model::{Handle, Hash};
+use std::sync::Arc;
+
+const PAGE_LENGTH: usize = 4096;
+
+/// What one page of a scan found, and where the next page starts.
+pub type Page<T> = (Vec<T>, Option<Hash>);
+
+impl Replication {
+    /// The local copies from `start` on that are granted to no tenant. Their records may be absent.
+    pub async fn scan_ungranted_copies(&self, start: Hash) -> Result<Page<Handle>, Unavailable> {
+        let list = move |state: &Arc<State>| state.store.list_replicas(start, PAGE_LENGTH);
+        let copies = log_storage_error(self.state.run_blocking(list).await).ok_or(Unavailable)?;
+        let hashes = Vec::from_iter(copies.iter().map(|copy| copy.handle.hash));
+        let records = self.state.find_object_records(None, &hashes, GrantState::HeldForRoot).await;
+        let results = copies.iter().zip(records);
+        let ungranted = results.filter(|(_, record)| *record == Err(LocateError::NotFound));
+        let next_hash = hashes.get(PAGE_LENGTH - 1).and_then(|hash| hash.get_successor());
+        Ok((ungranted.map(|(copy, _)| copy.handle).collect(), next_hash))
+    }
+
+    /// Gives each of `objects` a record with a revoked grant, so that its copies can be collected.
+    /// A writer that records one later sees that grant, and confirms its copies again.
+    pub async fn abandon_objects(&self, objects: &[Handle]) -> Result<(), Unavailable> {
+        let create_record = |handle: &Handle| (handle.hash, ObjectRecord::for_abandonment(*handle));
+        self.state.write_records(objects.iter().map(create_record).collect()).await.map(drop)
+    }
+
+    /// The grants in the local records from `start` on that are only held for a root.
+    pub async fn scan_held_objects(&self, start: Hash) -> Result<Page<GrantedObject>, Unavailable> {
+        let scan = move |state: &Arc<State>| {
+            let page = state.object_table.table.scan(start, PAGE_LENGTH);
+            let (page, mut objects) = (log_storage_error(page).ok_or(Unavailable)?, Vec::new());
+            for (hash, bytes) in &page {
+                let Some(record) = ObjectRecord::decode(bytes) else { continue };
+                for grant in &record.grants {
+                    let object = state.find_granted_object(grant.tenant, *hash, record.clone())?;
+                    objects.extend(object.filter(|object| object.state == GrantState::HeldForRoot));
+                }
+            }
+            Ok((objects, page.get(PAGE_LENGTH - 1).and_then(|(key, _)| key.get_successor())))
+        };
+        self.state.run_blocking(scan).await
+    }
+}
