@@ -52,13 +52,20 @@ pub struct Client {
     progress_callback: Option<ProgressCallback>,
     /// The longest time for which a node holds a request for an unfinished job.
     pub(crate) poll_timeout: Duration,
+    /// See [`Self::for_job_inputs`].
+    pub(crate) sends_inputs: bool,
 }
 
 impl Client {
     /// Makes no request.
     pub fn new(options: ClientOptions) -> Result<Self> {
         let connection = Arc::new(Connection::new(&options)?);
-        Ok(Self { connection, progress_callback: None, poll_timeout: Duration::from_secs(30) })
+        Ok(Self {
+            connection,
+            progress_callback: None,
+            sends_inputs: false,
+            poll_timeout: Duration::from_secs(30),
+        })
     }
 
     /// A handle on the same connections that calls `callback` from any thread. It reports a job's

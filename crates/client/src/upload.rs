@@ -135,6 +135,14 @@ impl Batch {
 }
 
 impl Client {
+    /// A client that stores objects as a job's inputs, which the release of their last job removes.
+    /// Otherwise they are uploads, and stay until they are deleted.
+    pub fn for_job_inputs(&self) -> Self {
+        let mut client = self.clone();
+        client.sends_inputs = true;
+        client
+    }
+
     pub async fn put_blobs(&self, blobs: Vec<Bytes>) -> Result<Vec<Handle>> {
         self.store_blobs(blobs, true).await
     }
@@ -280,7 +288,8 @@ impl Client {
         hashes: &[Hash],
         confirms_copies: bool,
     ) -> Result<Set<Hash>> {
-        let path = format!("/v1/objects/missing?confirm={confirms_copies}");
+        let path =
+            format!("/v1/objects/missing?confirm={confirms_copies}&input={}", self.sends_inputs);
         let create_query = |batch: &[Hash]| {
             let body = binary::encode_hashes(batch);
             let request = Request::new_binary(Method::POST, &path, body);
@@ -317,7 +326,8 @@ impl Client {
         }
         let source = batch.clone();
         let frame = run_blocking(move || source.encode_frame()).await?;
-        let request = Request::new_binary(Method::POST, "/v1/objects/upload", frame);
+        let path = format!("/v1/objects/upload?input={}", self.sends_inputs);
+        let request = Request::new_binary(Method::POST, &path, frame);
         let result = self.connection.call(&request, &batch.holder_urls, |_| Ok(())).await;
         result.map_err(|error| batch.explain_error(error))?;
         self.report_progress(Progress::Uploaded { byte_count: batch.byte_count });
@@ -331,7 +341,10 @@ impl Client {
         holder_urls: &[String],
     ) -> Result<()> {
         let Handle { hash, size, .. } = blob.handle;
-        let path = format!("/v1/objects?hash={hash}&size={size}&position={position}");
+        let path = format!(
+            "/v1/objects?hash={hash}&size={size}&position={position}&input={}",
+            self.sends_inputs
+        );
         let request = Request::new_json(Method::PUT, path);
         let stream = Arc::new(BlobStream {
             client: self.clone(),

@@ -30,9 +30,16 @@ enum Request {
     ReturnNewTree,
 }
 
-/// A safeguard to leave out.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Mutation {
+macro_rules! define_mutations {
+    ($($name:ident,)*) => {
+        /// A safeguard to leave out.
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        enum Mutation { $($name),* }
+        const MUTATIONS: &[Mutation] = &[$($name),*];
+    };
+}
+
+define_mutations! {
     JudgeOnlyBeforeAnnouncement,
     EndAbortedRemoval,
     IgnoreUnindexedRoots,
@@ -429,21 +436,7 @@ fn no_removal_takes_what_a_confirmed_request_needs() {
 
 #[test]
 fn leaving_out_any_safeguard_loses_an_object() {
-    for mutation in [
-        JudgeOnlyBeforeAnnouncement,
-        EndAbortedRemoval,
-        IgnoreUnindexedRoots,
-        ReadPinsBeforeIndex,
-        IgnoreMaxEpoch,
-        SkipPrecondition,
-        IgnoreAnnouncements,
-        SkipWaitForOpenRemoval,
-        IgnoreEntriesOfResults,
-        MarkTreeUploadedBeforeRoot,
-        SkipUploadOfResult,
-        LeaveExistingPinsAlone,
-        TrustUncommittedPin,
-    ] {
+    for &mutation in MUTATIONS {
         let is_caught =
             |scenario: Scenario| scenario.checker().spawn_bfs().join().discovery(SAFETY).is_some();
         assert!(list_scenarios(Some(mutation)).any(is_caught), "{mutation:?} loses nothing");

@@ -25,7 +25,7 @@ pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{
     Answer, AnswerStatus, DeletionStatus, Estimate, JobError, JobOptions, JobReport, JobState,
     JobStatus, Jobs, NodeTotals, ProcedureUsage, Retention, Storage, Timeline, TimelineSample,
-    extract_ancestry,
+    Uploader, extract_ancestry,
 };
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;

@@ -316,14 +316,15 @@ impl Replication {
         self.state.find_stored_objects(tenant, hashes, GrantState::HeldForRoot, confirms_all).await
     }
 
-    /// Like [`Self::find_stored_objects`], without the objects that releasing a job can remove.
+    /// Like [`Self::find_stored_objects`], for the objects whose grants have `minimum_state`.
     pub async fn find_uploaded_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
+        minimum_state: GrantState,
         confirms_all: bool,
     ) -> Set<Hash> {
-        self.state.find_stored_objects(tenant, hashes, GrantState::Uploaded, confirms_all).await
+        self.state.find_stored_objects(tenant, hashes, minimum_state, confirms_all).await
     }
 
     /// Those of `hashes` that `tenant` has removed, and that no reachable record grants again.
@@ -409,10 +410,10 @@ impl Replication {
         self.begin_foreground_work().read_small_blobs(blobs, meter).await
     }
 
-    /// The total size of the distinct blobs that are granted to `tenant`, uploads and results.
+    /// The total size of the distinct objects that are granted to `tenant`, uploads and results.
     /// It asks every node.
     pub async fn measure_stored_bytes(&self, tenant: TenantId) -> Result<u64, Unavailable> {
-        Ok(self.state.read_inventory(tenant, false).await?.blob_bytes)
+        Ok(self.state.read_inventory(tenant, false).await?.stored_bytes)
     }
 
     /// Every tree that `tenant` has uploaded. It asks every node.

@@ -209,7 +209,7 @@ pub struct ReadInventory {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
-    pub blob_bytes: u64,
+    pub stored_bytes: u64,
     /// Every tree that the receiver's records show as the tenant's upload.
     pub trees: Vec<Hash>,
     /// As in [`FoundRecords`].

@@ -179,6 +179,10 @@ impl GrantedObject {
         self.record.find_grant(self.tenant).expect("the state was derived from this grant")
     }
 
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.record.get_stored_bytes()
+    }
+
     pub fn has_tombstone(&self) -> bool {
         self.tombstone > 0
     }

@@ -20,8 +20,8 @@ const MAX_PIN_RANGE_COUNT: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RetentionCommand {
-    /// Adds a root that keeps what `trees` reach, each until it has a tombstone above `epoch`.
-    AddTrees { epoch: u64, trees: Vec<Hash> },
+    /// Adds a root that keeps what its trees reach, each until it has a tombstone above its epoch.
+    AddTrees(TreeRoot),
     /// States that every tree of a cluster that predates roots is in one.
     EndMigration,
     /// States that each object that `roots` need has one of `pins`.
@@ -62,9 +62,11 @@ pub struct Retention {
 }
 
 /// The trees of one upload request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreeRoot {
     pub epoch: u64,
+    /// The trees were sent as a job's inputs, so a release can remove them too.
+    pub is_input: bool,
     pub trees: Vec<Hash>,
 }
 
@@ -97,10 +99,10 @@ impl<R: Records> Transaction<'_, R> {
         let clock_ms = self.state.retention.clock_ms;
         let retention = self.state.edit_retention(tenant);
         match command {
-            RetentionCommand::AddTrees { epoch, trees } => {
+            RetentionCommand::AddTrees(root) => {
                 let key = RetentionKey::TreeRoot(retention.tree_root_count);
                 retention.tree_root_count += 1;
-                self.merge_rows(tenant, [(key, Value::TreeRoot(TreeRoot { epoch, trees }))])
+                self.merge_rows(tenant, [(key, Value::TreeRoot(root))])
             }
             RetentionCommand::EndMigration => {
                 retention.has_migrated = true;

@@ -24,7 +24,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(release_job))
 }
 
-/// Get the total size of the tenant's distinct blobs
+/// Get the total size of the tenant's distinct objects
 #[utoipa::path(get, path = "/v1/storage", responses((status = 200, body = StorageRecord)))]
 async fn get_storage(
     State(gateway): State<Gateway>,
@@ -60,7 +60,7 @@ async fn get_removal_epoch(
     Ok(Json(EpochRecord { epoch: epoch.map_err(ApiError::from_unavailability)? }))
 }
 
-/// Give up a finished job's results and its hold on its inputs
+/// Give up a finished job's results and inputs
 #[utoipa::path(
     post, path = "/v1/jobs/{job}/release", params(("job" = String, Path)),
     responses((status = 200, body = ReleaseRecord))

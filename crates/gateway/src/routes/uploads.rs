@@ -9,6 +9,7 @@ use axum::{Json, body::Body, extract::State, http::StatusCode, response::Respons
 use bytes::Bytes;
 use hashfold_client::api::{ObjectRecord, UploadEntry, binary};
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
+use hashfold_node::Uploader;
 use hashfold_replication::{LocateError, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
@@ -36,6 +37,9 @@ struct BlobParameters {
     /// The placement key. Blobs with the same key share holders. By default this node is one.
     #[param(value_type = Option<u64>)]
     position: Option<Position>,
+    /// Stores a job's input, which the release of its last job removes, rather than an upload.
+    #[serde(default)]
+    input: bool,
 }
 
 /// Store the request body durably as a blob
@@ -47,7 +51,7 @@ struct BlobParameters {
 async fn put_blob(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(BlobParameters { hash, size, position }): Query<BlobParameters>,
+    Query(BlobParameters { hash, size, position, input }): Query<BlobParameters>,
     body: Body,
 ) -> Result<Json<ObjectRecord>> {
     caller.require_submitter()?;
@@ -57,7 +61,12 @@ async fn put_blob(
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
     let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
-    let upload = gateway.node.retention.upload_stream(caller.tenant, position, hash, chunks);
+    let upload = gateway.node.retention.upload_stream(
+        Uploader { tenant: caller.tenant, is_input: input },
+        position,
+        hash,
+        chunks,
+    );
     Ok(Json(gateway.run_upload(caller.tenant, size, upload).await?.into()))
 }
 
@@ -80,15 +89,25 @@ fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
     entries.into_iter().map(decode_entry).collect()
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct BatchParameters {
+    /// Stores a job's inputs, which the release of their last job removes, rather than uploads.
+    #[serde(default)]
+    input: bool,
+}
+
 /// Store a batch of blobs and trees durably
 #[utoipa::path(
-    post, path = "/v1/objects/upload",
+    post, path = "/v1/objects/upload", params(BatchParameters),
     request_body(content = String, content_type = "application/vnd.hashfold.binary"),
     responses((status = 204, description = "Every object is stored"))
 )]
 async fn upload_objects(
     State(gateway): State<Gateway>,
     caller: Caller,
+    Query(BatchParameters { input }): Query<BatchParameters>,
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
@@ -96,7 +115,10 @@ async fn upload_objects(
         gateway.read_body(caller.tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
     let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
-    let upload = gateway.node.retention.upload_objects(caller.tenant, objects);
+    let upload = gateway
+        .node
+        .retention
+        .upload_objects(Uploader { tenant: caller.tenant, is_input: input }, objects);
     gateway.run_upload(caller.tenant, Some(size), upload).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -138,6 +160,9 @@ impl GatewayState {
 struct QueryParameters {
     /// Counts an object as stored only once three live nodes confirm it, and copies it if needed.
     confirm: Option<bool>,
+    /// Counts the inputs of jobs as stored too.
+    #[serde(default)]
+    input: bool,
 }
 
 /// Find which of a list of objects the tenant should upload
@@ -149,7 +174,7 @@ struct QueryParameters {
 async fn find_missing_objects(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(QueryParameters { confirm }): Query<QueryParameters>,
+    Query(QueryParameters { confirm, input }): Query<QueryParameters>,
     body: Body,
 ) -> Result<Response> {
     // An auditor's client asks this before it reruns a graph with `file` lines.
@@ -157,8 +182,11 @@ async fn find_missing_objects(
         caller.require_submitter()?;
     }
     let mut hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
-    let finding =
-        gateway.node.retention.find_uploaded_objects(caller.tenant, &hashes, confirm == Some(true));
+    let finding = gateway.node.retention.find_uploaded_objects(
+        Uploader { tenant: caller.tenant, is_input: input },
+        &hashes,
+        confirm == Some(true),
+    );
     let stored_hashes = finding.await.map_err(ApiError::from_unavailability)?;
     hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))

@@ -26,7 +26,7 @@ pub(crate) use attachments::Description;
 pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
 pub(crate) use retention::LoggedTombstones;
-pub use retention::{DeletionStatus, Retention};
+pub use retention::{DeletionStatus, Retention, Uploader};
 pub use steps::extract_ancestry;
 pub use storage::Storage;
 pub(crate) use submission::{list_needed_objects, list_outputs};

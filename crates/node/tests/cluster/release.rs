@@ -4,8 +4,9 @@ use crate::deletion::{
     count_copies, create_directory, delete_object, get_hash, is_readable, put_objects, wait_until,
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use futures::future::join_all;
 use hashfold_model::{Hash, JobId, Object};
-use hashfold_node::{AnswerStatus, DeletionStatus, JobError, JobOptions, JobReport};
+use hashfold_node::{AnswerStatus, DeletionStatus, JobError, JobOptions, JobReport, Uploader};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -231,4 +232,59 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
         .unwrap();
     node.retention.release_job(TENANT, job).await.unwrap();
     assert!(!is_readable(node, hash).await);
+}
+
+/// Sends `objects` as `run` does, and returns a graph that reads the last one.
+async fn send_inputs(cluster: &mut Cluster, objects: &[Object]) -> Vec<Value> {
+    let (node, uploader) = (cluster.get_gateway(), Uploader { tenant: TENANT, is_input: true });
+    let hashes = Vec::from_iter(objects.iter().map(|object| object.handle().hash));
+    let stored = node.retention.find_uploaded_objects(uploader, &hashes, false).await.unwrap();
+    let missing = objects.iter().filter(|object| !stored.contains(&object.handle().hash));
+    let missing = missing.map(|object| (object.clone(), 0)).collect();
+    node.retention.upload_objects(uploader, missing).await.unwrap();
+    vec![
+        cluster.upload_module("toolbox").await,
+        json!({"name": "tree", "hash": hashes.last()}),
+        json!({"name": "file", "select": "tree", "path": "0000"}),
+        create_step("length", "toolbox", "length", &["file"]),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn inputs_are_removed_with_their_last_job_unless_they_are_uploads_too() {
+    let mut cluster = Cluster::start(5).await;
+    let node = cluster.get_gateway().clone();
+    let [old, shared, uploaded, entry, new] =
+        ["old", "shared", "uploaded", "entry", "new"].map(Object::from_blob);
+    let first = create_directory(&[old, shared.clone(), uploaded.clone(), entry.clone()]);
+    let lines = send_inputs(&mut cluster, &first).await;
+    let first_job = cluster.run_lines(&lines).await.status.job;
+    put_objects(&node, &[uploaded]).await;
+    put_objects(&node, &create_directory(&[entry])).await;
+    let list_readable = async |objects: &[Object]| {
+        join_all(objects.iter().map(|object| is_readable(&node, object.handle().hash))).await
+    };
+
+    // The next job has not started yet.
+    let second = create_directory(&[new, shared]);
+    let lines = send_inputs(&mut cluster, &second).await;
+    node.retention.release_job(TENANT, first_job).await.unwrap();
+    assert_eq!(list_readable(&first).await, [false, true, true, true, false]);
+
+    let jobs = [cluster.run_lines(&lines).await, cluster.run_lines(&lines).await];
+    node.retention.release_job(TENANT, jobs[0].status.job).await.unwrap();
+    assert_eq!(list_readable(&second).await, [true; 3]);
+    node.retention.release_job(TENANT, jobs[1].status.job).await.unwrap();
+    assert_eq!(list_readable(&second).await, [false; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn trees_count_toward_the_stored_bytes() {
+    let cluster = Cluster::start(5).await;
+    let (node, objects) = (cluster.get_gateway(), create_directory(&[Object::from_blob("file")]));
+    let tree = put_objects(node, &objects).await;
+    let expected_bytes = objects.iter().map(|object| object.bytes().len() as u64).sum();
+    assert_eq!(node.replication().measure_stored_bytes(TENANT).await, Ok(expected_bytes));
+    assert_eq!(delete_object(node, tree).await, DeletionStatus::Deleted);
+    assert_eq!(node.replication().measure_stored_bytes(TENANT).await, Ok(4));
 }

@@ -15,6 +15,8 @@ pub struct Grant {
     pub tenant: TenantId,
     /// When the tenant last uploaded the object. Only a deletion removes an upload.
     upload_epoch: Option<u64>,
+    /// When a client last sent the object as a job's input. A release or a deletion can remove it.
+    input_epoch: Option<u64>,
     /// When the object was last stored for a root. Releasing that root can remove it.
     root_epoch: Option<u64>,
     /// When the object was last restored without its record, which may have shown an upload.
@@ -30,6 +32,7 @@ pub enum GrantState {
     Revoked,
     /// The object is a result, a description or a report, or was restored.
     HeldForRoot,
+    Input,
     Uploaded,
 }
 
@@ -57,6 +60,7 @@ impl Grant {
         Self {
             tenant,
             upload_epoch: None,
+            input_epoch: None,
             root_epoch: None,
             restoration_epoch: None,
             version_1_counter: None,
@@ -66,6 +70,10 @@ impl Grant {
 
     pub fn for_upload(tenant: TenantId, epoch: u64) -> Self {
         Self { upload_epoch: Some(epoch), ..Self::new(tenant) }
+    }
+
+    pub fn for_input(tenant: TenantId, epoch: u64) -> Self {
+        Self { input_epoch: Some(epoch), ..Self::new(tenant) }
     }
 
     pub fn for_root(tenant: TenantId, epoch: u64) -> Self {
@@ -91,7 +99,12 @@ impl Grant {
         Self { root_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
     }
 
-    pub fn get_upload_epoch(&self) -> Option<u64> {
+    /// When a client last sent the object, as an upload or as an input.
+    pub fn get_sending_epoch(&self) -> Option<u64> {
+        self.get_upload_epoch().max(self.input_epoch)
+    }
+
+    fn get_upload_epoch(&self) -> Option<u64> {
         self.upload_epoch.or(self.version_1_counter.filter(|counter| counter % 2 == 0).map(|_| 0))
     }
 
@@ -99,14 +112,16 @@ impl Grant {
     /// It can if the original record has been merged in. With `was_record_lost`, its other epochs
     /// were written after the loss.
     pub(crate) fn may_be_restored_upload(&self, tombstone: u64, was_record_lost: bool) -> bool {
-        let has_other_epoch =
-            self.upload_epoch.or(self.root_epoch).is_some() || self.version_1_counter.is_some();
+        let has_other_epoch = self.get_sending_epoch().or(self.root_epoch).is_some()
+            || self.version_1_counter.is_some();
         self.restoration_epoch >= Some(tombstone) && (was_record_lost || !has_other_epoch)
     }
 
     pub(super) fn get_state(&self, tombstone: u64) -> GrantState {
         if self.get_upload_epoch() >= Some(tombstone) {
             GrantState::Uploaded
+        } else if self.input_epoch >= Some(tombstone) {
+            GrantState::Input
         } else if self.root_epoch.max(self.restoration_epoch) >= Some(tombstone) {
             GrantState::HeldForRoot
         } else {
@@ -127,6 +142,7 @@ impl Grant {
     pub(super) fn merge_from(&mut self, other: &Self) -> bool {
         let known = self.clone();
         self.upload_epoch = self.upload_epoch.max(other.upload_epoch);
+        self.input_epoch = self.input_epoch.max(other.input_epoch);
         self.root_epoch = self.root_epoch.max(other.root_epoch);
         self.restoration_epoch = self.restoration_epoch.max(other.restoration_epoch);
         self.version_1_counter = self.version_1_counter.max(other.version_1_counter);

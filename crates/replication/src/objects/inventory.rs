@@ -3,7 +3,7 @@
 //! Each node reports the segments of which it is the first responsive holder, so every object
 //! counts once. Nothing is maintained on the write path; a node scans its table when it is asked.
 
-use super::{GrantState, ObjectRecord};
+use super::ObjectRecord;
 use crate::Unavailable;
 use crate::messages::{Inventory, ReadInventory};
 use crate::placement::{SegmentCache, has_voted, is_voting};
@@ -51,7 +51,7 @@ impl State {
                 }
                 let mut total = Inventory::default();
                 for reply in replies.into_iter().flatten() {
-                    total.blob_bytes += reply.blob_bytes;
+                    total.stored_bytes += reply.stored_bytes;
                     total.trees.extend(reply.trees);
                 }
                 return Ok(total);
@@ -80,20 +80,14 @@ impl State {
                     .then(|| ObjectRecord::decode(value))
                     .flatten();
                 let Some(record) = record else { continue };
-                match (
-                    self.get_grant_state(Some(request.tenant), *hash, &record).ok()?,
-                    record.kind,
-                ) {
-                    (GrantState::Revoked, _) => {}
-                    (_, Kind::Blob) if is_counted => inventory.blob_bytes += record.size,
-                    (_, Kind::Tree) if request.lists_trees => {
-                        let object =
-                            self.find_granted_object(request.tenant, *hash, record).ok()?;
-                        inventory
-                            .trees
-                            .extend(object.filter(|o| o.may_be_upload(false)).map(|o| o.hash))
-                    }
-                    _ => {}
+                let object = self.find_granted_object(request.tenant, *hash, record).ok()?;
+                let Some(object) = object else { continue };
+                if is_counted {
+                    inventory.stored_bytes += object.get_stored_bytes();
+                }
+                let is_tree = object.record.kind == Kind::Tree;
+                if request.lists_trees && is_tree && object.may_be_upload(false) {
+                    inventory.trees.push(*hash);
                 }
             }
             let last_entry = page.last().filter(|_| page.len() == PAGE_RECORD_COUNT);

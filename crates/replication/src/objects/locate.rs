@@ -60,7 +60,7 @@ impl State {
             if !location.holders.iter().any(|node| router.view().is_up(*node)) {
                 continue;
             }
-            let needs_renewal = minimum_state == GrantState::Uploaded
+            let needs_renewal = minimum_state >= GrantState::Input
                 && epoch > 0
                 && record.find_grant(tenant).is_some_and(Grant::is_version_1_upload);
             match (needs_renewal, record.kind) {

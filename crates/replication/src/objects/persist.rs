@@ -61,7 +61,8 @@ impl State {
                 let entry_error = entries.find_map(|entry| errors.get(&entry.handle.hash).copied());
                 match entry_error.map_or_else(|| replicas.holders.clone(), Err) {
                     Ok(holders) => {
-                        let mut record = ObjectRecord::new(handle, replicas.position, holders);
+                        let mut record = ObjectRecord::new(handle, replicas.position, holders)
+                            .with_tree(closure.trees.get(&handle.hash));
                         record.placement.generation = replicas.generation;
                         record.grants.extend(replicas.recorded_grant.clone());
                         records.push((handle.hash, record.with_grant(&grant)));

@@ -121,8 +121,8 @@ pub async fn handle_reserve_storage(
         Some(usable) => usable,
         None => {
             let (measured_at, reserved_bytes) = (Instant::now(), account.sum_reservations());
-            let blob_bytes = state.read_inventory(tenant, false).await.ok()?.blob_bytes;
-            *bound.insert((blob_bytes.saturating_add(reserved_bytes), measured_at))
+            let measured_bytes = state.read_inventory(tenant, false).await.ok()?.stored_bytes;
+            *bound.insert((measured_bytes.saturating_add(reserved_bytes), measured_at))
         }
     };
     if !has_room(stored_bytes) {

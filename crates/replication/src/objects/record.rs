@@ -6,7 +6,7 @@ use super::{Grant, Offer};
 use crate::placement::exceeds_search_width;
 use crate::records::{Record, TableId};
 use crate::{Unavailable, state::State};
-use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId, wire};
+use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId, Tree, wire};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
@@ -22,6 +22,8 @@ const VIEW_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ObjectRecord {
     pub kind: Kind,
     pub size: u64,
+    /// The length of a tree's own encoding, or 0 if no writer of the record knew it.
+    pub tree_bytes: u64,
     pub placement: Placement,
     /// Sorted by tenant, one for each.
     pub grants: SmallVec<[Grant; 1]>,
@@ -40,7 +42,13 @@ impl ObjectRecord {
     pub fn new(handle: Handle, position: Position, mut holders: NodeList) -> Self {
         holders.sort_unstable();
         let placement = Placement { generation: 0, position, holders };
-        Self { kind: handle.kind, size: handle.size, placement, grants: SmallVec::new() }
+        Self {
+            kind: handle.kind,
+            size: handle.size,
+            tree_bytes: 0,
+            placement,
+            grants: SmallVec::new(),
+        }
     }
 
     /// The record for copies that have none. Its placement overrides no other.
@@ -52,6 +60,11 @@ impl ObjectRecord {
         self.placement.position > 0 || !self.placement.holders.is_empty()
     }
 
+    /// `tree` is the object, if it is one.
+    pub fn with_tree(self, tree: Option<&Tree>) -> Self {
+        Self { tree_bytes: tree.map_or(0, |tree| tree.encode().len() as u64), ..self }
+    }
+
     pub fn with_grant(mut self, grant: &Grant) -> Self {
         self.merge_grant(grant);
         self
@@ -59,6 +72,11 @@ impl ObjectRecord {
 
     pub fn get_handle(&self, hash: Hash) -> Handle {
         Handle { kind: self.kind, size: self.size, hash }
+    }
+
+    /// What the object counts toward a quota.
+    pub fn get_stored_bytes(&self) -> u64 {
+        if self.kind == Kind::Blob { self.size } else { self.tree_bytes }
     }
 
     pub fn find_grant(&self, tenant: TenantId) -> Option<&Grant> {
@@ -90,6 +108,8 @@ impl Record for ObjectRecord {
         if is_changed {
             self.placement.clone_from(&newer.placement);
         }
+        is_changed |= newer.tree_bytes > self.tree_bytes;
+        self.tree_bytes = self.tree_bytes.max(newer.tree_bytes);
         for grant in &newer.grants {
             is_changed |= self.merge_grant(grant);
         }
@@ -105,6 +125,7 @@ impl Record for ObjectRecord {
         let convert = |(kind, size, placement, grants): (_, _, _, Vec<GrantV1>)| Self {
             kind,
             size,
+            tree_bytes: 0,
             placement,
             grants: grants.into_iter().map(Grant::from).collect(),
         };
@@ -231,7 +252,7 @@ mod tests {
         let mut bytes = Vec::new();
         let record = create_record(9, Grant::for_upload(TenantId(7), 4));
         record.with_grant(&Grant::for_pin(TenantId(7), 5)).encode_into(&mut bytes);
-        assert_eq!(bytes, [2, 0, 3, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 0, 1, 5]);
+        assert_eq!(bytes, [2, 0, 3, 0, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 0, 0, 1, 5]);
     }
 
     #[test]

@@ -138,7 +138,7 @@ impl State {
             let records = indexes.iter().copied().map(|index| {
                 let Location { handle, holders } = locations[index].clone();
                 let record = ObjectRecord::new(handle, offers[index].position, holders);
-                (handle.hash, record.with_grant(grant))
+                (handle.hash, record.with_tree(trees.get(&handle.hash)).with_grant(grant))
             });
             self.write_object_records(records.collect(), confirmed_at, |offset| {
                 offers[indexes[offset]].clone()

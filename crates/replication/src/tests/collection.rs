@@ -1,7 +1,7 @@
 use super::cluster::*;
 use crate::objects::{ObjectRecord, Offer};
 use crate::records::Record;
-use crate::{Grant, LocateError, ReplicationOptions, Tombstones, Unavailable};
+use crate::{Grant, GrantState, LocateError, ReplicationOptions, Tombstones, Unavailable};
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Hash, Kind, Map, Object, TenantId, wire};
 use parking_lot::Mutex;
@@ -216,7 +216,10 @@ async fn an_upload_outlasts_a_version_1_deletion_that_one_replica_had_missed() {
     write_version_1_grant(0).await;
     log.add_tombstones(TENANT, &[]);
 
-    assert_eq!(replication.find_uploaded_objects(TENANT, &[hash], false).await.len(), 1);
+    assert_eq!(
+        replication.find_uploaded_objects(TENANT, &[hash], GrantState::Uploaded, false).await.len(),
+        1
+    );
     write_version_1_grant(1).await;
     assert!(replication.locate_objects(Some(TENANT), &[hash]).await[0].is_ok());
 }

@@ -5,7 +5,7 @@ use crate::checker::{Job, QueryKind};
 use crate::dataset::Upload;
 use crate::workload::Workload;
 use hashfold_model::{Hash, TenantId};
-use hashfold_node::JobOptions;
+use hashfold_node::{JobOptions, Uploader};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -171,7 +171,8 @@ impl Client {
         ));
         // Otherwise the job relies on earlier uploads, which may be deleted or another tenant's.
         let uploaded_count = if self.random.draw_bool(0.9) { workload.inputs.len() } else { 1 };
-        self.upload_objects(tenant, &workload.inputs[..uploaded_count]).await?;
+        let uploader = Uploader { tenant, is_input: self.random.draw_bool(0.5) };
+        self.upload_objects(uploader, &workload.inputs[..uploaded_count]).await?;
         let (mut graph, mut options) = (workload.graph.clone(), self.draw_job_options());
         match self.random.draw_count(0..20) {
             0..2 => {

@@ -4,7 +4,7 @@ use super::{Client, Result, describe_error};
 use crate::dataset::Upload;
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, TenantId, Tree};
-use hashfold_node::Node;
+use hashfold_node::{Node, Uploader};
 use hashfold_replication::{LocateError, StoreError, TransferMeter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,26 +57,26 @@ impl Client {
         .await?
     }
 
-    async fn send_batch(&mut self, tenant: TenantId, objects: Vec<Object>) -> Result<()> {
+    async fn send_batch(&mut self, uploader: Uploader, objects: Vec<Object>) -> Result<()> {
         let hashes = list_hashes(&objects);
         let objects: Vec<(Object, Position)> =
             objects.into_iter().map(|object| (object, self.random.draw_seed())).collect();
         if objects.is_empty() {
             return Ok(());
         }
-        self.call_for_upload(tenant, &hashes, |node| {
+        self.call_for_upload(uploader.tenant, &hashes, |node| {
             let objects = objects.clone();
-            async move { node.retention.upload_objects(tenant, objects).await }
+            async move { node.retention.upload_objects(uploader, objects).await }
         })
         .await
     }
 
-    async fn stream_blob(&mut self, tenant: TenantId, blob: Object) -> Result<()> {
+    async fn stream_blob(&mut self, uploader: Uploader, blob: Object) -> Result<()> {
         let (hash, position) = (blob.handle().hash, self.random.draw_seed());
-        self.call_for_upload(tenant, &[hash], |node| {
+        self.call_for_upload(uploader.tenant, &[hash], |node| {
             let body = futures::stream::iter([Ok(blob.bytes().clone())]);
             async move {
-                node.retention.upload_stream(tenant, position, Some(hash), body).await.map(drop)
+                node.retention.upload_stream(uploader, position, Some(hash), body).await.map(drop)
             }
         })
         .await
@@ -84,23 +84,31 @@ impl Client {
 
     async fn find_stored_objects(
         &mut self,
-        tenant: TenantId,
+        uploader: Uploader,
         hashes: Vec<Hash>,
         mode: UploadMode,
     ) -> Result<Set<Hash>> {
-        self.call_for_upload(tenant, &hashes, |node| {
+        self.call_for_upload(uploader.tenant, &hashes, |node| {
             let hashes = hashes.clone();
             async move {
-                let finding =
-                    node.retention.find_uploaded_objects(tenant, &hashes, mode == UploadMode::Put);
+                let finding = node.retention.find_uploaded_objects(
+                    uploader,
+                    &hashes,
+                    mode == UploadMode::Put,
+                );
                 finding.await.map_err(|_| StoreError::Unavailable)
             }
         })
         .await
     }
 
-    pub async fn upload_objects(&mut self, tenant: TenantId, uploads: &[Upload]) -> Result<()> {
+    pub async fn upload_objects(
+        &mut self,
+        uploader: impl Into<Uploader>,
+        uploads: &[Upload],
+    ) -> Result<()> {
         use UploadMode::*;
+        let uploader @ Uploader { tenant, is_input } = uploader.into();
         let mut hashes = Set::default();
         let mut objects: Vec<_> = uploads.iter().flat_map(|upload| upload.0.clone()).collect();
         objects.retain(|object| hashes.insert(object.handle().hash));
@@ -116,23 +124,26 @@ impl Client {
         let checker = self.cluster.checker.clone();
         checker.record_uploads(tenant, uploads);
         let start = checker.advance_time();
-        tracing::info!(?tenant, ?mode, ?roots, "uploading");
+        tracing::info!(?tenant, is_input, ?mode, ?roots, "uploading");
         if matches!(mode, Put | Upload) {
-            let stored = self.find_stored_objects(tenant, list_hashes(&objects), mode).await?;
+            let stored = self.find_stored_objects(uploader, list_hashes(&objects), mode).await?;
             objects.retain(|object| !stored.contains(&object.handle().hash));
         }
         let is_sent_first = |object: &Object| mode == Batch || object.handle().kind == Kind::Blob;
         let (blobs, trees): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_sent_first);
         if mode == Stream {
             for blob in blobs {
-                self.stream_blob(tenant, blob).await?;
+                self.stream_blob(uploader, blob).await?;
             }
         } else {
-            self.send_batch(tenant, blobs).await?;
+            self.send_batch(uploader, blobs).await?;
         }
-        self.send_batch(tenant, trees).await?;
+        self.send_batch(uploader, trees).await?;
         tracing::info!(?tenant, ?roots, "uploaded");
-        checker.confirm_upload(tenant, &roots, start);
+        // Only a job's results promise that its inputs stay.
+        if !is_input {
+            checker.confirm_upload(tenant, &roots, start);
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use super::create_unavailable_error;
 use super::roots::{InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, ReachedObjects};
 use crate::jobs::types::JobSettings;
 use crate::{JobError, JobOptions, Retention};
-use hashfold_control::{Command, RetentionCommand, Root, RootSet};
+use hashfold_control::{Command, RetentionCommand, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
 use hashfold_replication::{Grant, GrantedObject, LocateError};
 use parking_lot::Mutex;
@@ -48,10 +48,11 @@ impl Retention {
             return Err(create_unavailable_error("the members changed while trees were listed"));
         }
         for trees in Vec::from_iter(trees).chunks(TREES_PER_MIGRATED_ROOT) {
-            let command = RetentionCommand::AddTrees {
+            let command = RetentionCommand::AddTrees(TreeRoot {
                 epoch: status.get_closed_epoch(),
+                is_input: false,
                 trees: trees.to_vec(),
-            };
+            });
             self.control.propose(Command::Retention(tenant, command)).await?;
         }
         self.control.propose(Command::Retention(tenant, RetentionCommand::EndMigration)).await?;
@@ -100,8 +101,7 @@ impl Retention {
         root: Root,
     ) -> Result<Option<RootContents>, JobError> {
         let Some(entry) = self.read_retained_job(tenant, root)? else {
-            let hashes =
-                self.list_root_trees(tenant, root)?.into_iter().map(|(tree, _)| tree).collect();
+            let hashes = self.read_retained_trees(tenant, root)?.trees;
             return Ok(Some(RootContents { root, hashes, job: None }));
         };
         if entry.end.is_none() {

@@ -15,6 +15,7 @@ mod sweep;
 mod uploads;
 
 pub(super) use guard::RemovalGuard;
+pub use uploads::Uploader;
 
 use super::{JobError, Storage};
 use crate::Services;

@@ -73,8 +73,8 @@ impl Retention {
         .await
     }
 
-    /// Gives up a finished job's results and its hold on its inputs, with those of the evaluations
-    /// of its steps. Returns the size of the blobs that this removed. Repeating the call is safe.
+    /// Gives up a finished job's results and inputs, with those of the evaluations
+    /// of its steps. Returns the size of the objects that this removed. Repeating the call is safe.
     pub async fn release_job(&self, tenant: TenantId, job: JobId) -> Result<u64, JobError> {
         self.control.wait_for_read_barrier().await?;
         if self.storage.find_job(tenant, job).await?.end.is_none() {
@@ -92,7 +92,7 @@ impl Retention {
     ) -> Result<u64, JobError> {
         // An unindexed root only makes the search longer.
         self.index_roots(tenant).await.ok();
-        let (mut blob_bytes, mut result) = (0, Ok(()));
+        let (mut removed_bytes, mut result) = (0, Ok(()));
         for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT) {
             let entries = self.list_jobs_with_descendants(tenant, jobs).await?;
             let mut hashes = Vec::new();
@@ -114,16 +114,17 @@ impl Retention {
             let purpose = Purpose::Release(entries.iter().map(|entry| entry.id).collect());
             let epoch = self.get_closed_epoch(tenant);
             let verdict = self.remove_objects(tenant, &purpose, &candidates).await?;
-            blob_bytes += verdict.blob_bytes;
+            removed_bytes += verdict.removable_bytes;
             // Two concurrent releases may each have kept an object for the other's job.
             let is_gone =
                 |status| matches!(status, DeletionStatus::Deleted | DeletionStatus::NotFound);
             candidates.retain(|hash| !is_gone(verdict.statuses[hash]));
             if !candidates.is_empty() && self.get_closed_epoch(tenant) > epoch + 1 {
-                blob_bytes += self.remove_objects(tenant, &purpose, &candidates).await?.blob_bytes;
+                removed_bytes +=
+                    self.remove_objects(tenant, &purpose, &candidates).await?.removable_bytes;
             }
         }
-        result.map(|()| blob_bytes).map_err(|error| {
+        result.map(|()| removed_bytes).map_err(|error| {
             create_unavailable_error(format!(
                 "the job is released, but its objects are not removed yet: {error}"
             ))
@@ -235,7 +236,7 @@ impl Retention {
                     .commit_removal(tenant, &mut search, announced_hashes, &removable_hashes, jobs)
                     .await?;
                 total.statuses.extend(verdict.statuses);
-                total.blob_bytes += verdict.blob_bytes;
+                total.removable_bytes += verdict.removable_bytes;
             }
         }
         Ok(total)

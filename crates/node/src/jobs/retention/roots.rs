@@ -3,7 +3,7 @@
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
 use crate::{Answer, JobError, Retention};
-use hashfold_control::{Attachment, JobEntry, Lookup, Root};
+use hashfold_control::{Attachment, JobEntry, Lookup, Root, TreeRoot};
 use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Outcome, Set, TenantId};
 use hashfold_replication::{Effort, GrantedObject, LocateError};
 use hashfold_scheduler::mark_ancestors;
@@ -214,20 +214,20 @@ impl Retention {
         Ok((!self.control.is_job_released(tenant, entry.id)?).then_some(entry))
     }
 
-    /// The root's trees that were not removed since their upload, each with the epoch of that.
-    pub(super) fn list_root_trees(
+    /// The root without the trees that were removed since their upload. That of a job has none.
+    pub(super) fn read_retained_trees(
         &self,
         tenant: TenantId,
         root: Root,
-    ) -> Result<Vec<(Hash, u64)>, JobError> {
-        let Root::Trees(ordinal) = root else { return Ok(Vec::new()) };
+    ) -> Result<TreeRoot, JobError> {
+        let Root::Trees(ordinal) = root else { return Ok(TreeRoot::default()) };
         let (root, mut trees) = (self.control.read_tree_root(tenant, ordinal)?, Vec::new());
         for tree in root.trees {
             if self.control.read_tombstone(tenant, tree)? <= root.epoch {
-                trees.push((tree, root.epoch));
+                trees.push(tree);
             }
         }
-        Ok(trees)
+        Ok(TreeRoot { trees, ..root })
     }
 }
 

@@ -8,9 +8,9 @@ use super::roots::{
 };
 use super::{DeletionStatus, create_unavailable_error};
 use crate::{JobError, Retention};
-use hashfold_control::{JobEntry, Root, RootSet};
+use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
-use hashfold_replication::{LocateError, UNKNOWN_PIN};
+use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
 use std::collections::BTreeMap;
 
 /// What a removal gives up.
@@ -18,9 +18,9 @@ pub(super) enum Purpose {
     /// Uploads of at most `max_epoch`. A later one follows the deletion, so a delayed copy of the
     /// request cannot remove it.
     Deletion { max_epoch: u64 },
-    /// These jobs, and no upload.
+    /// These jobs with their inputs, and no upload.
     Release(Set<JobId>),
-    /// No root and no upload. It also spares what unfinished jobs have stored so far.
+    /// No root, input or upload. It also spares what unfinished jobs have stored so far.
     Sweep,
 }
 
@@ -28,16 +28,15 @@ pub(super) enum Purpose {
 pub(super) struct Verdict {
     pub statuses: Map<Hash, DeletionStatus>,
     pub removable_hashes: Vec<Hash>,
-    /// The total size of the removable blobs.
-    pub blob_bytes: u64,
+    pub removable_bytes: u64,
 }
 
 pub(super) struct RootSearch<'a> {
     retention: &'a Retention,
     tenant: TenantId,
     purpose: &'a Purpose,
-    /// The trees whose uploads are deleted.
-    deleted_trees: Set<Hash>,
+    /// The candidates that their own upload does not keep.
+    given_up_trees: Set<Hash>,
     needed: ReachedObjects,
     /// Each root that was read, whether it was an unfinished job then, and what went wrong.
     examined_roots: Map<(Root, bool), Option<JobError>>,
@@ -45,9 +44,9 @@ pub(super) struct RootSearch<'a> {
 
 impl<'a> RootSearch<'a> {
     pub fn new(retention: &'a Retention, tenant: TenantId, purpose: &'a Purpose) -> Self {
-        let (needed, (deleted_trees, examined_roots)) =
+        let (needed, (given_up_trees, examined_roots)) =
             (ReachedObjects::new(tenant), Default::default());
-        Self { retention, tenant, purpose, deleted_trees, needed, examined_roots }
+        Self { retention, tenant, purpose, given_up_trees, needed, examined_roots }
     }
 
     /// Judges `candidates` by the roots that this node has applied. A later call may pass only
@@ -78,7 +77,7 @@ impl<'a> RootSearch<'a> {
                 {
                     false
                 }
-                Purpose::Sweep => object.is_complete,
+                Purpose::Sweep => object.is_complete && object.state == GrantState::HeldForRoot,
                 Purpose::Release(_) if !object.is_complete => {
                     let message =
                         format!("an upload of object {hash} may be on nodes that are down");
@@ -86,17 +85,17 @@ impl<'a> RootSearch<'a> {
                 }
                 Purpose::Release(_) => true,
                 // A tree's later upload is a root, which keeps it.
-                Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => {
-                    self.deleted_trees.insert(*hash);
-                    true
-                }
+                Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
                 Purpose::Deletion { max_epoch } => {
-                    object.get_grant().get_upload_epoch() <= Some(max_epoch)
+                    object.get_grant().get_sending_epoch() <= Some(max_epoch)
                 }
             };
             let status =
                 if is_given_up { DeletionStatus::Deleted } else { DeletionStatus::UploadedLater };
             verdict.statuses.insert(*hash, status);
+            if is_given_up && object.get_location().handle.kind == Kind::Tree {
+                self.given_up_trees.insert(*hash);
+            }
             objects.extend(is_given_up.then_some(object));
         }
 
@@ -124,12 +123,12 @@ impl<'a> RootSearch<'a> {
             }
         }
 
-        for handle in objects.iter().map(|object| object.get_location().handle) {
-            if let Some(reason) = self.needed.reasons.get(&handle.hash) {
-                verdict.statuses.insert(handle.hash, *reason);
+        for object in &objects {
+            if let Some(reason) = self.needed.reasons.get(&object.hash) {
+                verdict.statuses.insert(object.hash, *reason);
             } else {
-                verdict.removable_hashes.push(handle.hash);
-                verdict.blob_bytes += if handle.kind == Kind::Blob { handle.size } else { 0 };
+                verdict.removable_hashes.push(object.hash);
+                verdict.removable_bytes += object.get_stored_bytes();
             }
         }
         Ok(verdict)
@@ -190,16 +189,16 @@ impl<'a> RootSearch<'a> {
     }
 
     fn list_kept_trees(&self, root: Root) -> Result<Vec<NamedObject>, JobError> {
-        let is_deleted = |(tree, epoch): &(Hash, u64)| {
-            matches!(self.purpose, Purpose::Deletion { max_epoch } if epoch <= max_epoch)
-                && self.deleted_trees.contains(tree)
+        let TreeRoot { epoch, is_input, mut trees } =
+            self.retention.read_retained_trees(self.tenant, root)?;
+        let is_given_up = match *self.purpose {
+            Purpose::Deletion { max_epoch } => epoch <= max_epoch,
+            Purpose::Release(_) => is_input,
+            Purpose::Sweep => false,
         };
-        let trees = self.retention.list_root_trees(self.tenant, root)?.into_iter();
+        trees.retain(|tree| !(is_given_up && self.given_up_trees.contains(tree)));
         // Among the candidates, only a tree that was uploaded after the deletion gets this status.
-        Ok(trees
-            .filter(|tree| !is_deleted(tree))
-            .map(|(tree, _)| (tree, DeletionStatus::UploadedLater))
-            .collect())
+        Ok(trees.into_iter().map(|tree| (tree, DeletionStatus::UploadedLater)).collect())
     }
 }
 

@@ -41,7 +41,7 @@ struct PinCache<'a> {
 impl PinCache<'_> {
     fn is_retained(&self, tenant: TenantId, root: Root) -> Result<bool, JobError> {
         Ok(self.retention.read_retained_job(tenant, root)?.is_some()
-            || !self.retention.list_root_trees(tenant, root)?.is_empty())
+            || !self.retention.read_retained_trees(tenant, root)?.trees.is_empty())
     }
 
     /// Whether a later release or deletion will judge `object`, or it is kept for good.

@@ -4,15 +4,39 @@ use super::guard::{MAX_ATTEMPT_COUNT, RemovalGuard};
 use crate::{JobError, Retention};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use hashfold_control::{Command, RetentionCommand};
+use hashfold_control::{Command, RetentionCommand, TreeRoot};
 use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
     TreeEntry,
 };
-use hashfold_replication::{Grant, LocateError, StoreError};
+use hashfold_replication::{Grant, GrantState, LocateError, StoreError};
 
 /// Bounds a log entry.
 const MAX_ROOT_TREE_COUNT: usize = 65_536;
+
+/// Who sends objects, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Uploader {
+    pub tenant: TenantId,
+    /// The objects are a job's inputs, which the release of their last job removes.
+    pub is_input: bool,
+}
+
+/// An upload that stays until it is deleted.
+impl From<TenantId> for Uploader {
+    fn from(tenant: TenantId) -> Self {
+        Self { tenant, is_input: false }
+    }
+}
+
+impl Uploader {
+    pub fn create_grant(self, epoch: u64) -> Grant {
+        match self.is_input {
+            true => Grant::for_input(self.tenant, epoch),
+            false => Grant::for_upload(self.tenant, epoch),
+        }
+    }
+}
 
 fn convert_error(error: impl std::fmt::Display) -> StoreError {
     tracing::debug!(%error, "cannot order an upload with removals");
@@ -24,9 +48,10 @@ impl Retention {
     /// If one is deleted meanwhile, the call fails with `UnknownEntry`.
     pub async fn upload_objects(
         &self,
-        tenant: TenantId,
+        uploader: impl Into<Uploader>,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
         let (trees, blobs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
         if !blobs.is_empty() {
@@ -36,27 +61,28 @@ impl Retention {
             let modules: Vec<_> =
                 modules.map(|(blob, position)| (blob.handle(), *position)).collect();
             self.replication
-                .store_granted_objects(&Grant::for_upload(tenant, guard.epoch), blobs)
+                .store_granted_objects(&uploader.create_grant(guard.epoch), blobs)
                 .await?;
             for (module, position) in modules {
                 self.worker.start_precompilation(tenant, module, position);
             }
-            self.confirm_upload(guard, &handles).await?;
+            self.confirm_upload(uploader, guard, &handles).await?;
         }
-        if trees.is_empty() { Ok(()) } else { self.upload_trees(tenant, trees).await }
+        if trees.is_empty() { Ok(()) } else { self.upload_trees(uploader, trees).await }
     }
 
     /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
     /// `expected_hash`.
     pub async fn upload_stream(
         &self,
-        tenant: TenantId,
+        uploader: impl Into<Uploader>,
         position: Position,
         expected_hash: Option<Hash>,
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
         let guard = RemovalGuard::for_inputs(self, tenant);
-        let grant = Grant::for_upload(tenant, guard.epoch);
+        let grant = uploader.create_grant(guard.epoch);
         let mut header = Vec::new();
         let body = body.inspect_ok(|bytes| {
             header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
@@ -65,12 +91,13 @@ impl Retention {
         if header == MODULE_HEADER {
             self.worker.start_precompilation(tenant, handle, position);
         }
-        self.confirm_upload(guard, &[handle]).await.map(|()| handle)
+        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
     }
 
     /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
     async fn confirm_upload(
         &self,
+        uploader: Uploader,
         mut guard: RemovalGuard,
         blobs: &[Handle],
     ) -> Result<(), StoreError> {
@@ -86,7 +113,7 @@ impl Retention {
             }
             let locations =
                 blobs.iter().map(|blob| Location { handle: *blob, holders: NodeList::new() });
-            let grant = Grant::for_upload(guard.tenant, guard.epoch);
+            let grant = uploader.create_grant(guard.epoch);
             for result in self.replication.persist_objects(grant, locations.collect()).await {
                 result.map_err(convert_error)?;
             }
@@ -97,7 +124,7 @@ impl Retention {
     /// A tree counts as uploaded only once it is in a root, so that no client skips it before.
     async fn upload_trees(
         &self,
-        tenant: TenantId,
+        uploader @ Uploader { tenant, .. }: Uploader,
         trees: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
         let tree_hashes: Vec<Hash> = trees.iter().map(|(tree, _)| tree.handle().hash).collect();
@@ -127,7 +154,7 @@ impl Retention {
                 .await?;
             let mut hashes = self.list_subtree_entries(tenant, &stored_subtrees).await?;
             hashes.extend(&guarded_hashes);
-            match self.add_tree_roots(guard, &tree_hashes, &hashes).await {
+            match self.add_tree_roots(uploader, guard, &tree_hashes, &hashes).await {
                 Ok(()) => return Ok(()),
                 Err(JobError::UnknownObjects(_)) => {}
                 Err(error) => return Err(convert_error(error)),
@@ -160,13 +187,15 @@ impl Retention {
 
     async fn add_tree_roots(
         &self,
+        uploader: Uploader,
         mut guard: RemovalGuard,
         trees: &[Hash],
         guarded_hashes: &[Hash],
     ) -> Result<(), JobError> {
         let (tenant, epoch) = (guard.tenant, guard.epoch);
         for trees in trees.chunks(MAX_ROOT_TREE_COUNT) {
-            let command = RetentionCommand::AddTrees { epoch, trees: trees.to_vec() };
+            let root = TreeRoot { epoch, is_input: uploader.is_input, trees: trees.to_vec() };
+            let command = RetentionCommand::AddTrees(root);
             self.propose_root(
                 &mut guard,
                 guarded_hashes,
@@ -184,7 +213,7 @@ impl Retention {
             }
             objects.push(result.map_err(super::create_unavailable_error)?);
         }
-        let grant = Grant::for_upload(tenant, epoch);
+        let grant = uploader.create_grant(epoch);
         self.replication
             .extend_grants(objects, &grant)
             .await
@@ -194,12 +223,14 @@ impl Retention {
     /// Those of `hashes` that the tenant need not upload. `confirms_all` also confirms their copies.
     pub async fn find_uploaded_objects(
         &self,
-        tenant: TenantId,
+        uploader: impl Into<Uploader>,
         hashes: &[Hash],
         confirms_all: bool,
     ) -> Result<Set<Hash>, JobError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
         let mut guard = RemovalGuard::for_inputs(self, tenant);
-        let finding = self.replication.find_uploaded_objects(tenant, hashes, confirms_all);
+        let state = if uploader.is_input { GrantState::Input } else { GrantState::Uploaded };
+        let finding = self.replication.find_uploaded_objects(tenant, hashes, state, confirms_all);
         let (mut uploaded_hashes, barrier) =
             tokio::join!(biased; finding, self.control.wait_for_read_barrier());
         barrier?;
