@@ -9,6 +9,7 @@ from hashfold.client import Client, Job, JobStatus, Result
 from hashfold.cluster import LocalCluster
 from hashfold.errors import (
     DeterminismFaultError,
+    ForbiddenError,
     HashfoldError,
     InvalidInputError,
     JobCancelledError,
@@ -25,6 +26,7 @@ __all__ = [
     "KERNELS_HASH",
     "Client",
     "DeterminismFaultError",
+    "ForbiddenError",
     "Graph",
     "HashfoldError",
     "InvalidInputError",

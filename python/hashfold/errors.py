@@ -9,6 +9,10 @@ class InvalidInputError(HashfoldError, ValueError):
     """A request, graph or file was refused. Repeating the call does not help."""
 
 
+class ForbiddenError(InvalidInputError):
+    """The token's role, or the operator's list of bucket endpoints, does not allow the request."""
+
+
 class UnavailableError(HashfoldError):
     """The cluster is unreachable or overloaded. The call is safe to repeat."""
 

@@ -84,7 +84,8 @@ impl Client {
         downloads.into_iter().zip(hashes).map(require_object).collect()
     }
 
-    async fn read_object(&self, hash: Hash) -> Result<Download> {
+    /// Returns a tree or a small blob, and only the size and holders of a large blob.
+    pub async fn read_object(&self, hash: Hash) -> Result<Download> {
         Ok(self.read_objects(&[hash]).await?.remove(0))
     }
 
@@ -125,6 +126,12 @@ impl Client {
         }
     }
 
+    /// At most `length` bytes of a blob. Only the node verifies them.
+    pub async fn read_blob_range(&self, hash: Hash, offset: u64, length: u64) -> Result<Bytes> {
+        let path = format!("/v1/objects/{hash}?offset={offset}&length={length}");
+        self.connection.call(&Request::new_json(Method::GET, path), &[], Ok).await
+    }
+
     /// Writes a blob to `writer`, which errors call `name`. A large blob is streamed, so after an
     /// error the written bytes must be discarded.
     pub async fn write_blob(
@@ -145,6 +152,9 @@ impl Client {
     /// Writes a blob to the file `path`, or a tree to the directory `path`. An existing directory
     /// must contain nothing that the tree lacks.
     pub async fn download(&self, hash: Hash, path: &Path) -> Result<()> {
+        if crate::is_bucket_url(path) {
+            return self.write_to_url(hash, path).await;
+        }
         let target = Target { hash, size: 0, path: path.into() };
         self.download_targets(vec![target], get_staging_parent(path)).await
     }
@@ -156,6 +166,9 @@ impl Client {
         directory: &Path,
     ) -> Result<()> {
         crate::validate_output_names(outputs.iter().map(|(name, _)| *name))?;
+        if crate::is_bucket_url(directory) {
+            return self.write_outputs_to_url(outputs, directory).await;
+        }
         let create_target = |(name, Handle { hash, size, .. }): &(&str, Handle)| Target {
             hash: *hash,
             size: *size,

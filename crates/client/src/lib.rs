@@ -3,11 +3,13 @@
 mod administration;
 pub mod api;
 mod audit;
+mod buckets;
 mod client;
 mod cluster_directory;
 mod connection;
 mod download;
 mod error;
+mod file_tree;
 pub mod graph_file;
 mod jobs;
 mod large_download;
@@ -18,6 +20,7 @@ mod storage;
 mod upload;
 
 pub use administration::validate_tenant_name;
+pub use buckets::is_bucket_url;
 pub use client::{Client, ClientOptions, Progress};
 pub use cluster_directory::{
     ClusterDirectory, CredentialsDirectory, LocalNode, write_private_file,

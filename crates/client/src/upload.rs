@@ -5,6 +5,7 @@
 
 use crate::api::binary::{self, MAX_HASH_COUNT};
 use crate::api::{ErrorCode, MAX_BATCHED_BLOB_BYTES, UploadEntry};
+use crate::buckets::resolve_path;
 use crate::client::{run_blocking, run_concurrently};
 use crate::connection::{AttemptError, Body, Request, read_body};
 use crate::graph_file::{GraphFile, Retention};
@@ -173,8 +174,8 @@ impl Client {
         paths: &[PathBuf],
         confirms_copies: bool,
     ) -> Result<Vec<Handle>> {
-        let paths =
-            self.hash_paths(paths.to_vec()).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let paths = self.hash_or_ingest_paths(paths.to_vec(), confirms_copies).await?;
+        let paths = paths.into_iter().collect::<Result<Vec<_>>>()?;
         let handles = paths.iter().map(|path| path.handle).collect();
         self.store_objects(
             paths.into_iter().flat_map(|path| path.objects).collect(),
@@ -185,7 +186,7 @@ impl Client {
         Ok(handles)
     }
 
-    async fn hash_paths(&self, paths: Vec<PathBuf>) -> Vec<Result<HashedPath>> {
+    pub(crate) async fn hash_paths(&self, paths: Vec<PathBuf>) -> Vec<Result<HashedPath>> {
         let client = self.clone();
         let on_hashed = move |byte_count| client.report_progress(Progress::Hashed { byte_count });
         run_blocking(move || hash_paths(&paths, &on_hashed)).await
@@ -199,11 +200,12 @@ impl Client {
         directory: &Path,
     ) -> Result<Vec<Hash>> {
         let paths: Vec<_> =
-            graph.list_files().iter().map(|file| directory.join(file.path)).collect();
+            graph.list_files().iter().map(|file| resolve_path(directory, file.path)).collect();
         if paths.is_empty() {
             return Ok(Vec::new());
         }
-        let (hashes, objects) = resolve_files(graph, self.hash_paths(paths).await)?;
+        let (hashes, objects) =
+            resolve_files(graph, self.hash_or_ingest_paths(paths, false).await?)?;
         self.store_objects(objects, false, Some(graph)).await?;
         Ok(hashes)
     }
@@ -283,7 +285,7 @@ impl Client {
         self.query_missing_objects(hashes, false).await
     }
 
-    async fn query_missing_objects(
+    pub(crate) async fn query_missing_objects(
         &self,
         hashes: &[Hash],
         confirms_copies: bool,

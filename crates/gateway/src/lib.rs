@@ -6,6 +6,7 @@
 
 mod authentication;
 mod body;
+mod buckets;
 mod dashboard;
 mod error;
 mod extract;
@@ -15,6 +16,7 @@ mod metrics;
 mod routes;
 mod synchronization;
 
+pub use buckets::BucketEndpoint;
 pub use limits::GatewayOptions;
 pub use routes::describe_api;
 
@@ -32,6 +34,7 @@ struct GatewayState {
     write_limiter: RateLimiter,
     /// Parsing a large graph file uses every core, and a multiple of its size in memory.
     parser_permits: Arc<tokio::sync::Semaphore>,
+    buckets: buckets::BucketService,
     health_survey: health_survey::HealthSurvey,
     metrics: metrics::Metrics,
 }
@@ -46,6 +49,7 @@ pub fn create_router(node: Node, signer: Signer, options: GatewayOptions) -> axu
         buffer_budget: BufferBudget::new(options.buffer_budget_bytes),
         write_limiter: RateLimiter::new(options.max_submissions_per_second),
         parser_permits: Arc::new(tokio::sync::Semaphore::new(1)),
+        buckets: buckets::BucketService::new(options.bucket_endpoints.clone()),
         health_survey: Default::default(),
         metrics: Default::default(),
         options,

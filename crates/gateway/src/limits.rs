@@ -23,6 +23,8 @@ pub struct GatewayOptions {
     pub buffer_budget_bytes: usize,
     /// The jobs, evaluations and tokens that one tenant may create through this node.
     pub max_submissions_per_second: u32,
+    /// The S3 servers that this node may contact for a tenant.
+    pub bucket_endpoints: Vec<crate::BucketEndpoint>,
 }
 
 impl Default for GatewayOptions {
@@ -34,6 +36,7 @@ impl Default for GatewayOptions {
             max_blob_bytes: 1 << 40,
             buffer_budget_bytes: 1 << 30,
             max_submissions_per_second: 5000,
+            bucket_endpoints: Vec::new(),
         }
     }
 }

@@ -23,6 +23,9 @@ impl Destination {
         if is_standard_output(path) {
             return Ok(Self::Stream(io::stdout().as_fd().try_clone_to_owned()?.into()));
         }
+        if hashfold_client::is_bucket_url(path) {
+            return Ok(Self::Path(path.into()));
+        }
         match fs::metadata(path) {
             Ok(metadata) if metadata.is_file() || metadata.is_dir() => {
                 path.canonicalize().map(Self::Path)
@@ -43,6 +46,7 @@ pub struct OutputFile {
 impl OutputFile {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         ensure!(!path.is_dir(), "{} is a directory, expected a file", path.display());
+        ensure!(!hashfold_client::is_bucket_url(path), "{path:?} is a URL, expected a local file");
         let open_file = || match Destination::open(path)? {
             Destination::Stream(file) => io::Result::Ok((file, None)),
             Destination::Path(target) => {

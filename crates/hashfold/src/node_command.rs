@@ -270,7 +270,9 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
     tasks.spawn(log_readiness(node.clone()));
 
-    let router = hashfold_gateway::create_router(node, signer, Default::default());
+    let bucket_endpoints = configuration.bucket_endpoints.clone();
+    let options = hashfold_gateway::GatewayOptions { bucket_endpoints, ..Default::default() };
+    let router = hashfold_gateway::create_router(node, signer, options);
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let shutdown = async move { drop(stop_receiver.await) };
     let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));

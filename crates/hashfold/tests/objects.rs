@@ -1,5 +1,7 @@
 //! `put` and `get`.
 
+#[path = "objects/buckets.rs"]
+mod buckets;
 mod common;
 
 use common::{Cluster, generate_bytes, get_text, hash_blob};

@@ -3,8 +3,12 @@
 //! Graphs cross the boundary as graph files, and replies as the HTTP API's JSON records, so the
 //! Python package contains no hashing or encoding of its own.
 
+mod storage;
+
 use bytes::Bytes;
-use hashfold_client::api::{Answer, AnswerRecord, JobOptions, JobReport, JobReportRecord};
+use hashfold_client::api::{
+    Answer, AnswerRecord, ErrorCode, JobOptions, JobReport, JobReportRecord,
+};
 use hashfold_client::graph_file::{GraphFile, Retention};
 use hashfold_client::{Client, ClientError, ClientOptions, ClusterDirectory, Progress};
 use hashfold_model::{Graph, Hash, Kind};
@@ -20,6 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
+pyo3::import_exception!(hashfold.errors, ForbiddenError);
 pyo3::import_exception!(hashfold.errors, InvalidInputError);
 pyo3::import_exception!(hashfold.errors, UnavailableError);
 
@@ -30,6 +35,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 fn convert_error(error: ClientError) -> PyErr {
     match error.is_retryable() {
         true => UnavailableError::new_err(error.to_string()),
+        false if error.get_code() == Some(ErrorCode::Forbidden) => {
+            ForbiddenError::new_err(error.to_string())
+        }
         false => InvalidInputError::new_err(error.to_string()),
     }
 }
@@ -309,10 +317,20 @@ fn hash_blob(contents: &[u8]) -> String {
     Kind::Blob.hash_bytes(contents).to_string()
 }
 
+/// Hashes a file of any size in bounded memory.
+#[pyfunction]
+fn hash_file(python: Python<'_>, path: PathBuf) -> PyResult<String> {
+    let hashed = python.detach(|| hashfold_client::hash_paths(&[path], &|_| {}).remove(0));
+    Ok(hashed.map_err(convert_error)?.handle.hash.to_string())
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("KERNELS", PyBytes::new(module.py(), KERNELS))?;
     module.add_class::<Connection>()?;
+    module.add_class::<storage::BucketConnection>()?;
+    module.add_class::<storage::TreeConnection>()?;
     module.add_class::<UploadedGraph>()?;
+    module.add_function(wrap_pyfunction!(hash_file, module)?)?;
     module.add_function(wrap_pyfunction!(hash_blob, module)?)
 }

@@ -14,7 +14,7 @@ pub enum ErrorCode {
     Forbidden,
     /// The item does not exist, or belongs to another tenant.
     NotFound,
-    /// The job ID names a different submission.
+    /// The job ID names a different submission, or an object in a bucket has changed.
     Conflict,
     TooLarge,
     /// The uploaded bytes do not have the declared hash.

@@ -3,6 +3,7 @@
 mod administration;
 mod audit;
 pub mod binary;
+mod buckets;
 mod error;
 mod job_list;
 mod jobs;
@@ -11,6 +12,7 @@ mod objects;
 
 pub use administration::*;
 pub use audit::*;
+pub use buckets::*;
 pub use error::*;
 pub use job_list::*;
 pub use jobs::*;

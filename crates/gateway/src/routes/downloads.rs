@@ -49,7 +49,7 @@ impl GatewayState {
     }
 
     /// Like [`Self::locate_objects`], but an object whose record may be lost is an error.
-    async fn locate_downloads(
+    pub(crate) async fn locate_downloads(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
@@ -64,7 +64,10 @@ impl GatewayState {
         Ok(locations)
     }
 
-    async fn explain_missing_object(&self, missing @ Missing(hash): Missing) -> ApiError {
+    pub(crate) async fn explain_missing_object(
+        &self,
+        missing @ Missing(hash): Missing,
+    ) -> ApiError {
         if self.node.storage.find_lost_objects(&[hash]).await.is_empty() {
             return missing.into();
         }

@@ -2,6 +2,7 @@
 
 mod administration;
 mod billing;
+mod buckets;
 mod cluster;
 mod computations;
 mod downloads;
@@ -46,6 +47,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .merge(uploads::create_routes())
         .merge(downloads::create_routes())
+        .merge(buckets::create_routes())
         .merge(storage::create_routes())
         .merge(jobs::create_routes())
         .merge(job_list::create_routes())

@@ -125,7 +125,7 @@ async fn upload_objects(
 
 impl GatewayState {
     /// Runs an upload of `size` bytes within the tenant's storage quota, if it has one.
-    async fn run_upload<T>(
+    pub(crate) async fn run_upload<T>(
         &self,
         tenant: TenantId,
         size: Option<u64>,

@@ -80,10 +80,12 @@ impl SubmissionArguments {
 fn warn_about_stale_files(report: &JobReport, directory: &Path) {
     let failures = report.outputs.iter().filter(|answer| answer.get_result().is_none());
     let paths = failures.filter_map(|answer| Some(directory.join(answer.name.as_ref()?)));
-    let mut stale_paths = paths.filter(|path| path.exists());
+    let mut stale_paths =
+        paths.filter(|path| hashfold_client::is_bucket_url(path) || path.exists());
     if let Some(path) = stale_paths.next() {
         let count = 1 + stale_paths.count();
-        eprintln!("warning: {count} failed outputs still have an earlier file, such as {path:?}");
+        let verb = if hashfold_client::is_bucket_url(&path) { "may still" } else { "still" };
+        eprintln!("warning: {count} failed outputs {verb} have an earlier file, such as {path:?}");
     }
 }
 

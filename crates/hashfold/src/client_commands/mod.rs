@@ -33,7 +33,7 @@ pub enum ClientCommand {
     Run {
         #[command(flatten)]
         submission: SubmissionArguments,
-        /// Download each output to DIR/NAME
+        /// Download each output to DIR/NAME. The nodes write to a DIR that is an s3:// URL
         #[arg(short, long, value_name = "DIR")]
         output_directory: Option<PathBuf>,
     },
@@ -42,7 +42,7 @@ pub enum ClientCommand {
     /// Wait for a job's outputs
     Wait {
         job: JobId,
-        /// Download each output to DIR/NAME
+        /// Download each output to DIR/NAME. The nodes write to a DIR that is an s3:// URL
         #[arg(short, long, value_name = "DIR")]
         output_directory: Option<PathBuf>,
     },
@@ -61,7 +61,7 @@ pub enum ClientCommand {
     Release { job: JobId },
     /// List or search jobs, newest first
     Jobs(ListArguments),
-    /// Store files or directories durably
+    /// Store files, directories, or s3:// objects or prefixes durably
     Put {
         #[arg(required = true, value_name = "PATH")]
         paths: Vec<PathBuf>,
@@ -69,7 +69,7 @@ pub enum ClientCommand {
     /// Download and verify a blob or tree
     Get {
         hash: Hash,
-        /// The file or directory to write [default: standard output]
+        /// The file, directory or s3:// URL to write [default: standard output]
         #[arg(short, long, value_name = "PATH")]
         output: Option<PathBuf>,
     },

@@ -4,6 +4,7 @@ use super::memory::{MemoryBudget, get_memory_bytes};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
+use hashfold_gateway::BucketEndpoint;
 use hashfold_model::NodeIndex;
 use hashfold_sandbox::CompilationLimits;
 use serde::Deserialize;
@@ -73,6 +74,9 @@ pub struct NodeArguments {
     /// Further names in the API's certificate, such as a load balancer's
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
     api_hosts: Option<Vec<String>>,
+    /// The S3 servers that the node may read and write for tenants [default: none]
+    #[arg(long, env = "HASHFOLD_BUCKET_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
+    bucket_endpoints: Option<Vec<BucketEndpoint>>,
     /// Concurrent executions [default: the number of cores]
     #[arg(long, value_name = "COUNT")]
     slots: Option<u32>,
@@ -128,6 +132,7 @@ pub struct Configuration {
     pub peer_port: u16,
     pub api_port: u16,
     pub api_hosts: Vec<String>,
+    pub bucket_endpoints: Vec<BucketEndpoint>,
     pub slot_count: u32,
     pub failure_domain: String,
     pub memory: MemoryBudget,
@@ -258,6 +263,7 @@ impl NodeArguments {
             peer_port,
             api_port,
             api_hosts: self.api_hosts.or(file.api_hosts).unwrap_or_default(),
+            bucket_endpoints: self.bucket_endpoints.or(file.bucket_endpoints).unwrap_or_default(),
             slot_count,
             failure_domain: self.failure_domain.or(file.failure_domain).unwrap_or_default(),
             memory: MemoryBudget::new(memory_bytes, cache_bytes)?,

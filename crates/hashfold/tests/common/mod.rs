@@ -7,6 +7,7 @@ pub mod disk;
 pub mod file_system;
 pub mod graph;
 pub mod oracle;
+pub mod s3_server;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;

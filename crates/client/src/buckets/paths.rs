@@ -1,0 +1,255 @@
+//! `s3://` URLs in place of local paths. An object is a blob, and a prefix is a tree.
+
+use super::hash_cache::HashCache;
+use crate::api::{Bucket, BucketCredentials, BucketObject, BucketWrite};
+use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
+use crate::file_tree::describe_tree;
+use crate::{Client, ClientError, HashedPath, Result};
+use futures::TryStreamExt;
+use hashfold_model::{Handle, Hash, Kind, Object, Tree};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+const SCHEME: &str = "s3://";
+/// Written after all other objects, so that a reader finds no Zarr array whose chunks are pending.
+const ZARR_METADATA_NAMES: [&str; 5] = ["zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"];
+
+pub fn is_bucket_url(path: impl AsRef<Path>) -> bool {
+    path.as_ref().to_str().is_some_and(|path| path.starts_with(SCHEME))
+}
+
+/// A path of a graph file, which is a URL or relative to `directory`.
+pub(crate) fn resolve_path(directory: &Path, path: &str) -> PathBuf {
+    if is_bucket_url(path) { path.into() } else { directory.join(path) }
+}
+
+/// The bucket's name and the key.
+fn split_url(url: &Path) -> (&str, &str) {
+    let path = url.to_str().and_then(|url| url.strip_prefix(SCHEME)).unwrap_or_default();
+    path.split_once('/').unwrap_or((path, ""))
+}
+
+fn join_key(prefix: &str, name: &str) -> String {
+    match prefix.trim_end_matches('/') {
+        "" => name.into(),
+        prefix => format!("{prefix}/{name}"),
+    }
+}
+
+impl Bucket {
+    /// Reads the variables that the AWS tools read.
+    fn from_environment(name: &str) -> Result<Self> {
+        let find_value = |names: &[&str]| {
+            let mut values = names.iter().filter_map(|name| std::env::var(name).ok());
+            values.find(|value| !value.trim().is_empty()).map(|value| value.trim().to_owned())
+        };
+        let keys = (find_value(&["AWS_ACCESS_KEY_ID"]), find_value(&["AWS_SECRET_ACCESS_KEY"]));
+        let credentials = match keys {
+            (Some(access_key_id), Some(secret_access_key)) => {
+                let session_token = find_value(&["AWS_SESSION_TOKEN"]);
+                Some(BucketCredentials { access_key_id, secret_access_key, session_token })
+            }
+            (None, None) => None,
+            _ => {
+                let message = "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither";
+                return Err(ClientError::InvalidInput(message.into()));
+            }
+        };
+        Ok(Self {
+            name: name.into(),
+            endpoint: find_value(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"]),
+            region: find_value(&["AWS_REGION", "AWS_DEFAULT_REGION"]),
+            credentials,
+        })
+    }
+}
+
+/// What a URL names.
+struct Listing {
+    /// Empty, or ends with a slash. All keys start with it.
+    prefix: String,
+    objects: Vec<BucketObject>,
+    is_tree: bool,
+}
+
+impl Listing {
+    fn describe_contents(&self, hashes: &[Hash]) -> Result<HashedPath, String> {
+        let mut files = self.objects.iter().zip(hashes).map(|(object, &hash)| {
+            (&object.key[self.prefix.len()..], Handle { kind: Kind::Blob, size: object.size, hash })
+        });
+        match (!self.is_tree).then(|| files.next()).flatten() {
+            Some((_, handle)) => Ok(HashedPath { handle, objects: Vec::new() }),
+            None => describe_tree(files),
+        }
+    }
+}
+
+impl Client {
+    /// Hashes the local ones of `paths`, and ingests the URLs.
+    pub(crate) async fn hash_or_ingest_paths(
+        &self,
+        paths: Vec<PathBuf>,
+        confirms_copies: bool,
+    ) -> Result<Vec<Result<HashedPath>>> {
+        let are_urls: Vec<bool> = paths.iter().map(is_bucket_url).collect();
+        let (urls, paths): (Vec<_>, Vec<_>) =
+            paths.into_iter().partition(|path| is_bucket_url(path));
+        let mut local = self.hash_paths(paths).await.into_iter();
+        let mut remote = self.ingest_urls(&urls, confirms_copies).await?.into_iter();
+        let take_next = |is_url| if is_url { remote.next() } else { local.next() };
+        Ok(are_urls.into_iter().filter_map(take_next).collect())
+    }
+
+    /// Stores the blobs of each of `urls`. The caller uploads the trees, which the results hold.
+    async fn ingest_urls(
+        &self,
+        urls: &[PathBuf],
+        confirms_copies: bool,
+    ) -> Result<Vec<Result<HashedPath>>> {
+        let mut keys_by_bucket = BTreeMap::<&str, Vec<(usize, &str)>>::new();
+        for (index, (name, key)) in urls.iter().map(|url| split_url(url)).enumerate() {
+            keys_by_bucket.entry(name).or_default().push((index, key));
+        }
+        let mut results = BTreeMap::new();
+        for (name, keys) in keys_by_bucket {
+            let bucket = Bucket::from_environment(name)?;
+            let (indexes, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
+            let listings = self.list_keys(&bucket, &keys).await?;
+            let hashes = self.ingest_listings(&bucket, &listings, confirms_copies).await?;
+            let mut hashes = &hashes[..];
+            for (index, listing) in indexes.into_iter().zip(&listings) {
+                let own_hashes = hashes.split_off(..listing.objects.len()).unwrap_or_default();
+                let result = listing.describe_contents(own_hashes);
+                results.insert(index, result.map_err(|e| ClientError::from_path(&urls[index], e)));
+            }
+        }
+        Ok(results.into_values().collect())
+    }
+
+    async fn list_keys(&self, bucket: &Bucket, keys: &[&str]) -> Result<Vec<Listing>> {
+        let may_be_object = |key: &str| !key.is_empty() && !key.ends_with('/');
+        let object_keys = keys.iter().filter(|key| may_be_object(key)).map(ToString::to_string);
+        let object_keys: Vec<_> = object_keys.collect();
+        let mut found = self.describe_bucket_objects(bucket, &object_keys).await?.into_iter();
+        let mut listings = Vec::new();
+        for key in keys {
+            if let Some(object) = may_be_object(key).then(|| found.next()).flatten().flatten() {
+                let prefix = key[..key.rfind('/').map_or(0, |index| index + 1)].into();
+                listings.push(Listing { prefix, objects: vec![object], is_tree: false });
+                continue;
+            }
+            let prefix = join_key(key, "");
+            let mut objects = self.list_bucket(bucket, &prefix, true).await?.objects;
+            // The object that represents the directory itself is listed without its slash.
+            objects.retain(|object| object.key.starts_with(&prefix));
+            if objects.is_empty() {
+                let url = bucket.format_url(key);
+                return Err(ClientError::from_path(url.as_ref(), "no such object or prefix"));
+            }
+            listings.push(Listing { prefix, objects, is_tree: true });
+        }
+        Ok(listings)
+    }
+
+    /// Returns the hashes of all objects in order, and ingests those that the tenant may lack.
+    async fn ingest_listings(
+        &self,
+        bucket: &Bucket,
+        listings: &[Listing],
+        confirms_copies: bool,
+    ) -> Result<Vec<Hash>> {
+        let mut caches = BTreeMap::new();
+        let (mut objects, mut hashes) = (Vec::new(), Vec::new());
+        for Listing { prefix, objects: listed, .. } in listings {
+            let cache = caches.entry(prefix).or_insert_with(|| HashCache::open(bucket, prefix));
+            objects.extend(listed.iter().map(|object| (prefix, object)));
+            hashes.extend(listed.iter().map(|object| cache.find_hash(object)));
+        }
+        let known_hashes: Vec<_> = hashes.iter().flatten().copied().collect();
+        let missing_hashes = self.query_missing_objects(&known_hashes, confirms_copies).await?;
+        let is_stored =
+            |index: &usize| hashes[*index].is_some_and(|h| !missing_hashes.contains(&h));
+        let indexes: Vec<_> = (0..objects.len()).filter(|index| !is_stored(index)).collect();
+        // An empty object needs no read, and has no key of its own if it represents a directory.
+        let (empty_indexes, indexes): (Vec<_>, Vec<_>) =
+            indexes.into_iter().partition(|index| objects[*index].1.size == 0);
+        if !empty_indexes.is_empty() {
+            let blob = Object::from_blob(Vec::new());
+            empty_indexes.iter().for_each(|index| hashes[*index] = Some(blob.handle().hash));
+            self.upload_objects(vec![blob.into()]).await?;
+        }
+        let new_objects: Vec<_> = indexes.iter().map(|index| objects[*index].1.clone()).collect();
+        let state = Mutex::new((caches, hashes));
+        let record_hash = |offset: usize, hash| {
+            let ((caches, hashes), (prefix, object)) =
+                (&mut *state.lock(), objects[indexes[offset]]);
+            hashes[indexes[offset]] = Some(hash);
+            caches.entry(prefix).and_modify(|cache| cache.insert_hash(object, hash));
+        };
+        let result = self.ingest_bucket_objects(bucket, &new_objects, &record_hash).await;
+        let (caches, hashes) = state.into_inner();
+        // Without the cache, the next run is only slower.
+        caches.values().for_each(|cache| _ = cache.save_entries());
+        result.map(|()| hashes.into_iter().flatten().collect())
+    }
+
+    /// Writes the object `hash` to `url`: a blob to that key, or a tree under that prefix.
+    pub(crate) async fn write_to_url(&self, hash: Hash, url: &Path) -> Result<()> {
+        let handle = match self.read_object(hash).await? {
+            Download::Complete(object) => object.handle(),
+            Download::Large(blob) => Handle { kind: Kind::Blob, size: blob.size, hash },
+        };
+        let (name, key) = split_url(url);
+        self.write_closures(name, vec![(key.into(), handle)]).await
+    }
+
+    /// Writes each of `outputs` to `url/NAME`.
+    pub(crate) async fn write_outputs_to_url(
+        &self,
+        outputs: &[(&str, Handle)],
+        url: &Path,
+    ) -> Result<()> {
+        let (bucket_name, prefix) = split_url(url);
+        let targets = outputs.iter().map(|(name, handle)| (join_key(prefix, name), *handle));
+        self.write_closures(bucket_name, targets.collect()).await
+    }
+
+    async fn write_closures(&self, name: &str, mut targets: Vec<(String, Handle)>) -> Result<()> {
+        let bucket = Bucket::from_environment(name)?;
+        let mut writes = Vec::new();
+        while !targets.is_empty() {
+            let (blobs, trees): (Vec<_>, Vec<_>) =
+                targets.drain(..).partition(|(_, handle)| handle.kind == Kind::Blob);
+            writes.extend(blobs.into_iter().map(|(key, Handle { hash, size, .. })| BucketWrite {
+                key,
+                hash,
+                offset: 0,
+                length: Some(size),
+                gzip_level: None,
+            }));
+            let hashes: Vec<_> = trees.iter().map(|(_, tree)| tree.hash).collect();
+            let mut downloads = std::pin::pin!(self.stream_objects(&hashes));
+            for (prefix, tree) in &trees {
+                let decoded = match downloads.try_next().await? {
+                    Some(Download::Complete(object)) => Tree::decode(object.bytes()).ok(),
+                    _ => None,
+                };
+                let message = || format!("object {} is not a tree", tree.hash);
+                let decoded = decoded.ok_or_else(|| ClientError::InvalidInput(message()))?;
+                let entries = decoded.entries().iter();
+                targets.extend(entries.map(|entry| (join_key(prefix, &entry.name), entry.handle)));
+                if writes.len() + targets.len() > MAX_DOWNLOAD_ENTRY_COUNT {
+                    return Err(ClientError::InvalidInput(format!(
+                        "the tree has more entries than the limit {MAX_DOWNLOAD_ENTRY_COUNT}"
+                    )));
+                }
+            }
+        }
+        let (metadata, data): (Vec<_>, Vec<_>) = writes.into_iter().partition(|write| {
+            write.key.rsplit('/').next().is_some_and(|name| ZARR_METADATA_NAMES.contains(&name))
+        });
+        self.write_bucket_objects(&bucket, &data).await?;
+        self.write_bucket_objects(&bucket, &metadata).await
+    }
+}

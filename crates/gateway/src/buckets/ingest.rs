@@ -1,0 +1,115 @@
+//! Copies objects from a bucket into the cluster, by the path that uploads take.
+
+use super::{CONCURRENT_OBJECT_COUNT, OpenBucket};
+use crate::GatewayState;
+use crate::error::{ApiError, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_client::api::{BucketObject, ErrorCode, MAX_BATCHED_BLOB_BYTES};
+use hashfold_model::{ClusterView, Handle, Object, Position};
+use hashfold_node::Uploader;
+use std::io;
+
+/// Small objects are stored together, up to this size.
+const BATCH_BYTES: u64 = 8 << 20;
+
+impl GatewayState {
+    /// Returns the blobs of `objects`, in order.
+    pub async fn ingest_objects(
+        &self,
+        uploader: Uploader,
+        bucket: &OpenBucket,
+        mut objects: &[BucketObject],
+    ) -> Result<Vec<Handle>> {
+        let limit = self.options.max_blob_bytes;
+        if let Some(BucketObject { key, size, .. }) = objects.iter().find(|o| o.size > limit) {
+            let url = bucket.bucket.format_url(key);
+            let message = format!("{url} has {size} bytes, and the limit is {limit}");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        let mut handles = Vec::new();
+        while let Some(first) = objects.first() {
+            let mut byte_count = 0;
+            let small_objects = objects.iter().take_while(|object| {
+                byte_count += object.size;
+                object.size <= MAX_BATCHED_BLOB_BYTES && byte_count <= BATCH_BYTES
+            });
+            let count = small_objects.count();
+            match count {
+                0 => handles.push(self.ingest_large_object(uploader, bucket, first).await?),
+                _ => handles.extend(self.ingest_batch(uploader, bucket, &objects[..count]).await?),
+            }
+            objects = &objects[count.max(1)..];
+        }
+        Ok(handles)
+    }
+
+    /// A position of which this node is the first holder, so that one copy crosses no link.
+    fn draw_local_position(&self) -> Position {
+        ClusterView::find_owned_position(self.node.transport().get_local_index(), rand::random())
+    }
+
+    async fn ingest_batch(
+        &self,
+        uploader: Uploader,
+        bucket: &OpenBucket,
+        objects: &[BucketObject],
+    ) -> Result<Vec<Handle>> {
+        let reads: Vec<_> = objects.iter().map(|object| bucket.read_object(object, None)).collect();
+        let contents: Vec<Bytes> =
+            stream::iter(reads).buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
+        let position = self.draw_local_position();
+        let hash_blob = move |bytes| (Object::from_blob(bytes), position);
+        let blobs: Vec<_> =
+            self.run_blocking(move || contents.into_iter().map(hash_blob).collect()).await;
+        let handles = blobs.iter().map(|(blob, _)| blob.handle()).collect();
+        let size = objects.iter().map(|object| object.size).sum();
+        self.run_upload(
+            uploader.tenant,
+            Some(size),
+            self.node.retention.upload_objects(uploader, blobs),
+        )
+        .await?;
+        Ok(handles)
+    }
+
+    async fn ingest_large_object(
+        &self,
+        uploader: Uploader,
+        bucket: &OpenBucket,
+        object: &BucketObject,
+    ) -> Result<Handle> {
+        // An upload would report the failure of its body as the client's fault.
+        let mut read_error = None;
+        let chunks = bucket.stream_object(object).await?.map_err(|error| {
+            read_error = Some(error);
+            io::Error::other("the bucket could not be read")
+        });
+        let upload =
+            self.node.retention.upload_stream(uploader, self.draw_local_position(), None, chunks);
+        let result = self.run_upload(uploader.tenant, Some(object.size), upload).await;
+        read_error.map_or(result, Err)
+    }
+}
+
+impl OpenBucket {
+    /// The stream ends without an error only if all its bytes are of the version `object`.
+    async fn stream_object(
+        &self,
+        object: &BucketObject,
+    ) -> Result<impl futures::Stream<Item = Result<Bytes>> + Send> {
+        let body = self.start_read(object, None).await?.into_stream();
+        Ok(stream::try_unfold((body, 0), move |(mut body, size)| async move {
+            match body.next().await {
+                Some(Ok(chunk)) if size + chunk.len() as u64 <= object.size => {
+                    let size = size + chunk.len() as u64;
+                    Ok(Some((chunk, (body, size))))
+                }
+                Some(Err(error)) => Err(self.explain_read_error(object, error).await),
+                // A server of plain files does not isolate a response from a concurrent write.
+                None if size == object.size => self.check_version(object).await.map(|()| None),
+                _ => Err(self.create_change_error(object)),
+            }
+        }))
+    }
+}

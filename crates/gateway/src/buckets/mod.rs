@@ -1,0 +1,272 @@
+//! Access to tenants' S3 buckets. `docs/buckets.md` describes it.
+//!
+//! A node contacts only the endpoints that its operator has allowed, and only with the credentials
+//! in the tenant's request, which it keeps no longer than the request.
+
+mod connector;
+mod endpoint;
+mod ingest;
+mod write;
+
+pub use endpoint::BucketEndpoint;
+
+use crate::error::{ApiError, Result};
+use connector::{Connector, Refusal};
+use hashfold_client::api::{Bucket, BucketObject, BucketPage, ErrorCode, TIME_VERSION_PREFIX};
+use hashfold_model::{Map, TenantId};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use object_store::{
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    StaticCredentialProvider,
+};
+use parking_lot::Mutex;
+use std::error::Error;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// A transfer request holds up to about 50 MiB.
+const MAX_TRANSFER_COUNT: usize = 16;
+const MAX_TENANT_TRANSFER_COUNT: usize = 8;
+/// The small objects of one request that are in transit at once.
+pub const CONCURRENT_OBJECT_COUNT: usize = 16;
+const MAX_RETRY_COUNT: usize = 6;
+/// The limit of S3.
+const MAX_KEY_BYTES: usize = 1024;
+const MAX_TOKEN_BYTES: usize = 8192;
+
+pub struct BucketService {
+    allowed_endpoints: Vec<BucketEndpoint>,
+    /// Created on first use, since it loads the system's certificates.
+    connector: OnceLock<Connector>,
+    transfer_permits: Arc<Semaphore>,
+    tenant_permits: Mutex<Map<TenantId, Arc<Semaphore>>>,
+}
+
+/// Keeps a tenant's text from altering the URL or a header. The error does not repeat the text.
+fn check_text(name: &str, text: &str, max_bytes: usize, is_valid: fn(u8) -> bool) -> Result<()> {
+    if (1..=max_bytes).contains(&text.len()) && text.bytes().all(is_valid) {
+        return Ok(());
+    }
+    Err(ApiError::from_invalid_input(format!(
+        "the {name} is empty, exceeds {max_bytes} bytes or has an invalid character"
+    )))
+}
+
+fn check_bucket(bucket: &Bucket) -> Result<()> {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    check_text("bucket name", &bucket.name, 255, is_name_byte)?;
+    if bucket.name.starts_with('.') {
+        return Err(ApiError::from_invalid_input("the bucket name starts with a period"));
+    }
+    check_text("region", bucket.get_region(), 64, is_name_byte)?;
+    let Some(credentials) = &bucket.credentials else { return Ok(()) };
+    let values = [
+        ("access key ID", Some(&credentials.access_key_id)),
+        ("session token", credentials.session_token.as_ref()),
+    ];
+    values.into_iter().try_for_each(|(name, text)| {
+        text.map_or(Ok(()), |text| {
+            check_text(name, text, MAX_TOKEN_BYTES, |byte| byte.is_ascii_graphic())
+        })
+    })
+}
+
+impl BucketService {
+    pub fn new(allowed_endpoints: Vec<BucketEndpoint>) -> Self {
+        Self {
+            allowed_endpoints,
+            connector: OnceLock::new(),
+            transfer_permits: Arc::new(Semaphore::new(MAX_TRANSFER_COUNT)),
+            tenant_permits: Mutex::default(),
+        }
+    }
+
+    /// Makes no request.
+    pub fn open_bucket(&self, bucket: Bucket) -> Result<OpenBucket> {
+        check_bucket(&bucket)?;
+        let endpoint: BucketEndpoint =
+            bucket.get_endpoint().parse().map_err(ApiError::from_invalid_input)?;
+        if !self.allowed_endpoints.contains(&endpoint) {
+            let message = format!(
+                "the bucket endpoint {endpoint} is not allowed; the operator allows it with the \
+                 nodes' option --bucket-endpoints, or HASHFOLD_BUCKET_ENDPOINTS"
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let is_anonymous = bucket.credentials.is_none();
+        // Without a provider, even for anonymous access, the library would use a metadata service.
+        let credential = match bucket.credentials {
+            Some(given) => AwsCredential {
+                key_id: given.access_key_id,
+                secret_key: given.secret_access_key,
+                token: given.session_token,
+            },
+            None => AwsCredential { key_id: String::new(), secret_key: String::new(), token: None },
+        };
+        let bucket = Bucket { credentials: None, ..bucket };
+        // The timeout runs from a request's start, and must let a long download resume.
+        let retry_timeout = Duration::from_secs(24 * 3600);
+        let retries = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout, ..<_>::default() };
+        let connector = self.connector.get_or_init(|| Connector::new(&self.allowed_endpoints));
+        let store = AmazonS3Builder::new()
+            .with_endpoint(endpoint.to_string())
+            .with_bucket_name(&bucket.name)
+            .with_region(bucket.get_region())
+            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_skip_signature(is_anonymous)
+            .with_retry(retries)
+            .with_http_connector(connector.clone())
+            .build()
+            .map_err(ApiError::from_invalid_input)?;
+        Ok(OpenBucket { store, bucket })
+    }
+
+    /// Waits instead of refusing, since a transfer can outlast a client's retries.
+    pub async fn acquire_permits(&self, tenant: TenantId) -> [OwnedSemaphorePermit; 2] {
+        let create_permits = || Arc::new(Semaphore::new(MAX_TENANT_TRANSFER_COUNT));
+        let own = self.tenant_permits.lock().entry(tenant).or_insert_with(create_permits).clone();
+        [own.acquire_owned().await, self.transfer_permits.clone().acquire_owned().await]
+            .map(|permit| permit.expect("the semaphore is never closed"))
+    }
+}
+
+pub struct OpenBucket {
+    store: AmazonS3,
+    /// Without its credentials.
+    bucket: Bucket,
+}
+
+fn convert_metadata(metadata: ObjectMeta) -> BucketObject {
+    // Servers differ in whether a listing quotes the ETag.
+    let tag = metadata.e_tag.map(|tag| tag.replace('"', "")).filter(|tag| !tag.is_empty());
+    let version = tag
+        .unwrap_or_else(|| format!("{TIME_VERSION_PREFIX}{}", metadata.last_modified.timestamp()));
+    BucketObject { key: metadata.location.into(), size: metadata.size, version }
+}
+
+fn iterate_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
+}
+
+fn find_refusal(error: &object_store::Error) -> Option<&Refusal> {
+    iterate_causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+impl OpenBucket {
+    fn parse_key(&self, key: &str) -> Result<Path> {
+        let path = Path::parse(key).ok().filter(|path| path.as_ref() == key);
+        path.filter(|_| (1..=MAX_KEY_BYTES).contains(&key.len())).ok_or_else(|| {
+            ApiError::from_invalid_input(format!(
+                "invalid key {:?}: expected 1 to {MAX_KEY_BYTES} bytes without a control \
+                 character, or a segment that is empty, \".\" or \"..\"",
+                format!("{key:.200}")
+            ))
+        })
+    }
+
+    fn convert_error(&self, key: &str, error: object_store::Error) -> ApiError {
+        let url = self.bucket.format_url(key);
+        let (code, cause) = match (find_refusal(&error), &error) {
+            (Some(refusal), _) if refusal.is_absence() => {
+                (ErrorCode::NotFound, refusal.to_string())
+            }
+            (Some(refusal), _) => (ErrorCode::InvalidInput, refusal.to_string()),
+            (None, object_store::Error::InvalidPath { source }) => {
+                (ErrorCode::InvalidInput, source.to_string())
+            }
+            (None, _) => {
+                let cause = iterate_causes(&error).last().unwrap_or(&error);
+                (ErrorCode::Unavailable, format!("the bucket's server failed: {cause}"))
+            }
+        };
+        ApiError::new(code, format!("{url}: {cause}"))
+    }
+
+    fn create_change_error(&self, object: &BucketObject) -> ApiError {
+        let url = self.bucket.format_url(&object.key);
+        let message = format!("{url} changed after it was opened or listed; open it again");
+        ApiError::new(ErrorCode::Conflict, message)
+    }
+
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        is_recursive: bool,
+        page_token: Option<String>,
+    ) -> Result<BucketPage> {
+        if prefix.len() > MAX_KEY_BYTES || page_token.iter().any(|t| t.len() > MAX_TOKEN_BYTES) {
+            return Err(ApiError::from_invalid_input(format!(
+                "prefix exceeds {MAX_KEY_BYTES} bytes, or page_token exceeds {MAX_TOKEN_BYTES}"
+            )));
+        }
+        let delimiter = (!is_recursive).then_some("/".into());
+        let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+        let page = self.store.list_paginated(Some(prefix), options).await;
+        let page = page.map_err(|error| self.convert_error(prefix, error))?;
+        Ok(BucketPage {
+            objects: page.result.objects.into_iter().map(convert_metadata).collect(),
+            directories: page.result.common_prefixes.into_iter().map(String::from).collect(),
+            page_token: page.page_token.filter(|token| !token.is_empty()),
+        })
+    }
+
+    /// `None` is a key that the bucket lacks.
+    pub async fn describe_object(&self, key: &str) -> Result<Option<BucketObject>> {
+        match self.store.head(&self.parse_key(key)?).await {
+            Ok(metadata) => Ok(Some(convert_metadata(metadata))),
+            Err(error) if find_refusal(&error).is_some_and(Refusal::is_absence) => Ok(None),
+            Err(error) => Err(self.convert_error(key, error)),
+        }
+    }
+
+    async fn check_version(&self, object: &BucketObject) -> Result<()> {
+        let is_current = self.describe_object(&object.key).await?.as_ref() == Some(object);
+        is_current.then_some(()).ok_or_else(|| self.create_change_error(object))
+    }
+
+    /// A read also fails when the object is replaced or deleted, which no retry can help.
+    async fn explain_read_error(
+        &self,
+        object: &BucketObject,
+        error: object_store::Error,
+    ) -> ApiError {
+        match self.describe_object(&object.key).await {
+            Ok(current) if current.as_ref() != Some(object) => self.create_change_error(object),
+            _ => self.convert_error(&object.key, error),
+        }
+    }
+
+    /// The library resumes an interrupted body, unless the ETag has changed.
+    async fn start_read(
+        &self,
+        object: &BucketObject,
+        range: Option<Range<u64>>,
+    ) -> Result<GetResult> {
+        let options = GetOptions { range: range.map(Into::into), ..Default::default() };
+        match self.store.get_opts(&self.parse_key(&object.key)?, options).await {
+            Ok(result) if convert_metadata(result.meta.clone()) == *object => Ok(result),
+            Ok(_) => Err(self.create_change_error(object)),
+            Err(error) => Err(self.explain_read_error(object, error).await),
+        }
+    }
+
+    /// Reads `range`, or the whole object, into memory.
+    pub async fn read_object(
+        &self,
+        object: &BucketObject,
+        range: Option<Range<u64>>,
+    ) -> Result<bytes::Bytes> {
+        let length = range.as_ref().map_or(object.size, |range| range.end - range.start);
+        match self.start_read(object, range).await?.bytes().await {
+            Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),
+            Ok(_) => Err(self.create_change_error(object)),
+            Err(error) => Err(self.explain_read_error(object, error).await),
+        }
+    }
+}
