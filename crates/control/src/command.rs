@@ -2,7 +2,7 @@
 //!
 //! A command can be applied more than once, so each is idempotent.
 
-use crate::{NodeDescriptor, RetentionCommand, ReviewCommand, Settlement};
+use crate::{NodeDescriptor, Refund, RetentionCommand, ReviewCommand, Settlement};
 use bytes::Bytes;
 use hashfold_model::{Coverage, Evidence, Handle, Hash, JobId, NodeIndex, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
@@ -114,6 +114,8 @@ pub enum Command {
     AdvanceClock {
         from_ms: u64,
     },
+    /// Rejected unless its payment is the first of the tenant's queue, and its job has ended.
+    Refund(Refund),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -148,6 +150,9 @@ pub struct JobEntry {
     pub coverage: Option<Coverage>,
     pub is_cancel_requested: bool,
     pub end: Option<JobEnd>,
+    /// A refund may still lower the totals of `end`. [`crate::Control::get_job`] derives it.
+    #[serde(skip)]
+    pub is_price_provisional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use crate::entry::flatten_command;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
 use crate::options::REQUEST_TIMEOUT;
-use crate::record::{Records, Value, derive_job_key, derive_tenant_job_key};
+use crate::record::{Record, Records, Value, derive_job_key, derive_tenant_job_key};
 use crate::shared::Shared;
 use crate::table::LocalTable;
 use crate::{
@@ -215,10 +215,11 @@ impl Control {
             return Ok(Some(JobEntry::clone(entry)));
         }
         let record = self.shared.table.read_table(|table| table.get_record(derive_job_key(job)))?;
-        Ok(record.and_then(|record| match record.value {
-            Value::FinishedJob(entry) => Some(*entry),
-            _ => None,
-        }))
+        let Some(Record { log_index, value: Value::FinishedJob(mut entry) }) = record else {
+            return Ok(None);
+        };
+        self.apply_refunds(&mut entry, log_index)?;
+        Ok(Some(*entry))
     }
 
     /// The tenant's jobs, finished or not, newest first.

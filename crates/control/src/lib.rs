@@ -47,4 +47,5 @@ pub use shared::ControlStatus;
 pub use state::retention::{CLOCK_STEP_MS, RetentionCommand, TenantRetention, TreeRoot};
 pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, ReviewCommand};
-pub use state::{Payment, Settlement, StatementState};
+pub use state::{Payment, Settlement, StatementState, Verification};
+pub use state::{ProvisionalPayment, ProvisionalQueue, Refund};

@@ -42,7 +42,7 @@ pub enum Value {
     Marker,
     DiskLedger(Box<crate::DiskLedger>),
     Statement(StatementState),
-    /// A job's n-th payment.
+    /// A job's n-th payment, or its n-th refund.
     Payment(Payment),
     /// The epoch in which a tenant last removed an object.
     Tombstone(u64),
@@ -53,6 +53,8 @@ pub enum Value {
     PinRoots(RootSet),
     /// The doubts for which a tenant's publication was checked. Without a record, there are none.
     Confirmation(Doubts),
+    /// The n-th payment in a tenant's queue.
+    Provisional(crate::ProvisionalPayment),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -97,6 +99,14 @@ pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
 
 pub fn derive_payment_key(job: JobId, ordinal: u32) -> Hash {
     derive_key(&(17u8, job, ordinal))
+}
+
+pub fn derive_refund_key(job: JobId, ordinal: u32) -> Hash {
+    derive_key(&(18u8, job, ordinal))
+}
+
+pub fn derive_provisional_key(tenant: TenantId, queue_index: u64) -> Hash {
+    derive_key(&(19u8, tenant, queue_index))
 }
 
 pub fn derive_statement_key(tenant: TenantId, statement: StatementId) -> Hash {

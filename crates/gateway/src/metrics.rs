@@ -128,25 +128,23 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
 }
 
 fn register_worker_metrics(registry: &mut Registry, node: &Node) {
-    let load = node.worker.get_worker_load();
+    let (load, queues) = (node.worker.get_worker_load(), node.control().list_provisional_queues());
+    let payment_count = queues.iter().map(|(_, queue)| queue.count_pending()).sum();
     register_gauges(
         registry,
         &[
+            ("provisional_payments", "Payments that a refund may still lower", payment_count),
             ("slots", "Execution slots", load.slot_count.into()),
             ("slots_busy", "Slots that execute a step", load.busy_slot_count.into()),
             ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),
         ],
     );
-    let inexact_charges = node.billing.list_inexact_charges().into_iter();
-    let inexact_count =
-        inexact_charges.map(|(_, c)| c.unread_cost_count + c.unread_claim_count).sum();
     register_counters(
         registry,
         &[
             ("executions", "Steps run, repetitions included", load.execution_count),
             ("preemptions", "Executions cancelled to free a slot or memory", load.preemption_count),
             ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
-            ("inexact_charges", "Keys billed while their records were out of reach", inexact_count),
             ("relocations", "Steps moved from here to their awaited values", load.relocation_count),
         ],
     );

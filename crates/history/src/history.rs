@@ -147,6 +147,8 @@ pub enum Reply {
 pub struct JobSummary {
     pub state: JobState,
     pub price: u64,
+    #[serde(default)]
+    pub is_price_provisional: bool,
     pub coordinator: usize,
     #[serde(default)]
     pub(crate) waiting_for: Option<String>,
@@ -160,6 +162,14 @@ pub struct JobBill {
     pub state: JobState,
     pub execution_count: u64,
     pub price: u64,
+    #[serde(default)]
+    pub is_price_provisional: bool,
+}
+
+impl JobBill {
+    pub fn is_final(&self) -> bool {
+        self.state.is_finished() && !self.is_price_provisional
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

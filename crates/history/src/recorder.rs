@@ -212,7 +212,7 @@ impl Session<'_> {
             async |connection: &Connection, node| connection.send_request(node, request).await;
         self.repeat_request(request, send, |reply| match (request, reply) {
             (Request::Wait(_), Reply::Job(summary)) => summary.state.is_finished(),
-            (_, Reply::Jobs(bills)) => bills.iter().all(|bill| bill.state.is_finished()),
+            (_, Reply::Jobs(bills)) => bills.iter().all(|bill| bill.is_final()),
             (_, Reply::StoredBytes(byte_count)) => *byte_count == 0,
             _ => true,
         })

@@ -2,34 +2,29 @@
 //!
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
-use crate::Services;
 use crate::component::{Component, deref_to_services};
 use crate::jobs::Storage;
-use hashfold_control::{ControlError, StatementState};
+use crate::{Maintenance, Services};
+use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState};
+use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{
-    Claim, Hash, JobId, Limits, Map, REPLICA_COUNT, Set, StatementId, StepRecord, TenantId,
+    Claim, Hash, JobId, Limits, Map, PricedExecution, REPLICA_COUNT, Set, StatementId, StepRecord,
+    TenantId,
 };
-use hashfold_replication::{Effort, Unavailable};
-use hashfold_scheduler::{RecordedCost, Standing};
-use parking_lot::Mutex;
+use hashfold_replication::{Effort, PREVIOUS_VIEW_RETENTION, Unavailable};
+use hashfold_scheduler::{Bill, RecordedCost, RunContext, Standing};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
+const CHARGES_FORMAT_VERSION: u8 = 1;
+const ITEMS_FORMAT_VERSION: u8 = 1;
 /// With more claims of one tenant, a paid key's claims are replaced by a single one.
 const MAX_PAID_CLAIM_COUNT: usize = 4;
 /// Long enough for the control log to mark unreachable nodes down.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Counts the keys that were billed while three possible holders of their records were unreachable
-/// or had lost data. A job must end with any majority, so it cannot wait for them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct InexactCharges {
-    /// These are free, with whatever they awaited.
-    pub unread_cost_count: u64,
-    /// These may be charged a second time.
-    pub unread_claim_count: u64,
-}
 
 /// One tenant's payments, as this node's control log has them. It caches, so it is short-lived.
 pub(crate) struct Payments<'a> {
@@ -57,13 +52,23 @@ impl<'a> Payments<'a> {
         let (mut standing, tenant) = (Standing::default(), self.tenant);
         for claim in record.claims.iter().filter(|claim| claim.tenant == tenant) {
             match self.get_state(claim.statement)? {
-                Some(StatementState::Settled) => standing.is_paid = true,
+                Some(StatementState::Settled { .. }) => standing.is_paid = true,
                 Some(StatementState::Void) => {}
                 None => standing.rivals.push(claim.statement),
             }
         }
-        // A job that was running at the upgrade claims its steps like any other.
-        for job in &record.version_1_payers {
+        standing.is_paid |= self.has_version_1_payer(record, None)?;
+        Ok(standing)
+    }
+
+    /// A job that was running at the upgrade claims its steps like any other.
+    fn has_version_1_payer(
+        &mut self,
+        record: &StepRecord,
+        excluded_job: Option<JobId>,
+    ) -> Result<bool, ControlError> {
+        let (mut is_paid, tenant) = (false, self.tenant);
+        for job in record.version_1_payers.iter().filter(|job| Some(**job) != excluded_job) {
             if !self.has_paid.contains_key(job) {
                 let entry = self.services.control.get_job(*job)?;
                 self.has_paid.insert(
@@ -71,9 +76,26 @@ impl<'a> Payments<'a> {
                     entry.is_some_and(|e| e.spec.tenant == tenant && e.end.is_some()),
                 );
             }
-            standing.is_paid |= self.has_paid[job];
+            is_paid |= self.has_paid[job];
         }
-        Ok(standing)
+        Ok(is_paid)
+    }
+
+    /// Whether a claim in `record` was settled before `payment`.
+    pub fn is_paid_before(
+        &mut self,
+        record: &StepRecord,
+        payment: &ProvisionalPayment,
+    ) -> Result<bool, ControlError> {
+        let tenant = self.tenant;
+        for claim in record.claims.iter().filter(|claim| claim.tenant == tenant) {
+            if let Some(StatementState::Settled { serial }) = self.get_state(claim.statement)?
+                && serial < payment.serial
+            {
+                return Ok(true);
+            }
+        }
+        self.has_version_1_payer(record, Some(payment.job))
     }
 
     /// False is safe: the claim that follows finds the payment.
@@ -86,41 +108,98 @@ pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> S
     StepRecord { claims: [Claim { tenant, statement }].into(), ..StepRecord::default() }
 }
 
+pub(crate) fn create_payment(bill: Bill) -> Payment {
+    let Bill { execution_count, price, procedures } = bill;
+    let items = wire::encode_versioned(ITEMS_FORMAT_VERSION, &procedures).into();
+    Payment { execution_count, price, items, is_provisional: false }
+}
+
+pub(crate) fn sum_payments(payments: &[Payment]) -> Bill {
+    let mut bill = Bill::default();
+    for Payment { execution_count, price, items, .. } in payments {
+        let procedures = wire::decode_versioned(ITEMS_FORMAT_VERSION, items).unwrap_or_default();
+        bill.add_bill(&Bill { execution_count: *execution_count, price: *price, procedures });
+    }
+    bill
+}
+
+/// The contents of [`ProvisionalPayment::charges`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProvisionalCharges {
+    /// One of the payment's statements. It also keeps two payments from sharing a stored object.
+    pub statement: StatementId,
+    pub executions: Vec<(Hash, PricedExecution)>,
+}
+
+impl ProvisionalCharges {
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(CHARGES_FORMAT_VERSION, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        wire::decode_versioned(CHARGES_FORMAT_VERSION, bytes)
+    }
+}
+
 /// Reads the costs of steps, and who has paid for them.
 pub type Billing = Component<BillingParts>;
 
 pub struct BillingParts {
     services: Services,
     storage: Storage,
-    inexact_charges: Mutex<Map<TenantId, InexactCharges>>,
+    maintenance: Maintenance,
+    started_before_jobs: AtomicBool,
 }
 
 deref_to_services!(BillingParts);
 
 impl Billing {
-    pub(crate) fn new(services: &Services, storage: &Storage) -> Self {
-        Self::from(BillingParts {
+    pub(crate) fn start(services: &Services, storage: &Storage, maintenance: &Maintenance) -> Self {
+        let billing = Self::from(BillingParts {
             services: services.clone(),
             storage: storage.clone(),
-            inexact_charges: Mutex::default(),
-        })
+            maintenance: maintenance.clone(),
+            started_before_jobs: AtomicBool::new(false),
+        });
+        billing.tasks.spawn(billing.clone().detect_first_job());
+        billing
     }
 
-    /// The counts since this node started, for each tenant that has any.
-    pub fn list_inexact_charges(&self) -> Vec<(TenantId, InexactCharges)> {
-        self.inexact_charges.lock().iter().map(|(tenant, counts)| (*tenant, *counts)).collect()
+    /// Whether this node may have missed a recent change of the holders of records.
+    fn lacks_placement_history(&self) -> bool {
+        !self.started_before_jobs.load(Relaxed)
+            && self.start_time.elapsed() < PREVIOUS_VIEW_RETENTION
     }
 
-    /// Whether `record` may answer a reduction of `tenant`. An answer beyond `limits` would reveal
+    /// No claim can precede the first job, so a node that is ready by then has missed nothing.
+    async fn detect_first_job(self) {
+        self.control.wait_until_ready().await;
+        let has_no_job = self.control.list_tenants().iter().all(|tenant| tenant.job_count == 0);
+        self.started_before_jobs.store(has_no_job, Relaxed);
+    }
+
+    /// The indexes of the `keys` whose write may have returned only some of their claims.
+    pub(crate) fn list_displaced_claims<'a>(
+        &self,
+        keys: impl ExactSizeIterator<Item = &'a Hash>,
+    ) -> Vec<usize> {
+        match self.lacks_placement_history() {
+            true => (0..keys.len()).collect(),
+            false => self.replication.list_displaced_records(keys),
+        }
+    }
+
+    /// Whether `record` may answer a reduction of the run. An answer beyond `limits` would reveal
     /// that another tenant has computed it, and one without a cost could not be billed.
     pub(crate) fn is_usable_hit(
         &self,
-        tenant: TenantId,
+        context: &RunContext,
         record: &StepRecord,
         limits: Limits,
     ) -> bool {
         record.cost.as_ref().is_some_and(|cost| {
-            cost.is_within(limits) || Payments::new(self, tenant).is_paid(record)
+            (!context.requires_whole_costs || cost.children.is_empty())
+                && (cost.is_within(limits) || Payments::new(self, context.tenant).is_paid(record))
         })
     }
 
@@ -140,36 +219,28 @@ impl Billing {
         let missed_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
         let found =
             self.search_through_partition(&missed_keys, |record| record.cost.is_some()).await;
-        for (index, (record, conclusion)) in indexes.into_iter().zip(found) {
-            if conclusion.is_err() && record.as_ref().is_none_or(|record| record.cost.is_none()) {
-                self.inexact_charges.lock().entry(tenant).or_default().unread_cost_count += 1;
-            }
-            records[index] = record;
-        }
+        indexes.into_iter().zip(found).for_each(|(index, (record, _))| records[index] = record);
 
         let mut payments = Payments::new(self, tenant);
         let describe = |(key, record): (Hash, Option<StepRecord>)| {
             let record = record.unwrap_or_default();
-            if record.cost.is_none() {
-                tracing::warn!(%key, ?tenant, "no reachable record has the cost, so the key is not charged");
-            }
             let executor = record.evidence.first().map(|evidence| evidence.node);
             RecordedCost { key, is_paid: payments.is_paid(&record), executor, cost: record.cost }
         };
         keys.into_iter().zip(records).map(describe).collect()
     }
 
-    /// `records` are what the write of `claims` returned. Returns the standing of each key
-    /// that is paid or has a rival.
+    /// `records` are what the write of `claims` has just returned. Returns the standing of each key
+    /// that is paid, has a rival or is inconclusive.
     pub(crate) async fn list_standings(
         &self,
-        tenant: TenantId,
+        context: &RunContext,
         claims: &[(Hash, StatementId)],
         mut records: Vec<StepRecord>,
     ) -> Vec<(Hash, Standing)> {
-        self.add_displaced_claims(tenant, claims, &mut records).await;
+        let inconclusive_keys = self.add_displaced_claims(context, claims, &mut records).await;
         loop {
-            match self.compute_standings(tenant, claims, &records) {
+            match self.compute_standings(context.tenant, claims, &records, &inconclusive_keys) {
                 Ok(standings) => return standings,
                 Err(error) => tracing::warn!(%error, "cannot read the state of a statement"),
             }
@@ -177,40 +248,50 @@ impl Billing {
         }
     }
 
-    /// After failures, partitions or joins, a write may share no replica with an earlier one.
+    /// After failures, partitions or joins, a write may share no replica with another one. Returns
+    /// the keys for which a search does not make up for that.
     async fn add_displaced_claims(
         &self,
-        tenant: TenantId,
+        context: &RunContext,
         claims: &[(Hash, StatementId)],
         records: &mut [StepRecord],
-    ) {
-        if self.control.get_tenant(tenant).is_some_and(|tenant| tenant.job_count == 1) {
-            return;
-        }
-        let indexes = self.replication.list_displaced_records(claims.iter().map(|(key, _)| key));
+    ) -> Set<Hash> {
+        let (tenant, is_stray) = (context.tenant, self.replication.has_recent_stray_write());
+        let indexes = match context.searches_all_claims {
+            true => (0..claims.len()).collect(),
+            false => self.list_displaced_claims(claims.iter().map(|(key, _)| key)),
+        };
         let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
+        if keys.is_empty() || !is_stray && self.has_single_job(tenant).await {
+            return Set::default();
+        }
+        // The claims of a provisional payment may be beyond the nodes that a search asks.
+        let is_exhaustive = !context.searches_all_claims
+            || self.maintenance.is_search_exhaustive()
+            || self.maintenance.confirm_record_handoff().await;
         let results =
             self.search_through_partition(&keys, |_| !self.storage.has_three_nodes_down()).await;
-        let mut doubtful_keys = Set::default();
+        let mut unreachable_keys = Set::default();
         for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
             records[index].merge(&found.unwrap_or_default());
-            doubtful_keys.extend(conclusion.err().map(|_| claims[index].0));
+            unreachable_keys.extend(conclusion.err().map(|_| claims[index].0));
         }
-        if !doubtful_keys.is_empty() {
-            let doubtful_count = doubtful_keys.len();
-            let paid_keys = self.storage.find_paid_steps(tenant, doubtful_keys).await;
-            let key_count = (doubtful_count - paid_keys.len()) as u64;
-            if key_count > 0 {
-                tracing::warn!(?tenant, key_count, "earlier claims may be unreachable");
-                self.inexact_charges.lock().entry(tenant).or_default().unread_claim_count +=
-                    key_count;
-            }
+        // This spares most refunds, and so keeps a provisional price close to the final one.
+        if !unreachable_keys.is_empty() {
+            let paid_keys = self.storage.find_paid_steps(tenant, unreachable_keys.clone()).await;
             for (_, record) in
                 claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key))
             {
                 record.merge(&create_claim_record(tenant, StatementId::PAID));
             }
         }
+        if is_stray || !is_exhaustive { keys.into_iter().collect() } else { unreachable_keys }
+    }
+
+    /// If so, any other job reads the claims after this one has written its own.
+    async fn has_single_job(&self, tenant: TenantId) -> bool {
+        let is_single = || self.control.get_tenant(tenant).is_some_and(|t| t.job_count == 1);
+        is_single() && self.control.wait_for_read_barrier().await.is_ok() && is_single()
     }
 
     /// Repeats a search while it is inconclusive for a record that is not `is_sufficient`, unless
@@ -239,25 +320,33 @@ impl Billing {
         tenant: TenantId,
         claims: &[(Hash, StatementId)],
         records: &[StepRecord],
+        inconclusive_keys: &Set<Hash>,
     ) -> Result<Vec<(Hash, Standing)>, ControlError> {
         let mut payments = Payments::new(self, tenant);
         let (mut standings, mut compactions) = (Vec::new(), Vec::new());
         for ((key, statement), record) in claims.iter().zip(records) {
             let mut standing = payments.get_standing(record)?;
             standing.rivals.retain(|rival| rival != statement);
+            standing.is_inconclusive = inconclusive_keys.contains(key);
             let claim_count = record.claims.iter().filter(|claim| claim.tenant == tenant).count();
             if standing.is_paid && claim_count > MAX_PAID_CLAIM_COUNT {
                 compactions.push((*key, create_claim_record(tenant, StatementId::PAID)));
             }
-            if standing.is_paid || !standing.rivals.is_empty() {
+            if standing.is_paid || standing.is_inconclusive || !standing.rivals.is_empty() {
                 standings.push((*key, standing));
             }
         }
         if !compactions.is_empty() {
-            let replication = self.replication.clone();
-            // If the write fails, the next job that claims the key repeats it.
-            self.tasks
-                .spawn(async move { drop(replication.write_step_records(compactions).await) });
+            let node = self.clone();
+            // If this fails, the next job that claims the key repeats it.
+            self.tasks.spawn(async move {
+                // A refund depends on the order of the claims, which the single one does not show.
+                if node.control.wait_for_read_barrier().await.is_ok()
+                    && node.control.get_provisional_queue(tenant).count_pending() == 0
+                {
+                    node.replication.write_step_records(compactions).await.ok();
+                }
+            });
         }
         Ok(standings)
     }

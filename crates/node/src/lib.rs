@@ -19,7 +19,7 @@ mod rpc;
 mod services;
 mod worker;
 
-pub use billing::{Billing, InexactCharges};
+pub use billing::Billing;
 pub use component::Component;
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{
@@ -84,7 +84,7 @@ impl Node {
         let fault_log = FaultLog::start(&services, conflicts);
         let maintenance = Maintenance::start(&services);
         let storage = Storage::start(&services, &maintenance);
-        let billing = Billing::new(&services, &storage);
+        let billing = Billing::start(&services, &storage, &maintenance);
         let coordinator = Coordinator::start(&services, &storage, &billing, &fault_log);
         let reviewer = Reviewer::start(&services, &storage, &fault_log, &coordinator);
         let worker = Worker::start(&services, &billing, &fault_log, &coordinator, releases)?;

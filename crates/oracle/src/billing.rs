@@ -34,10 +34,6 @@ impl Bill {
 pub struct BillingOracle {
     requested: BTreeMap<Hash, Charge>,
     answered: BTreeMap<Hash, Charge>,
-    /// Lifts the lower bound.
-    pub may_omit_charges: bool,
-    /// Lifts the upper bound.
-    pub may_repeat_charges: bool,
 }
 
 impl BillingOracle {
@@ -56,18 +52,16 @@ impl BillingOracle {
     }
 
     pub fn is_exact(&self) -> bool {
-        !self.may_omit_charges
-            && !self.may_repeat_charges
-            && self.requested.keys().all(|key| self.is_answered(key))
+        self.requested.keys().all(|key| self.is_answered(key))
     }
 
     /// `total` is the sum of the tenant's bills at a time when none of its jobs is unfinished.
     pub fn check_total(&self, total: Bill) -> Result<(), String> {
         let minimum = Bill::from_charges(self.answered.values().copied());
         let maximum = Bill::from_charges(self.requested.values().copied());
-        if !minimum.is_at_most(total) && !self.may_omit_charges {
+        if !minimum.is_at_most(total) {
             Err(format!("the bills sum to {total:?}, but the returned answers cost {minimum:?}"))
-        } else if !total.is_at_most(maximum) && !self.may_repeat_charges {
+        } else if !total.is_at_most(maximum) {
             Err(format!("the bills sum to {total:?}, but all requested steps cost {maximum:?}"))
         } else {
             Ok(())

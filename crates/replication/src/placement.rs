@@ -16,7 +16,7 @@ const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
 /// A view that was replaced sooner matters only if this node has data. A starting cluster has none.
 const MIN_VIEW_LIFETIME: Duration = Duration::from_secs(5);
 /// How long the holders of a replaced view are still consulted.
-const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
+pub const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
 const MAX_PREVIOUS_VIEW_COUNT: usize = 3;
 /// How long a node is avoided after it was slow or could not store a batch.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
@@ -61,6 +61,8 @@ pub struct PlacementHistory {
     pub stalled_nodes: AvoidedNodes,
     /// Holders that did not acknowledge a recent write, whose reply therefore lacked their records.
     pub bypassed_nodes: AvoidedNodes,
+    /// When this node last wrote a step record that none of its first three voters acknowledged.
+    pub stray_write_at: Option<Instant>,
 }
 
 impl PlacementHistory {
@@ -72,7 +74,12 @@ impl PlacementHistory {
             avoided_nodes: AvoidedNodes::default(),
             stalled_nodes: AvoidedNodes::default(),
             bypassed_nodes: AvoidedNodes::default(),
+            stray_write_at: None,
         }
+    }
+
+    pub fn has_recent_stray_write(&self) -> bool {
+        self.stray_write_at.is_some_and(|time| time.elapsed() < AVOIDANCE_DURATION)
     }
 
     /// Makes `view` the current view, and returns a router for one batch.

@@ -3,7 +3,7 @@
 //! Records and objects share this driver. It sends each node its items in pipelined messages,
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
 
-use crate::placement::{Router, SegmentCache};
+use crate::placement::{Router, SegmentCache, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
@@ -176,11 +176,22 @@ impl QuorumWrite {
             }
             self.finish_message(&message, rejected_offsets, can_retry);
         }
+        let view = self.router.view();
+        let mut voters = SegmentCache::new(view, |position| {
+            view.select_nodes(position, REPLICA_COUNT, is_voting)
+        });
+        let is_stray = |item: &Item| {
+            let voters = voters.get(item.position);
+            !item.acknowledged_nodes.iter().any(|node| voters.contains(node))
+        };
+        let may_be_stray = !self.bypassed_nodes.is_empty()
+            || !view.members().iter().all(|member| member.can_hold_replicas());
+        let has_stray_item = may_be_stray && self.items.iter().any(is_stray);
         for node in self.bypassed_nodes {
             state.placement_history.lock().bypassed_nodes.insert(node);
         }
         let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
-        Acknowledgements { items: self.items, required_count }
+        Acknowledgements { items: self.items, required_count, has_stray_item }
     }
 
     fn is_complete(&self) -> bool {
@@ -246,6 +257,8 @@ impl QuorumWrite {
 pub struct Acknowledgements {
     items: Vec<Item>,
     required_count: usize,
+    /// An item is on none of the first three voters of its position.
+    pub has_stray_item: bool,
 }
 
 impl Acknowledgements {

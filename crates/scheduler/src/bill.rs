@@ -23,7 +23,7 @@ pub struct Bill {
 }
 
 impl Bill {
-    pub(crate) fn add_execution(&mut self, execution: PricedExecution) {
+    pub fn add_execution(&mut self, execution: PricedExecution) {
         let PricedExecution { procedure_prefix, usage } = execution;
         let (fuel, input_bytes, output_bytes) = (usage.fuel, usage.input_bytes, usage.output_bytes);
         let price = usage.compute_price();

@@ -68,6 +68,8 @@ pub struct Standing {
     pub is_paid: bool,
     /// The tenant's open statements that claim the key.
     pub rivals: Vec<StatementId>,
+    /// Some claims were unreachable, or a later job may miss this job's claim.
+    pub is_inconclusive: bool,
 }
 
 /// The result of reading the record of `key`.
@@ -151,6 +153,9 @@ pub struct Ledger {
     /// What the job has paid already, if it settled once and then could not finish.
     earlier_bill: Bill,
     payment_count: u32,
+    /// The entries with an inconclusive standing.
+    inconclusive_indexes: BTreeSet<usize>,
+    lacks_cost: bool,
     aborted_price: u64,
     shared_work: BTreeMap<NodeIndex, SharedWork>,
 }
@@ -279,7 +284,10 @@ impl Ledger {
                     }
                     self.set_cost(index, cost);
                 }
-                None => self.entries[index] = Entry::Free,
+                None => {
+                    self.lacks_cost |= !is_paid;
+                    self.entries[index] = Entry::Free;
+                }
             }
         }
         self.claim_queued_keys();
@@ -365,12 +373,13 @@ impl Ledger {
     }
 
     pub fn handle_standings(&mut self, standings: Vec<(Hash, Standing)>) {
-        for (key, Standing { is_paid, rivals }) in standings {
+        for (key, Standing { is_paid, rivals, is_inconclusive }) in standings {
             let Some(index) = self.entries.get_index_of(&key) else { continue };
             if is_paid {
                 self.remove_charge(index);
             } else if let Entry::Claimed { statement_index, .. } = self.entries[index] {
                 self.statements[statement_index as usize].rivals.extend(rivals);
+                self.inconclusive_indexes.extend(is_inconclusive.then_some(index));
             }
         }
     }
@@ -424,6 +433,20 @@ impl Ledger {
                 self.claim_key(index, execution);
             }
         }
+    }
+
+    /// Whether the cost of an unpaid memo hit was unreachable. The statements must then stay open.
+    pub fn lacks_cost(&self) -> bool {
+        self.lacks_cost
+    }
+
+    /// The charged executions whose standing was inconclusive.
+    pub fn list_inconclusive_executions(&self) -> Vec<(Hash, PricedExecution)> {
+        let find_execution = |index: &usize| match self.entries.get_index(*index)? {
+            (key, Entry::Claimed { execution, .. }) => Some((*key, (*execution)?)),
+            _ => None,
+        };
+        self.inconclusive_indexes.iter().filter_map(find_execution).collect()
     }
 
     pub fn exceeds_budget(&self) -> bool {

@@ -34,6 +34,11 @@ pub struct RunContext {
     pub suspects: Vec<DiskId>,
     /// An enclosing step found recorded values missing, so a hit counts only with its bytes.
     pub distrusts_records: bool,
+    /// An earlier run could not read the cost of a hit, so an unpaid hit counts only if its own
+    /// record has its whole price.
+    pub requires_whole_costs: bool,
+    /// Earlier claims may be on other nodes than the usual holders, for any key.
+    pub searches_all_claims: bool,
     /// The number of thunks that one node may evaluate at run time for the job.
     pub thunk_limit: u64,
     /// Nodes that cache the descriptions of lazy arguments.
@@ -62,6 +67,8 @@ impl RunContext {
             is_resumed: false,
             suspects: Vec::new(),
             distrusts_records: false,
+            requires_whole_costs: false,
+            searches_all_claims: false,
             thunk_limit,
             thunk_holders: NodeList::new(),
             budget: None,

@@ -240,7 +240,6 @@ impl Cluster {
         for index in indexes {
             let mut machines = self.machines.lock();
             let machine = machines.get_mut(index).expect("the machine exists");
-            machine.process.iter().for_each(|node| self.checker.record_inexact_charges(node));
             let tasks =
                 machine.process.take().map_or_else(Tasks::simulated, |node| node.tasks().clone());
             processes.push((tasks, machine.disk.clone()));

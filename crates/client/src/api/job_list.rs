@@ -1,13 +1,16 @@
 //! Parameters and bodies of the routes that list jobs.
 
 use super::JobStatus;
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum StateFilter {
+    /// Pending or running
     Unfinished,
+    /// Succeeded, failed or cancelled
     Finished,
     Pending,
     Running,

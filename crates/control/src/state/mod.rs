@@ -11,6 +11,7 @@ mod membership;
 #[cfg(test)]
 mod model_check;
 mod publications;
+mod refunds;
 pub mod retention;
 mod reviews;
 mod statements;
@@ -20,8 +21,9 @@ mod version_1;
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
+pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
 pub use reviews::{Doubts, ReviewCommand};
-pub use statements::{Payment, Settlement, StatementState};
+pub use statements::{Payment, Settlement, StatementState, Verification};
 pub use version_1::StateV1;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
@@ -51,6 +53,10 @@ pub struct State {
     /// The jobs whose sampled checks have not ended.
     pub sampled_jobs: Arc<BTreeSet<JobId>>,
     pub retention: Arc<retention::Retention>,
+    pub settlement_count: u64,
+    /// The last entry of the current format that added, replaced, drained or removed a member.
+    pub placement_log_index: u64,
+    pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -113,6 +119,9 @@ impl State {
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
         self.position = entry.position;
         let mut results = Vec::new();
+        if entry.is_configuration && !entry.has_previous_format() && !entry.data.is_empty() {
+            self.placement_log_index = log_index;
+        }
         match entry.decode_payload()? {
             Payload::Commands(proposals) => {
                 let (finished_jobs, settlement_records) = Default::default();
@@ -186,6 +195,7 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
             Command::Settle(settlement) => self.settle_statements(settlement)?,
+            Command::Refund(refund) => self.apply_refund(refund)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
@@ -203,8 +213,13 @@ impl<R: Records> Transaction<'_, R> {
             Command::MarkSuspect { node, is_suspect } => {
                 self.state.edit_member(node)?.is_suspect = is_suspect;
             }
-            Command::Drain { node } => self.state.edit_membership().drain_member(node, false)?,
-            Command::Remove { node } => self.state.edit_membership().drain_member(node, true)?,
+            Command::Drain { node } | Command::Remove { node } => {
+                let is_removal = matches!(command, Command::Remove { .. });
+                self.state.edit_membership().drain_member(node, is_removal)?;
+                if !self.has_previous_format {
+                    self.state.placement_log_index = self.log_index;
+                }
+            }
             Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;

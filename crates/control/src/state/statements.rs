@@ -9,7 +9,7 @@
 
 use super::{CommandError, Transaction};
 use crate::record::{Record, Records, Value, derive_payment_key, derive_statement_key};
-use crate::{Control, ControlError, Rejection};
+use crate::{Attachment, Control, ControlError, ProvisionalPayment, Rejection};
 use bytes::Bytes;
 use hashfold_model::{Hash, JobId, StatementId, TenantId};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 /// A statement without a state is open. The first state is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StatementState {
-    Settled,
+    /// `serial` orders the settlements of the cluster, and starts at 1.
+    Settled {
+        serial: u64,
+    },
     Void,
 }
 
@@ -28,6 +31,21 @@ pub struct Payment {
     pub price: u64,
     /// Opaque to the control log.
     pub items: Bytes,
+    /// Set by the control log if a [`crate::Refund`] follows.
+    pub is_provisional: bool,
+}
+
+/// Why no other job pays for a settlement's keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// The last entry that the job had applied before it read any claim. The settlement is rejected
+    /// after a later inconclusive payment or change of the holders, since the job and a rival may
+    /// then have missed each other. `None` if `provisional_charges` has every key.
+    pub baseline_log_index: Option<u64>,
+    /// The keys whose claims must be read again later.
+    pub provisional_charges: Option<Attachment>,
+    /// A concurrent job and this one may have missed each other's claims.
+    pub is_inconclusive: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,13 +57,14 @@ pub struct Settlement {
     pub statements: Vec<StatementId>,
     /// The statements of the tenant that claim one of the same keys, and were open.
     pub rivals: Vec<StatementId>,
+    pub verification: Verification,
 }
 
 impl Settlement {
     /// Confirms that `job` has exactly `payment_count` payments.
     pub fn create_guard(job: JobId, payment_count: u32) -> Self {
-        let (payment, statements, rivals) = Default::default();
-        Self { job, ordinal: payment_count, payment, statements, rivals }
+        let (payment, statements, rivals, verification) = Default::default();
+        Self { job, ordinal: payment_count, payment, statements, rivals, verification }
     }
 
     /// The guard for the state after this settlement.
@@ -64,10 +83,13 @@ impl<R: Records> Transaction<'_, R> {
     }
 
     pub(super) fn settle_statements(&mut self, settlement: Settlement) -> Result<(), CommandError> {
-        let Settlement { job, ordinal, payment, statements, rivals } = settlement;
+        let Settlement { job, ordinal, mut payment, statements, rivals, verification } = settlement;
         let rejection = || Rejection::StaleSettlement(job).into();
         let tenant = self.state.unfinished_jobs.get(&job).ok_or_else(rejection)?.spec.tenant;
-        let [settled, void] = [StatementState::Settled, StatementState::Void].map(Value::Statement);
+        let serial = self.state.settlement_count + 1;
+        let [settled, void] =
+            [StatementState::Settled { serial }, StatementState::Void].map(Value::Statement);
+        payment.is_provisional = verification.provisional_charges.is_some();
         let mut writes = vec![(derive_payment_key(job, ordinal), Value::Payment(payment))];
         writes.extend(
             statements.iter().map(|id| (derive_statement_key(tenant, *id), settled.clone())),
@@ -80,11 +102,16 @@ impl<R: Records> Transaction<'_, R> {
         if statements.is_empty() {
             return Ok(());
         }
+        let queue = self.state.get_provisional_queue(tenant);
+        let doubt_log_index = queue.inconclusive_log_index.max(self.state.placement_log_index);
+        if verification.baseline_log_index.is_some_and(|index| index < doubt_log_index) {
+            return Err(rejection());
+        }
         for key in rivals.into_iter().map(|rival| derive_statement_key(tenant, rival)) {
             match self.find_settlement_record(key)? {
                 None => writes.push((key, void.clone())),
-                Some(state) if state == settled => return Err(rejection()),
-                Some(_) => {}
+                Some(state) if state == void => {}
+                Some(_) => return Err(rejection()),
             }
         }
         for (key, value) in writes {
@@ -92,7 +119,11 @@ impl<R: Records> Transaction<'_, R> {
                 .put_record(key, Record { log_index: self.log_index, value: value.clone() })?;
             self.settlement_records.insert(key, value);
         }
-        self.state.table_index = self.log_index;
+        if let Some(charges) = verification.provisional_charges {
+            let payment = ProvisionalPayment { job, serial, charges };
+            self.enqueue_payment(tenant, payment, verification.is_inconclusive)?;
+        }
+        (self.state.settlement_count, self.state.table_index) = (serial, self.log_index);
         Ok(())
     }
 }
@@ -100,9 +131,16 @@ impl<R: Records> Transaction<'_, R> {
 impl Control {
     /// The payments of `job` that this node has applied, oldest first.
     pub fn list_payments(&self, job: JobId) -> Result<Vec<Payment>, ControlError> {
+        self.read_payment_rows(|ordinal| derive_payment_key(job, ordinal))
+    }
+
+    pub(super) fn read_payment_rows(
+        &self,
+        derive_key: impl Fn(u32) -> Hash,
+    ) -> Result<Vec<Payment>, ControlError> {
         let mut payments = Vec::new();
         loop {
-            let key = derive_payment_key(job, payments.len() as u32);
+            let key = derive_key(payments.len() as u32);
             match self.shared.table.read_table(|table| table.get_record(key))? {
                 Some(Record { value: Value::Payment(payment), .. }) => payments.push(payment),
                 _ => return Ok(payments),
@@ -117,7 +155,7 @@ impl Control {
         statement: StatementId,
     ) -> Result<Option<StatementState>, ControlError> {
         if statement == StatementId::PAID {
-            return Ok(Some(StatementState::Settled));
+            return Ok(Some(StatementState::Settled { serial: 0 }));
         }
         let key = derive_statement_key(tenant, statement);
         let record = self.shared.table.read_table(|table| table.get_record(key))?;

@@ -3,25 +3,12 @@
 use super::Context;
 use crate::output::format_dated_status;
 use anyhow::{Context as _, ensure};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use hashfold_client::api::{JobQuery, StateFilter};
 use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
 const DAY_MS: u64 = 86_400_000;
-
-#[derive(Clone, Copy, ValueEnum)]
-enum StateName {
-    /// Pending or running
-    Unfinished,
-    /// Succeeded, failed or cancelled
-    Finished,
-    Pending,
-    Running,
-    Succeeded,
-    Failed,
-    Cancelled,
-}
 
 #[derive(Args)]
 pub struct JobConditions {
@@ -73,7 +60,7 @@ pub struct ListArguments {
     conditions: JobConditions,
     /// Only jobs in this state
     #[arg(long, value_enum, ignore_case = true)]
-    state: Option<StateName>,
+    state: Option<StateFilter>,
     /// The unfinished jobs of every tenant, for the operator
     #[arg(long, conflicts_with = "tenant")]
     all_tenants: bool,
@@ -88,15 +75,6 @@ pub struct ListArguments {
 impl Context {
     pub(super) async fn list_jobs(&mut self, arguments: ListArguments) -> anyhow::Result<()> {
         let ListArguments { conditions, state, all_tenants, limit, skip } = arguments;
-        let state = state.map(|name| match name {
-            StateName::Unfinished => StateFilter::Unfinished,
-            StateName::Finished => StateFilter::Finished,
-            StateName::Pending => StateFilter::Pending,
-            StateName::Running => StateFilter::Running,
-            StateName::Succeeded => StateFilter::Succeeded,
-            StateName::Failed => StateFilter::Failed,
-            StateName::Cancelled => StateFilter::Cancelled,
-        });
         let query = JobQuery {
             state,
             all_tenants: Some(all_tenants),

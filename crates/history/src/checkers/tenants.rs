@@ -178,7 +178,7 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
         let mut is_exact = false;
         for event in iterate_audit(history, audit) {
             let Reply::Jobs(bills) = &event.reply else { continue };
-            if bills.iter().all(|bill| bill.state.is_finished()) {
+            if bills.iter().all(|bill| bill.is_final()) {
                 let execution_count = bills.iter().map(|bill| bill.execution_count).sum();
                 let total =
                     Bill { execution_count, price: bills.iter().map(|bill| bill.price).sum() };

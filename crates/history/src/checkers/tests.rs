@@ -20,7 +20,14 @@ fn create_answers(status: AnswerStatus, result: Option<Hash>) -> Reply {
 
 fn create_summary(state: JobState, price: u64, result: Option<Hash>) -> Reply {
     let outputs = result.iter().map(|_| create_answer(AnswerStatus::Ok, result)).collect();
-    Reply::Job(JobSummary { state, price, coordinator: 0, waiting_for: None, outputs })
+    Reply::Job(JobSummary {
+        state,
+        price,
+        is_price_provisional: false,
+        coordinator: 0,
+        waiting_for: None,
+        outputs,
+    })
 }
 
 fn add_event(history: &mut History, request: Request, reply: Reply) {
@@ -290,7 +297,13 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
             Request::Verify(STEP),
             create_answers(AnswerStatus::Ok, Some(RESULT)),
         );
-        let bill = JobBill { job: JOB, state: JobState::Succeeded, execution_count, price };
+        let bill = JobBill {
+            job: JOB,
+            state: JobState::Succeeded,
+            execution_count,
+            price,
+            is_price_provisional: false,
+        };
         add_event(&mut history, Request::ListJobs, Reply::Jobs(vec![bill]));
         add_event(&mut history, Request::MeasureStorage, Reply::StoredBytes(stored_bytes));
         history.events.iter_mut().for_each(|event| event.tenant = 1);

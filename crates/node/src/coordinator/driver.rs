@@ -67,6 +67,8 @@ pub(crate) struct RunDriver {
     /// The number of faults that `progress` reflects.
     fault_count: u64,
     pub(super) records: RecordQueue,
+    /// The last entry of the control log that this node had applied before any claim.
+    pub(super) baseline_log_index: u64,
     /// An assignment has failed since the last tick, so values may be lost.
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
@@ -98,6 +100,7 @@ impl RunDriver {
             last_report: now,
             fault_count: 0,
             records: RecordQueue::new(now),
+            baseline_log_index: 0,
             has_failed_call: false,
             pins: Map::default(),
             is_held: false,

@@ -10,7 +10,6 @@ mod settlement;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use nested::{Evaluated, NestedRequest};
-pub(crate) use settlement::sum_payments;
 
 use crate::Services;
 use crate::billing::Billing;

@@ -76,7 +76,7 @@ impl Coordinator {
         if records.iter().any(StepRecord::has_conflict) {
             return None;
         }
-        Some(self.billing.list_standings(batch.context.tenant, &batch.claims, records).await)
+        Some(self.billing.list_standings(&batch.context, &batch.claims, records).await)
     }
 
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
@@ -111,7 +111,7 @@ impl Coordinator {
             }
         }
         let records = self.write_records(|| batch.create_step_records()).await;
-        self.billing.list_standings(batch.context.tenant, &batch.claims, records).await
+        self.billing.list_standings(&batch.context, &batch.claims, records).await
     }
 }
 

@@ -1,12 +1,14 @@
 //! Feeds a job's ledger, and prepares the settlement that its `Finish` needs.
 
 use super::driver::{Event, RunDriver, RunGoal};
-use crate::billing::Payments;
-use hashfold_control::{MAX_INLINE_BYTES, Payment, Settlement, StatementState};
+use crate::billing::{Payments, ProvisionalCharges, create_payment, sum_payments};
+use crate::jobs::JobError;
+use hashfold_control::{Settlement, StatementState, Verification};
 use hashfold_model::{Kind, wire};
-use hashfold_scheduler::Bill;
+use hashfold_scheduler::RunContext;
 
-const ITEMS_FORMAT_VERSION: u8 = 1;
+/// About 40,000 procedures. The items of a larger payment are only in the report.
+const MAX_ITEMS_BYTES: usize = 1 << 20;
 const MAX_READ_COUNT: u32 = 4;
 
 impl RunDriver {
@@ -14,7 +16,12 @@ impl RunDriver {
         let fields =
             (self.progress.context().job, self.coordinator.index, self.coordinator.create_serial());
         let has_bill = self.goal == RunGoal::Return;
-        self.progress.open_ledger(has_bill.then(|| Kind::Blob.hash_bytes(&wire::encode(&fields))));
+        let seed = has_bill.then(|| Kind::Blob.hash_bytes(&wire::encode(&fields)));
+        let (log_index, queue) =
+            self.coordinator.control.get_claim_baseline(self.progress.context().tenant);
+        self.baseline_log_index = log_index;
+        // The claims of a provisional payment may be on substitutes alone.
+        self.progress.open_ledger(seed, queue.count_pending() > 0);
         if has_bill {
             self.renew_statements();
         }
@@ -54,29 +61,40 @@ impl RunDriver {
         self.progress
             .ledger_mut()
             .renew_statements((own_payments.len() as u32, earlier_bill), |statement| {
-                Some(payments.get_state(statement).ok()?? == StatementState::Settled)
+                Some(payments.get_state(statement).ok()?? != StatementState::Void)
             });
     }
 
     /// Call it after `flush_records`. The ledger's totals are the job's price once this is settled.
-    pub fn seal_settlement(&mut self) -> Settlement {
-        let job = self.progress.context().job;
+    pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
+        let RunContext { job, tenant, .. } = *self.progress.context();
         let ledger = self.progress.ledger_mut();
         let (statements, rivals) = ledger.seal_statements();
-        let Bill { execution_count, price, procedures } = ledger.compute_open_bill();
-        // The report has the items. These serve only a coordinator that has to write it later.
-        let items = Some(wire::encode_versioned(ITEMS_FORMAT_VERSION, &procedures));
-        let items = items.filter(|items| items.len() <= MAX_INLINE_BYTES).unwrap_or_default();
-        let payment = Payment { execution_count, price, items: items.into() };
-        Settlement { job, ordinal: ledger.payment_count(), payment, statements, rivals }
+        let mut payment = create_payment(ledger.compute_open_bill());
+        if payment.items.len() > MAX_ITEMS_BYTES {
+            payment.items.clear();
+        }
+        let (control, baseline) = (&self.coordinator.control, self.baseline_log_index);
+        let has_new_holders = control.get_placement_log_index() > baseline;
+        let is_outdated = has_new_holders
+            || control.get_provisional_queue(tenant).inconclusive_log_index > baseline;
+        let mut executions = ledger.list_inconclusive_executions();
+        let is_inconclusive = has_new_holders || !executions.is_empty();
+        if is_outdated {
+            let charges = ledger.iterate_charges();
+            executions = charges.filter_map(|(key, execution)| Some((key, execution?))).collect();
+        }
+        let ordinal = ledger.payment_count();
+        let provisional_charges = match statements.first().filter(|_| !executions.is_empty()) {
+            Some(&statement) => {
+                let bytes = ProvisionalCharges { statement, executions }.encode();
+                Some(self.coordinator.storage.store_attachment(tenant, bytes.into()).await?)
+            }
+            None => None,
+        };
+        let baseline_log_index = (!is_outdated).then_some(baseline);
+        let verification =
+            Verification { baseline_log_index, provisional_charges, is_inconclusive };
+        Ok(Settlement { job, ordinal, payment, statements, rivals, verification })
     }
-}
-
-pub(crate) fn sum_payments(payments: &[Payment]) -> Bill {
-    let mut bill = Bill::default();
-    for Payment { execution_count, price, items } in payments {
-        let procedures = wire::decode_versioned(ITEMS_FORMAT_VERSION, items).unwrap_or_default();
-        bill.add_bill(&Bill { execution_count: *execution_count, price: *price, procedures });
-    }
-    bill
 }

@@ -23,7 +23,7 @@ pub(crate) struct Description {
 }
 
 impl Storage {
-    pub(super) async fn store_attachment(
+    pub(crate) async fn store_attachment(
         &self,
         tenant: TenantId,
         bytes: Bytes,

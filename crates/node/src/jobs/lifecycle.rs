@@ -7,7 +7,8 @@ use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
 use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
 use super::{AnswerStatus, JobError, JobOptions};
-use crate::coordinator::{RunDriver, sum_payments};
+use crate::billing::sum_payments;
+use crate::coordinator::RunDriver;
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
 };
@@ -20,17 +21,25 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A cancelled job that cannot write its claims in this time leaves its steps to a later job.
 const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A run used a memo hit whose cost is unreachable, so it cannot be billed.
+struct MissingCost;
+
 impl Jobs {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
         let is_resumed = !self.prepared.lock().contains_key(&entry.id);
         let running = async {
+            let mut requires_whole_costs = false;
             // A run may have settled a new suspect's outcomes, so it starts again from the records.
             loop {
                 let suspect_count = self.get_faults().suspects().len();
                 tokio::select! {
                     biased;
                     () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
-                    () = self.run_job(&entry, live) => return,
+                    result = self.run_job(&entry, live, requires_whole_costs) => {
+                        let Err(MissingCost) = result else { return };
+                        tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
+                        requires_whole_costs = true;
+                    }
                 }
             }
         };
@@ -45,15 +54,21 @@ impl Jobs {
         tracing::debug!(job = %entry.id, "ended");
     }
 
-    async fn run_job(&self, entry: &JobEntry, live: &LiveJob) {
+    async fn run_job(
+        &self,
+        entry: &JobEntry,
+        live: &LiveJob,
+        requires_whole_costs: bool,
+    ) -> Result<(), MissingCost> {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
         let mut guard = RemovalGuard::for_outputs(&self.retention, entry.spec.tenant);
-        let preparing = self.obtain_prepared_job(entry, &options, live);
+        let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
         let Some(PreparedJob { mut driver, start_time }) =
             live.cancel_requested.run_until_cancelled(preparing).await
         else {
-            return self.finish_unbilled_job(entry, live, None).await;
+            self.finish_unbilled_job(entry, live, None).await;
+            return Ok(());
         };
         tracing::debug!(job = %entry.id, "started");
         let driver = &mut driver;
@@ -62,7 +77,7 @@ impl Jobs {
         let running = async {
             let driving = async {
                 self.drive_job(driver, &options, &mut observer).await;
-                if options.requires_acceptance {
+                if options.requires_acceptance && !driver.progress.ledger().lacks_cost() {
                     tokio::select! {
                         biased;
                         () = self.wait_for_coverage(entry, live) => {}
@@ -71,20 +86,25 @@ impl Jobs {
                 }
             };
             if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
-                return self.finish_cancelled_job(entry, live, driver, &mut observer).await;
+                self.finish_cancelled_job(entry, live, driver, &mut observer).await;
+                return Ok(());
             }
             while let Err(error) =
                 self.finish_job(entry, live, driver, &mut observer, &mut guard).await
             {
+                if driver.progress.ledger().lacks_cost() {
+                    return Err(MissingCost);
+                }
                 tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
                 live.status.lock().waiting_for = Some(format!("publication: {error}"));
                 tokio::time::sleep(RETRY_DELAY).await;
             }
+            Ok(())
         };
         tokio::select! {
             biased;
-            () = running => {}
-            () = self.maintain_acceptance(entry, &graph, live) => {}
+            result = running => result,
+            () = self.maintain_acceptance(entry, &graph, live) => Ok(()),
         }
     }
 
@@ -94,6 +114,7 @@ impl Jobs {
         entry: &JobEntry,
         options: &JobOptions,
         live: &LiveJob,
+        requires_whole_costs: bool,
     ) -> PreparedJob {
         // A concurrent submission with the same ID, which the log rejects, may have left its plan.
         if let Some((spec, prepared)) = self.prepared.lock().remove(&entry.id)
@@ -106,7 +127,7 @@ impl Jobs {
         self.begin_later_run(entry, live);
         loop {
             let context = self.coordinator.create_context(entry.spec.tenant, entry.id, options);
-            let context = RunContext { is_resumed: true, ..context };
+            let context = RunContext { is_resumed: true, requires_whole_costs, ..context };
             let preparing = async {
                 self.prepare_job(self.storage.load_job_graph(entry).await?, context, false).await
             };
@@ -155,6 +176,9 @@ impl Jobs {
         driver.progress.queue_remaining_origins();
         driver.flush_records().await;
         loop {
+            if driver.progress.ledger().lacks_cost() {
+                return Err(JobError::Unavailable("the cost of a step is unreachable".into()));
+            }
             let last_fault_count = driver.apply_faults();
             if !self.knows_all_suspects(&driver.progress) {
                 return Err(JobError::Unavailable("a node has become suspect".into()));
@@ -170,7 +194,7 @@ impl Jobs {
                 driver.flush_records().await;
                 continue;
             }
-            let settlement = driver.seal_settlement();
+            let settlement = driver.seal_settlement().await?;
             let progress = &mut driver.progress;
             observer.publish_status(progress);
             let report = build_report(progress, live, observer.options);
@@ -235,8 +259,11 @@ impl Jobs {
         observer: &mut ProgressObserver<'_>,
     ) {
         let sample = self.coordinator.create_sample_command(&driver.progress);
-        while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok() {
-            let settle = Command::Settle(driver.seal_settlement());
+        while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok()
+            && !driver.progress.ledger().lacks_cost()
+            && let Ok(settlement) = driver.seal_settlement().await
+        {
+            let settle = Command::Settle(settlement);
             observer.publish_status(&mut driver.progress);
             let report = build_report(&mut driver.progress, live, observer.options);
             let report = StoredReport { outputs: Vec::new(), ..report };

@@ -12,6 +12,7 @@ mod origins;
 mod paid_steps;
 mod queries;
 mod recovery;
+mod refunds;
 mod report;
 mod retention;
 mod small_results;
@@ -21,6 +22,7 @@ mod submission;
 mod supervisor;
 mod timeline;
 mod types;
+mod usage;
 
 pub(crate) use attachments::Description;
 pub(crate) use report::FAULT_MESSAGE;

@@ -5,7 +5,7 @@ use super::Storage;
 use super::report::{FAULT_MESSAGE, MAX_DIAGNOSTIC_COUNT, append_diagnostic};
 use super::supervisor::LiveStatus;
 use super::types::{REPORT_FORMAT_VERSION, StoredReport};
-use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, ProcedureUsage, Timeline};
+use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, Timeline};
 use crate::rpc::GetLiveStatus;
 use hashfold_control::{Command, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId, wire};
@@ -141,6 +141,7 @@ impl Jobs {
         }
         let StoredReport { usage, timeline, mut outputs } = stored?;
         self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;
+        let usage = self.complete_usage(&entry, usage)?;
         Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
     }
 
@@ -155,11 +156,6 @@ impl Jobs {
         }
         let request = GetLiveStatus { job, includes_timeline: true, expedites_acceptance: false };
         Ok(self.query_coordinator(&entry, request).await.unwrap_or_default().timeline)
-    }
-
-    /// Empty for a job that has not ended.
-    pub async fn load_job_usage(&self, entry: &JobEntry) -> Result<Vec<ProcedureUsage>, JobError> {
-        Ok(self.storage.load_stored_report(entry).await?.usage)
     }
 
     pub async fn load_description(

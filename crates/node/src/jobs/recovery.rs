@@ -37,7 +37,7 @@ impl Jobs {
             Err(_) if is_cancelled => return Ok(StoredReport::default()),
             Err(_) if self.can_rebuild_report(entry) => {
                 let description = self.storage.load_job_description(entry).await?;
-                (self.rebuild_report(tenant, &description).await?, Some(description))
+                (self.rebuild_report(entry, &description).await?, Some(description))
             }
             Err(error) => return Err(error),
         };
@@ -105,22 +105,23 @@ impl Jobs {
                 && self.control.subscribe_faults().borrow().count() == 0
     }
 
-    /// The description and the publications give everything but usage and some error messages.
+    /// The description and the control log give everything but the timeline and some error messages.
     async fn rebuild_report(
         &self,
-        tenant: TenantId,
+        entry: &JobEntry,
         Description { graph, hashes }: &Description,
     ) -> Result<StoredReport, JobError> {
         let labels = || graph.labels().iter().filter(|label| label.is_output);
         let keys: Vec<Hash> = labels().map(|label| hashes[label.step as usize]).collect();
-        let mut outputs = self.lookup_results(tenant, &keys).await?;
+        let mut outputs = self.lookup_results(entry.spec.tenant, &keys).await?;
         for (answer, label) in outputs.iter_mut().zip(labels()) {
             answer.name = Some(label.name.clone());
             if answer.status == AnswerStatus::NotFound {
                 answer.status = AnswerStatus::Failed(LOST_CAUSE_MESSAGE.into());
             }
         }
-        Ok(StoredReport { outputs, ..StoredReport::default() })
+        let usage = self.itemize_payments(entry, graph.objects())?;
+        Ok(StoredReport { outputs, usage, ..StoredReport::default() })
     }
 }
 

@@ -4,6 +4,7 @@ use super::Jobs;
 use super::supervisor::LiveJob;
 use super::timeline::MAX_SAMPLE_COUNT;
 use super::types::StoredReport;
+use super::usage::itemize_bill;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
 use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
 use hashfold_scheduler::{Progress, StepError, StepResolution};
@@ -60,14 +61,14 @@ impl<'a> ProgressObserver<'a> {
         Self { jobs, live, options, start_time, next_status, sample_interval }
     }
 
-    /// Returns whether the job has exceeded its budget.
+    /// Returns whether the run must stop, since it has exceeded its budget or cannot be billed.
     pub fn observe(&mut self, progress: &mut Progress) -> bool {
         let now = Instant::now();
         if now >= self.next_status {
             self.next_status = now + self.sample_interval.min(MAX_STATUS_INTERVAL);
             self.update_status(progress);
         }
-        progress.ledger().exceeds_budget()
+        progress.ledger().exceeds_budget() || progress.ledger().lacks_cost()
     }
 
     /// Like the periodic update, with the totals that take a pass over the graph.
@@ -153,7 +154,7 @@ pub(super) fn build_report(
 fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
     let mut bill = progress.ledger().compute_open_bill();
     bill.add_bill(progress.ledger().earlier_bill());
-    let procedures = bill.procedures;
+    let procedures = &bill.procedures;
     let graph = progress.graph();
     let mut modules: Map<u64, Hash> = Map::default();
     for step in progress.demanded_steps() {
@@ -167,18 +168,7 @@ fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
             modules.insert(module.get_prefix(), module);
         }
     }
-    let create_usage =
-        |(prefix, totals): (u64, hashfold_scheduler::ProcedureTotals)| ProcedureUsage {
-            procedure: modules
-                .get(&prefix)
-                .map_or_else(|| format!("{prefix:016x}"), Hash::to_string),
-            execution_count: totals.execution_count,
-            fuel: totals.fuel,
-            input_bytes: totals.input_bytes,
-            output_bytes: totals.output_bytes,
-            price: totals.price,
-        };
-    procedures.into_iter().map(create_usage).collect()
+    itemize_bill(bill, &modules)
 }
 
 /// Keeps the start of a long `message`, which names the step, and its end, where a traceback names

@@ -89,6 +89,7 @@ impl Jobs {
             timeline_copies: Mutex::default(),
         });
         jobs.start_supervisor();
+        jobs.tasks.spawn(jobs.clone().verify_provisional_payments());
         jobs
     }
 

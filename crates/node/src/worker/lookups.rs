@@ -41,7 +41,7 @@ impl Worker {
     ) -> Option<Hit> {
         let context = &task.run.context;
         let is_usable = |record: &StepRecord| {
-            context.is_check || self.billing.is_usable_hit(context.tenant, record, task.limits)
+            context.is_check || self.billing.is_usable_hit(context, record, task.limits)
         };
         let record = record.filter(is_usable)?;
         let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);

@@ -47,6 +47,8 @@ pub(super) struct CompletedStep {
     limits: Limits,
     costs: StepCosts,
     hit_cost: Option<Cost>,
+    /// The report has `hit_cost`. Otherwise the coordinator reads it, with the hit's executor.
+    reports_hit_cost: bool,
     tail_calls: Vec<TailCall>,
     finished: FinishedStep,
 }
@@ -116,6 +118,7 @@ impl CompletedStep {
             key: continuation.key,
             limits: task.limits,
             hit_cost: continuation.hit_cost.take(),
+            reports_hit_cost: context.requires_whole_costs,
             costs: StepCosts::new(&mut continuation.tail_calls, continuation.key, cost),
             finished: FinishedStep {
                 key_prefix,
@@ -207,7 +210,8 @@ impl CompletedStep {
         }
         let first = self.tail_calls.first().map(|call| call.key).zip(self.create_cost(0));
         let StepCosts { groups, last, calls } = self.costs;
-        let last = last.filter(|cost| cost.execution.is_some()).map(|cost| (self.key, cost));
+        let last = last.filter(|cost| cost.execution.is_some());
+        let last = last.or(self.hit_cost.filter(|_| self.reports_hit_cost)).map(|c| (self.key, c));
         let call_keys = self.tail_calls.iter().map(|call| rules::compute_tail_call_key(&call.key));
         let costs = groups.into_iter().chain(last).chain(call_keys.zip(calls).rev()).chain(first);
         let charges = costs.map(|(key, cost)| Charge::Reduction { key, cost: Some(cost) });
@@ -320,7 +324,7 @@ impl Worker {
         let mut conflicts: Vec<bool> =
             steps.iter_mut().map(|s| s.apply_replies(&mut records)).collect();
         // The replies for these keys may lack earlier claims, for which the coordinator searches.
-        for index in self.replication.list_displaced_records(steps.iter().map(|step| &step.key)) {
+        for index in self.billing.list_displaced_claims(steps.iter().map(|step| &step.key)) {
             steps[index].claim = None;
         }
 

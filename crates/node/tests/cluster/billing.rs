@@ -264,3 +264,78 @@ async fn job_whose_coordinator_fails_during_its_publication_is_charged_in_full()
     assert_eq!((report.status.totals.price, report.usage[0].price), (STEP_COUNT, STEP_COUNT));
     assert_eq!(report.status.totals.memo_hit_count, 0);
 }
+
+/// Steps whose price is under their resolved keys and their thunks' keys, which no graph lists.
+fn create_indirect_graph(modules: &[Value], salt: &str) -> Vec<Value> {
+    let mut lines = modules.to_vec();
+    lines.push(json!({"name": "zero", "procedure": "toolbox", "args": ["sum", "0"], "salt": salt}));
+    let create_leaf =
+        |index| create_step(&format!("{index}"), "toolbox", &format!("sum {index}"), &["zero"]);
+    lines.extend((0..300).map(create_leaf));
+    lines.push(create_step("thunks", "recursion", "await-all 300", &["zero"]));
+    lines
+}
+
+async fn wait_for_final_prices(cluster: &Cluster) {
+    let waiting = async {
+        while !cluster.get_gateway().control().list_provisional_queues().is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), waiting).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn memo_hit_whose_cost_is_unreachable_is_charged_in_full() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let lines = create_indirect_graph(&modules, "");
+    let expected = run_as(&cluster, OTHER_TENANT, &lines, None).await.status.totals;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let totals = run_as(&cluster, TENANT, &lines, None).await.status.totals;
+    assert_eq!((totals.price, totals.execution_count), (expected.price, expected.execution_count));
+}
+
+#[tokio::test(start_paused = true)]
+async fn charge_that_was_repeated_while_its_claims_were_unreachable_is_refunded() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_indirect_graph(&modules, "first"), None).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let status =
+        run_as(&cluster, TENANT, &create_indirect_graph(&modules, "second"), None).await.status;
+    assert!(status.is_price_provisional && status.totals.execution_count > 1, "{status:?}");
+
+    for node in [4, 5, 6] {
+        cluster.start_node(node).await;
+    }
+    wait_for_final_prices(&cluster).await;
+    let JobReport { status, usage, .. } = cluster.wait_for_report(status.job).await;
+    assert_eq!((status.is_price_provisional, status.totals.execution_count), (false, 1));
+    assert_eq!(Vec::from_iter(usage.iter().map(|item| item.price)), [status.totals.price]);
+    let (price, execution_count) =
+        compute_expected_bill(&create_indirect_graph(&modules, "first")).await;
+    assert_eq!(
+        sum_bills(&cluster, TENANT).await,
+        (price + status.totals.price, execution_count + 1)
+    );
+}
+
+/// The first job's claims are on substitutes. The second job follows a restart of every node, so
+/// no node remembers that the holders were down.
+#[tokio::test(start_paused = true)]
+async fn restart_of_all_nodes_does_not_hide_the_claims_on_substitutes() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let expected = compute_expected_bill(&create_indirect_graph(&modules, "first")).await.1 + 1;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    run_as(&cluster, TENANT, &create_indirect_graph(&modules, "first"), None).await;
+    (0..4).for_each(|node| cluster.crash_node(node));
+    for node in 0..7 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    run_as(&cluster, TENANT, &create_indirect_graph(&modules, "second"), None).await;
+    wait_for_final_prices(&cluster).await;
+    assert_eq!(sum_bills(&cluster, TENANT).await.1, expected);
+}

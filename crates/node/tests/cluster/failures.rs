@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
 use hashfold_control::Attachment;
 use hashfold_model::Object;
-use hashfold_node::{Answer, AnswerStatus, JobOptions, JobState};
+use hashfold_node::{Answer, AnswerStatus, JobOptions, JobReport, JobState};
 use serde_json::json;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -136,7 +136,7 @@ async fn submitted_job_returns_its_bytes_when_a_minority_is_lost_after_it_finish
     }
     let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
     let job = cluster.submit_graph(&parse_graph(&lines), options).await;
-    let expected = cluster.wait_for_report(job).await.outputs;
+    let JobReport { outputs: expected, usage, .. } = cluster.wait_for_report(job).await;
     let end = cluster.get_gateway().control().get_job(job).unwrap().unwrap().end.unwrap();
     let Attachment::Stored(report) = end.report else { panic!("the report is inline") };
     let has_report = |node: &u32| cluster.nodes[node].store().is_durable(&report.hash);
@@ -156,7 +156,9 @@ async fn submitted_job_returns_its_bytes_when_a_minority_is_lost_after_it_finish
     };
     assert!(count_lost_outputs() > 0);
 
-    assert_eq!(cluster.wait_for_report(job).await.outputs, expected);
+    let report = cluster.wait_for_report(job).await;
+    assert_eq!(report.outputs, expected);
+    assert_eq!(format!("{:?}", report.usage), format!("{usage:?}"));
     assert_eq!(count_lost_outputs(), 0);
 }
 

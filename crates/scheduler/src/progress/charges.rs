@@ -6,13 +6,14 @@ use hashfold_model::{Cost, Hash, Operation, Set, StepIndex};
 
 impl Progress {
     /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
-    pub fn open_ledger(&mut self, seed: Option<Hash>) {
+    pub fn open_ledger(&mut self, seed: Option<Hash>, searches_all_claims: bool) {
+        self.context.searches_all_claims = searches_all_claims;
         self.context.block_statements = seed.and_then(|seed| {
             // An unpaid step has a resolved key and a computation hash.
             let unpaid_count =
                 self.topology.order().len().saturating_sub(self.paid_step_count as usize);
             self.ledger = Ledger::new(self.context.budget, seed, 2 * unpaid_count);
-            self.ledger.open_blocks(self.steps.len())
+            (!searches_all_claims).then(|| self.ledger.open_blocks(self.steps.len()))?
         });
     }
 
@@ -58,7 +59,13 @@ impl Progress {
             || self.context.is_check
             || self.topology.is_demanded(step)
                 && state.unsettled_input_count == 0
-                && cost.is_some_and(|cost| cost.is_within(limits))
+                && cost.is_some_and(|cost| {
+                    let is_whole = || {
+                        cost.children.is_empty()
+                            && self.graph.iterate_demands(step).next().is_none()
+                    };
+                    cost.is_within(limits) && (!self.context.requires_whole_costs || is_whole())
+                })
     }
 
     pub(super) fn charge_settled_step(&mut self, step: StepIndex) {

@@ -1,7 +1,7 @@
 //! Applies what is known before a run starts: records, publications and stored selections.
 
 use super::Progress;
-use crate::RunContext;
+use crate::{Charge, RunContext};
 use hashfold_model::{
     Cost, Edge, Evidence, Graph, Hash, Kind, Location, NodeList, Outcome, Selector, StepIndex,
     StepRecord, Witness,
@@ -68,6 +68,10 @@ impl Progress {
             state.is_sampling_candidate = self.context.is_resumed;
             state.is_unconfirmed = !state.is_published;
             self.set_outcome(step, outcome, smallvec![node]);
+            if self.context.requires_whole_costs && !self.steps[step as usize].is_paid {
+                let (key, cost) = (self.hashes[step as usize], record.cost.as_deref().cloned());
+                self.spending.charges.push(Charge::Reduction { key, cost });
+            }
             self.settle_step(step, false);
             if let Some(cost) = &record.cost
                 && !self.steps[step as usize].is_paid

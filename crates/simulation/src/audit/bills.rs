@@ -8,7 +8,7 @@ use hashfold_control::JobTotals;
 use hashfold_model::StepIndex;
 
 impl Audit {
-    /// Returns the totals of each tenant, once no job is unfinished.
+    /// Returns the totals of each tenant, once no job is unfinished and no price is provisional.
     pub(super) async fn wait_for_all_jobs(
         &mut self,
     ) -> Result<[JobTotals; TENANTS.len()], (Promise, String)> {
@@ -19,6 +19,9 @@ impl Audit {
                 let status = node.jobs.get_job_status(entry.spec.tenant, entry.id).await;
                 return Err(format!("a job does not finish: {status:?}"));
             }
+            if let Some((tenant, queue)) = control.list_provisional_queues().first() {
+                return Err(format!("a payment of {tenant:?} stays provisional: {queue:?}"));
+            }
             Ok(TENANTS
                 .map(|id| control.get_tenant(id).map(|tenant| tenant.totals).unwrap_or_default()))
         });
@@ -27,9 +30,6 @@ impl Audit {
 
     async fn compare_bills(&mut self) -> AuditResult {
         let totals = self.wait_for_all_jobs().await?;
-        for node in self.cluster.list_running_nodes() {
-            self.cluster.checker.record_inexact_charges(&node);
-        }
         for (tenant, totals) in TENANTS.into_iter().zip(totals) {
             self.cluster.checker.check_bills(tenant, totals);
         }

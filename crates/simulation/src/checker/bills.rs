@@ -4,7 +4,7 @@ use super::{Checker, History, Job, Promise};
 use crate::workload::list_outputs;
 use hashfold_control::JobTotals;
 use hashfold_model::{Operation, StepIndex, TenantId};
-use hashfold_node::{JobReport, JobState, Node};
+use hashfold_node::{JobReport, JobState};
 use hashfold_oracle::Bill;
 
 fn convert_totals(totals: JobTotals) -> Bill {
@@ -17,20 +17,6 @@ impl Checker {
         let history = &mut *self.0.lock();
         let mut charges = job.workload.steps.iter().flat_map(|step| &step.charges);
         charges.all(|charge| history.get_tenant(job.tenant).billing.is_answered(&charge.key))
-    }
-
-    /// Faults that destroy no data are unlimited, so three holders of a record can be out of reach.
-    /// Only a bill for which a node has reported that may be inexact, and only in that direction.
-    pub fn record_inexact_charges(&self, node: &Node) {
-        let history = &mut *self.0.lock();
-        for (tenant, counts) in node.billing.list_inexact_charges() {
-            if !history.has_faults {
-                history.report_violation(Promise::Billing, format!("{counts:?} without a fault"));
-            }
-            let billing = &mut history.get_tenant(tenant).billing;
-            billing.may_omit_charges |= counts.unread_cost_count > 0;
-            billing.may_repeat_charges |= counts.unread_claim_count > 0;
-        }
     }
 
     /// `totals` is the sum over the tenant's jobs, of which none may be unfinished.
@@ -75,12 +61,12 @@ impl History {
         if let Some(budget) = job.options.budget.filter(|budget| totals.price > *budget) {
             return Some(format!("its budget is {budget}"));
         }
-        if self.exceeds_fault_limit {
-            return None;
-        }
         let itemized_price: u64 = report.usage.iter().map(|item| item.price).sum();
         if itemized_price != totals.price {
             return Some(format!("its items cost {itemized_price}"));
+        }
+        if self.exceeds_fault_limit {
+            return None;
         }
         // Only the tenant's own other jobs can lower a job's price, or raise its memo hits.
         let job_counts = &self.tenants[job.tenant.0 as usize].job_counts_by_charge;
@@ -97,8 +83,7 @@ impl History {
         let max_hit_count =
             demanded_steps.difference(&exclusive_steps).filter(is_application).count();
         let is_plausible = minimum.is_at_most(convert_totals(totals))
-            && totals.memo_hit_count <= max_hit_count as u64
-            || self.tenants[job.tenant.0 as usize].billing.may_omit_charges;
+            && totals.memo_hit_count <= max_hit_count as u64;
         (report.status.state == JobState::Succeeded && !is_plausible).then(|| {
             format!("steps of no other job of the tenant cost {minimum:?}, and leave {max_hit_count} memo hits")
         })

@@ -85,7 +85,6 @@ impl Client {
             .await?;
         let Some(report) = report else { return Ok(Vec::new()) };
         tracing::info!(job = %id, state = ?report.status.state, totals = ?report.status.totals, "reported");
-        self.cluster.list_running_nodes().iter().for_each(|n| checker.record_inexact_charges(n));
         checker.check_report(id, query, &report);
         Ok(report.outputs)
     }

@@ -9,7 +9,7 @@ fn run_steps(reported_count: StepIndex) -> (Progress, StatementId) {
     let mut scenario = Scenario::default();
     (0..2).for_each(|_| _ = scenario.add_step("sum", &[]));
     let mut progress = scenario.start_run(1);
-    progress.open_ledger(Some(Hash::default()));
+    progress.open_ledger(Some(Hash::default()), false);
     for step in 0..reported_count {
         let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
         let key = progress.hashes[step as usize];
