@@ -17,6 +17,9 @@ const QUARANTINE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the rate of the probes of workers that are busy.
 const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(2);
+/// While steps are retried, a busy worker is sent its ready steps again at this interval.
+const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+const RESEND_INTERVAL_PER_STEP: Duration = Duration::from_micros(100);
 /// A job may have thousands of nested runs.
 const NESTED_PROBE_FACTOR: u32 = 7;
 
@@ -66,6 +69,8 @@ struct WorkerState {
     last_check: Duration,
     /// When the worker last reported a step or was given one.
     last_progress: Duration,
+    /// When the worker was last sent its steps again, or no step was being retried.
+    last_resend: Duration,
 }
 
 impl WorkerState {
@@ -265,13 +270,22 @@ impl Dispatcher {
 
     /// Asks silent workers for their status. A worker that stays idle although one of its steps
     /// `is_ready` has missed a message, so it is sent its steps again, with their values.
-    pub fn probe_workers(&mut self, is_ready: impl Fn(StepIndex) -> bool) {
+    /// If `has_retries`, so is a busy one: the retries may be waiting for that step, and keep it busy.
+    pub fn probe_workers(&mut self, has_retries: bool, is_ready: impl Fn(StepIndex) -> bool) {
         let busy_interval =
             self.probe_interval + PROBE_INTERVAL_PER_WORKER * self.workers.len() as u32;
+        let resend_interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_STEP * self.assigned_count;
         for (node, worker) in &mut self.workers {
+            if !has_retries {
+                worker.last_resend = self.now;
+            }
+            let is_resend_due = self.now >= worker.last_resend + resend_interval;
+            let is_silent =
+                self.now >= worker.last_contact.max(worker.last_check) + self.probe_interval;
             if worker.assigned_count == 0
                 || worker.is_call_in_flight
-                || self.now < worker.last_contact.max(worker.last_check) + self.probe_interval
+                || !worker.outbox.steps.is_empty()
+                || !is_silent && !is_resend_due
             {
                 continue;
             }
@@ -280,14 +294,19 @@ impl Dispatcher {
             let is_idle = status.queued_count + status.suspended_count + status.active_count == 0;
             let is_assigned =
                 |step: &StepIndex| self.placements[*step as usize].worker == Some(*node);
-            let is_starved = is_idle && {
+            let is_starved = (is_idle || is_resend_due) && {
                 worker.steps.retain(is_assigned);
                 worker.steps.iter().any(|step| is_ready(*step))
             };
             if is_starved || self.now >= worker.last_contact + busy_interval {
                 self.workers_to_contact.insert(*node);
             }
-            if is_starved && self.now >= worker.last_progress + self.probe_interval {
+            if is_resend_due {
+                worker.last_resend = self.now;
+            }
+            if is_starved
+                && (is_resend_due || self.now >= worker.last_progress + self.probe_interval)
+            {
                 worker.steps.sort_unstable();
                 worker.steps.dedup();
                 // Without a lost handover, the worker lacks only values.

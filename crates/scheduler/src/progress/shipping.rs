@@ -48,7 +48,8 @@ impl Progress {
     pub fn probe_workers(&mut self) {
         let is_known =
             |input: StepIndex| self.steps[input as usize].find_available_value().is_some();
-        self.dispatcher.probe_workers(|step| self.graph.iterate_demands(step).all(is_known));
+        let has_retries = self.is_waiting_for_objects();
+        self.dispatcher.probe_workers(has_retries, |step| self.graph.iterate_demands(step).all(is_known));
     }
 
     /// Makes `poll_assignment` return a message for `node`, even an empty one.

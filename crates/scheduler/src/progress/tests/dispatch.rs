@@ -1,7 +1,7 @@
 //! What the coordinator tells workers after handovers, failures and lost messages.
 
 use super::*;
-use crate::{Assignment, Binding, ValueId};
+use crate::{Assignment, Binding, MissingInput, ValueId};
 use std::collections::BTreeMap;
 
 const PRODUCER: StepIndex = 0;
@@ -94,4 +94,22 @@ fn lost_delivery_is_repaired_when_its_consumer_stays_idle() {
     progress.set_time(Duration::from_millis(150));
     progress.probe_workers();
     assert!(has_value(&take_assignments(&mut progress)[&1], PRODUCER));
+}
+
+#[test]
+fn lost_delivery_is_repaired_while_retries_keep_its_consumer_busy() {
+    let mut progress = start_pair();
+    progress.report_execution(0, PRODUCER);
+    let missing = MissingInput { object: create_handle("entry", 8).hash, inputs: Vec::new() };
+    progress.report_step(1, (CONSUMER, Binding::default()), StepResult::Missing(missing));
+    progress.update_plan();
+    take_assignments(&mut progress);
+    let is_repaired = (1..50).any(|sequence| {
+        progress.set_time(Duration::from_millis(100 * sequence));
+        let status = WorkerStatus { active_count: 1, sequence, ..WorkerStatus::default() };
+        progress.handle_report(1, Report { steps: Vec::new(), status });
+        progress.probe_workers();
+        take_assignments(&mut progress).get(&1).is_some_and(|sent| has_value(sent, PRODUCER))
+    });
+    assert!(is_repaired);
 }
