@@ -33,9 +33,10 @@ impl Client {
         self.get_json(&format!("/v1/computations/{computation}/sources")).await
     }
 
-    /// The outputs of all of the tenant's jobs that depend on `object`, newest job first.
-    pub async fn list_uses(&self, object: Hash) -> Result<Vec<UseRecord>> {
-        let (mut uses, mut skip_count) = (Vec::new(), 0);
+    /// The outputs of all of the tenant's jobs that depend on `object`, newest job first, with the
+    /// number of released jobs, which cannot be searched.
+    pub async fn list_uses(&self, object: Hash) -> Result<(Vec<UseRecord>, usize)> {
+        let (mut uses, mut skip_count, mut released_jobs) = (Vec::new(), 0, Set::default());
         // A job that is submitted meanwhile shifts the pages.
         let mut listed_jobs = Set::default();
         loop {
@@ -43,9 +44,10 @@ impl Client {
                 format!("/v1/objects/{object}/uses?skip={skip_count}&limit={USE_PAGE_LENGTH}");
             let mut page: UsePage = self.get_json(&path).await?;
             if page.searched_job_count == 0 {
-                return Ok(uses);
+                return Ok((uses, released_jobs.len()));
             }
             skip_count += page.searched_job_count;
+            released_jobs.extend(page.released_jobs);
             page.uses.retain(|record| !listed_jobs.contains(&record.job));
             listed_jobs.extend(page.uses.iter().map(|record| record.job));
             uses.append(&mut page.uses);

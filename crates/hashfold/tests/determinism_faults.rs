@@ -52,6 +52,10 @@ fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
     (0..100).for_each(|_| drop(run_command(&["run", "filler.jsonl"]).expect_status(0)));
 
     let faults = run_command(&["faults"]).expect_status(0).parse_records();
+    let outputs = faults[0]["affected_outputs"].as_array().unwrap();
+    assert!(outputs.iter().any(|output| output["name"] == "dependent"));
+    run_command(&["release", get_text(&second.get_last_record(), "job")]).expect_status(0);
+    let faults = run_command(&["faults"]).expect_status(0).parse_records();
     assert_eq!((faults.len(), get_text(&faults[0], "computation")), (1, source));
     assert!(faults[0]["evidence"].as_array().unwrap().len() >= 2);
     let outputs = faults[0]["affected_outputs"].as_array().unwrap();
@@ -59,7 +63,9 @@ fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
     assert!(
         outputs.iter().any(|output| output["name"] == "published" && output["job"] == *first_job)
     );
-    assert!(outputs.iter().any(|output| output["name"] == "dependent"));
+    let second_job = &second.get_last_record()["job"];
+    assert!(outputs.iter().any(|output| output["job"] == *second_job));
+    assert_eq!(faults[0]["unsearched_job_count"], 1);
 
     assert!(cluster.run_with_token(&other_token, &["faults"]).expect_status(0).stdout.is_empty());
     let output = cluster.run_with_token(&other_token, &["lookup", source]).expect_status(0);

@@ -101,7 +101,8 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
         cluster.expect_success(&["lookup", computation]).get_last_record()["result"],
         result
     );
-    assert_eq!(cluster.expect_success(&["uses", &input]).parse_records().len(), 0);
+    let uses = cluster.expect_success(&["uses", &input]);
+    assert!(uses.stdout.is_empty() && uses.stderr.contains("released jobs: "), "{}", uses.stderr);
     assert_eq!(cluster.expect_success(&["status", job]).get_last_record()["is_released"], true);
     assert_eq!(cluster.expect_success(&["usage"]).get_last_record()["job"], job);
     wait_until("the result's replicas are collected", || {

@@ -41,6 +41,9 @@ pub struct UsePage {
     pub uses: Vec<UseRecord>,
     /// The jobs of this page. It is 0 after the last page.
     pub searched_job_count: u64,
+    /// The released jobs of this page. Their graphs are removed, so any may depend on the object.
+    #[schema(value_type = Vec<String>)]
+    pub released_jobs: Vec<JobId>,
 }
 
 /// A step that differs between two jobs, and not only because a step that it uses differs.

@@ -227,7 +227,7 @@ pub struct FaultRecord {
     pub engines: Vec<String>,
     /// The tenant's outputs that are the step or depend on it.
     pub affected_outputs: Vec<AffectedOutput>,
-    /// The jobs whose graphs were unreachable, so that their outputs may be missing above.
+    /// The jobs whose graphs are released or unreachable, so that some of their outputs may be missing above.
     pub unsearched_job_count: u64,
 }
 

@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use hashfold_client::api::{AffectedOutput, EvidenceRecord, FaultRecord};
 use hashfold_control::Fault;
 use hashfold_model::{Graph, Hash, JobId, Map, Outcome, Set};
+use hashfold_node::Answer;
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -98,8 +99,18 @@ async fn list_faults(
     let search_job = |job: JobId| {
         let (gateway, indexes) = (&gateway, indexes.clone());
         async move {
-            let graph = gateway.node.jobs.load_description(caller.tenant, job).await.ok()?;
-            Some(gateway.run_blocking(move || find_affected_outputs(job, &graph, &indexes)).await)
+            let jobs = &gateway.node.jobs;
+            if let Ok(graph) = jobs.load_description(caller.tenant, job).await {
+                let search = move || find_affected_outputs(job, &graph, &indexes);
+                return (gateway.run_blocking(search).await, true);
+            }
+            // The graph is released or lost. The report still names the outputs that are faulted.
+            let answers = jobs.list_reported_outputs(caller.tenant, job).await.unwrap_or_default();
+            let outputs = answers.into_iter().flat_map(|Answer { name, computation, .. }| {
+                let output = AffectedOutput { job, name: name.unwrap_or_default(), computation };
+                indexes.get(&computation).into_iter().flatten().map(move |i| (*i, output.clone()))
+            });
+            (outputs.collect(), false)
         }
     };
     // A job that is submitted meanwhile shifts the pages.
@@ -107,14 +118,11 @@ async fn list_faults(
     while !entries.is_empty() {
         skip_count += entries.len() as u64;
         let mut jobs: Vec<JobId> = entries.iter().map(|entry| entry.id).collect();
-        jobs.retain(|job| {
-            searched_jobs.insert(*job) && control.is_job_released(caller.tenant, *job) != Ok(true)
-        });
+        jobs.retain(|job| searched_jobs.insert(*job));
         let mut searches = stream::iter(jobs).map(search_job).buffered(CONCURRENT_JOB_COUNT);
-        while let Some(outputs) = searches.next().await {
-            // A finished job's description may be lost with a minority, which must not hide the faults.
-            unsearched_job_count += u64::from(outputs.is_none());
-            for (index, output) in outputs.into_iter().flatten() {
+        while let Some((outputs, is_complete)) = searches.next().await {
+            unsearched_job_count += u64::from(!is_complete);
+            for (index, output) in outputs {
                 records[index].affected_outputs.push(output);
             }
         }

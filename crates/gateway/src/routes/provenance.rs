@@ -107,8 +107,10 @@ async fn list_uses(
 ) -> Result<Json<UsePage>> {
     let entries = gateway.list_entries(caller, page).await?;
     let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
+    let mut released_jobs = Vec::new();
     for job in entries.iter().map(|entry| entry.id) {
         if gateway.node.control().is_job_released(caller.tenant, job)? {
+            released_jobs.push(job);
             continue;
         }
         let graph = gateway.load_job_graph(caller.tenant, job).await?;
@@ -126,7 +128,7 @@ async fn list_uses(
         };
         (uses, objects) = gateway.run_blocking(search_graph).await;
     }
-    Ok(Json(UsePage { uses, searched_job_count: entries.len() as u64 }))
+    Ok(Json(UsePage { uses, searched_job_count: entries.len() as u64, released_jobs }))
 }
 
 /// List the first steps that differ between two jobs, matched by name

@@ -73,7 +73,14 @@ impl Context {
                 }
             }
             AuditCommand::Uses { hash } => {
-                for record in client.list_uses(hash).await? {
+                let (uses, released_job_count) = client.list_uses(hash).await?;
+                if released_job_count > 0 {
+                    eprintln!(
+                        "warning: the list may be incomplete, since the graphs of released jobs \
+                         are removed; released jobs: {released_job_count}"
+                    );
+                }
+                for record in uses {
                     output.write_record(&record, || {
                         format!(
                             "{}  job {}  computation {}",

@@ -69,7 +69,9 @@ fn format_fault(fault: &FaultRecord) -> String {
         )
     }));
     if let count @ 1.. = fault.unsearched_job_count {
-        lines.push(format!("  may affect {count} more jobs, whose graphs are unreachable"));
+        lines.push(format!(
+            "  may affect {count} more jobs, whose graphs are released or unreachable"
+        ));
     }
     lines.join("\n")
 }

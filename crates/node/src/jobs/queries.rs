@@ -158,6 +158,16 @@ impl Jobs {
         Ok(self.query_coordinator(&entry, request).await.unwrap_or_default().timeline)
     }
 
+    /// The outputs as the job reported them when it ended, without any later doubt.
+    pub async fn list_reported_outputs(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<Vec<Answer>, JobError> {
+        let entry = self.storage.find_job(tenant, job).await?;
+        Ok(self.storage.load_stored_report(&entry).await?.outputs)
+    }
+
     pub async fn load_description(
         &self,
         tenant: TenantId,

@@ -49,7 +49,8 @@ impl Progress {
         let is_known =
             |input: StepIndex| self.steps[input as usize].find_available_value().is_some();
         let has_retries = self.is_waiting_for_objects();
-        self.dispatcher.probe_workers(has_retries, |step| self.graph.iterate_demands(step).all(is_known));
+        self.dispatcher
+            .probe_workers(has_retries, |step| self.graph.iterate_demands(step).all(is_known));
     }
 
     /// Makes `poll_assignment` return a message for `node`, even an empty one.
