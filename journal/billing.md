@@ -49,9 +49,5 @@ None of the rejected options was built, so their costs are computed, not measure
 - With three nodes down, a key's claims can be out of reach. I first kept the earlier waiver for such keys. It made 11 of
   201 new executions free in a test with seven nodes, and the simulation reached it with a mere partition. Now the tenant's
   recent graphs are searched, and the key is charged unless one has it. That finds computation hashes only, so a resolved
-  key or a run-time thunk can be charged twice. A second claim at an independent position would make that rarer, at twice
-  the writes.
-- Transient faults reach that case too: in 2 of 1,500 seeds, three holders were down or refilling while a job ran, and a
-  bill was off by one execution, once in each direction. Waiting for them would break P4, since a job cannot tell them from a
-  lost minority. Correcting a finished job's price later would make no bill final. So nodes count such keys instead.
+  key or a run-time thunk is charged twice until [its refund](refunds.md).
 - A step with demands has two claims. Each usually shares a write with its record ([step-overhead.md](step-overhead.md)).

@@ -215,10 +215,16 @@ impl RunDriver {
             if coordinator.storage.restore_job_inputs(context.job, &graph, &missing).await {
                 results = coordinator.replication.locate_objects(None, &keys).await;
             }
-            let lost_hashes = match checks_loss {
+            let mut lost_hashes = match checks_loss {
                 true => coordinator.storage.find_unrecoverable_objects(context.job, &missing).await,
                 false => Default::default(),
             };
+            // An ended job keeps only the inputs of its published outputs.
+            if checks_loss && context.is_check {
+                let replication = &coordinator.replication;
+                lost_hashes
+                    .extend(replication.find_deleted_objects(context.tenant, &missing).await);
+            }
             let located = (indexes.into_iter().zip(results))
                 .filter_map(|(index, result)| Some((index, result.ok()?)));
             Event::Located { locations: located.chain(literals).collect(), lost_hashes }

@@ -1,7 +1,12 @@
 //! A share of a job's executions is repeated after it has finished.
 
+use crate::deletion::delete_object;
+use crate::faulty_engine::{set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, create_step};
 use crate::recording_engine::RecordingEngine;
+use hashfold_model::{CodeVariant, Kind};
+use hashfold_node::{DeletionStatus, JobState};
+use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -29,4 +34,28 @@ async fn sample_is_repeated_on_another_node_and_partly_on_the_second_backend() {
     assert!(executors.values().all(|nodes| nodes.first() != nodes.last()));
     let counts = engines.iter().map(|engine| engine.alternate_backend_count.load(Relaxed));
     assert!((25..100).contains(&counts.sum::<usize>()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_sample_ends_although_the_input_of_a_failed_job_is_deleted() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    let mut limited = create_step("limited", "toolbox", "spin 3000000 sum", &["reader"]);
+    limited["limits"] = json!({"fuel": 1000});
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        cluster.upload_blob("input", b"41".to_vec(), 1).await,
+        create_step("reader", "toolbox", "sum 1", &["input"]),
+        limited,
+    ];
+    set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+    let status = cluster.run_lines(&lines).await.status;
+    assert_eq!(status.state, JobState::Failed);
+    cluster.crash_node(status.coordinator);
+    let node = cluster.get_gateway().clone();
+    assert_eq!(delete_object(&node, Kind::Blob.hash_bytes(b"41")).await, DeletionStatus::Deleted);
+    assert_eq!(node.control().list_sampled_jobs(), [status.job]);
+
+    set_refusal(&engines, |_| false);
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert_eq!(node.control().list_sampled_jobs(), []);
 }
