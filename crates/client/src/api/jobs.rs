@@ -81,8 +81,7 @@ pub struct JobStatus {
     pub transferred_bytes: u64,
     /// In credits.
     pub price: u64,
-    /// Present if the job has ended, and a refund may still lower `price` and `execution_count`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// The job has ended, and a refund may still lower `price` and `execution_count`.
     pub is_price_provisional: bool,
     #[schema(value_type = u32)]
     pub coordinator: NodeIndex,

@@ -2,7 +2,7 @@
 
 use crate::deletion::delete_object;
 use crate::faulty_engine::{set_refusal, start_faulty_cluster};
-use crate::harness::{Cluster, create_step};
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::recording_engine::RecordingEngine;
 use hashfold_model::{CodeVariant, Kind};
 use hashfold_node::{DeletionStatus, JobState};
@@ -47,8 +47,14 @@ async fn resumed_sample_ends_although_the_input_of_a_failed_job_is_deleted() {
         create_step("reader", "toolbox", "sum 1", &["input"]),
         limited,
     ];
+    set_refusal(&engines, |request| request.application.args[0] == "spin");
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    let jobs = &cluster.get_gateway().jobs;
+    while jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
     set_refusal(&engines, |request| request.code != CodeVariant::Shared);
-    let status = cluster.run_lines(&lines).await.status;
+    let status = cluster.wait_for_report(job).await.status;
     assert_eq!(status.state, JobState::Failed);
     cluster.crash_node(status.coordinator);
     let node = cluster.get_gateway().clone();
