@@ -153,6 +153,10 @@ pub fn has_voted(member: &Member) -> bool {
     is_voting(member) || member.incarnation > 0
 }
 
+pub fn is_development_cluster(view: &ClusterView) -> bool {
+    view.members().len() < MIN_PRODUCTION_MEMBER_COUNT
+}
+
 /// Whether a search leaves out some members, so that confined writes cannot use all of them.
 pub fn exceeds_search_width(view: &ClusterView) -> bool {
     view.members().len() > SEARCH_WIDTH
@@ -189,7 +193,7 @@ impl Router {
     }
 
     pub fn is_development_cluster(&self) -> bool {
-        self.view.members().len() < MIN_PRODUCTION_MEMBER_COUNT
+        is_development_cluster(&self.view)
     }
 
     /// The confirmations that make an item durable when `candidate_count` nodes could hold it.

@@ -6,7 +6,7 @@
 use super::{CommandError, Transaction};
 use crate::Control;
 use crate::record::{Record, Records, Value, derive_disk_ledger_key};
-use hashfold_model::{NodeIndex, Position};
+use hashfold_model::{NodeIndex, Position, Set};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct DiskLedger {
     pub view_version: u64,
     /// The members that held replicas in that view, sorted by index.
     pub holders: Vec<HolderDisk>,
+    /// The other members that have held replicas since then.
+    pub added_holders: Vec<HolderDisk>,
     /// The first and last position of each ring segment that has ever lost all its holders.
     pub lost_segments: Vec<(Position, Position)>,
     /// The number of `lost_segments`, from the start, that the operator has acknowledged.
@@ -37,6 +39,10 @@ pub enum LedgerUpdate {
         holders: Vec<HolderDisk>,
         lost_segments: Vec<(Position, Position)>,
     },
+    /// The disks have joined or returned, and take replicas before their repair is complete.
+    Added {
+        holders: Vec<HolderDisk>,
+    },
     /// The disk has given all its data to others, so its removal loses nothing.
     HandedOff {
         index: NodeIndex,
@@ -48,16 +54,28 @@ pub enum LedgerUpdate {
 }
 
 impl DiskLedger {
+    pub fn iterate_disks(&self) -> impl Iterator<Item = &HolderDisk> {
+        self.holders.iter().chain(&self.added_holders)
+    }
+
     fn apply_update(&mut self, update: LedgerUpdate) {
         match update {
             LedgerUpdate::Repaired { previous_version, view_version, holders, lost_segments } => {
                 if previous_version == self.view_version && view_version > previous_version {
                     (self.view_version, self.holders) = (view_version, holders);
+                    self.added_holders.clear();
                     self.lost_segments.extend(lost_segments);
                 }
             }
+            LedgerUpdate::Added { mut holders } => {
+                let known_nodes: Set<_> = self.iterate_disks().map(|disk| disk.index).collect();
+                holders.retain(|disk| !known_nodes.contains(&disk.index));
+                self.added_holders.extend(holders);
+            }
             LedgerUpdate::HandedOff { index, incarnation } => {
-                self.holders.retain(|disk| (disk.index, disk.incarnation) != (index, incarnation));
+                for holders in [&mut self.holders, &mut self.added_holders] {
+                    holders.retain(|disk| (disk.index, disk.incarnation) != (index, incarnation));
+                }
             }
             LedgerUpdate::Acknowledged { segment_count } => {
                 self.acknowledged_count = self.acknowledged_count.max(segment_count);

@@ -1,12 +1,13 @@
 //! Compares the members with the control log's [`DiskLedger`], and keeps that ledger current.
 //!
 //! A segment of the ring is lost if all disks that held it at the last complete repair are gone.
-//! Its data may have been copied in between, so the verdict errs only toward reporting a loss.
+//! The same holds for the ring with the disks that were added since. Its data may have been copied
+//! in between, so the verdict errs only toward reporting a loss.
 
 use super::HealthSurvey;
 use super::Maintenance;
 use hashfold_control::{Command, ControlError, DiskLedger, HolderDisk, LedgerUpdate};
-use hashfold_model::{ClusterView, Member, Position, REPLICA_COUNT};
+use hashfold_model::{ClusterView, Member, NodeIndex, Position, REPLICA_COUNT, Set};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -40,23 +41,31 @@ fn list_holders(view: &ClusterView) -> Vec<HolderDisk> {
     view.members().iter().filter(|member| member.can_hold_replicas()).map(convert).collect()
 }
 
-/// The segments of which every holder among `holders` satisfies `is_absent`.
-fn find_segments(holders: &[HolderDisk], is_absent: impl Fn(&HolderDisk) -> bool) -> Vec<Segment> {
-    let absent = holders.iter().filter(|disk| is_absent(disk)).map(|disk| disk.index);
-    let absent_nodes: Vec<_> = absent.collect();
-    if absent_nodes.is_empty() || absent_nodes.len() < REPLICA_COUNT.min(holders.len()) {
-        return Vec::new();
-    }
+fn create_ring<'a>(disks: impl Iterator<Item = &'a HolderDisk>) -> ClusterView {
     let convert = |disk: &HolderDisk| Member {
         failure_domain: disk.failure_domain.clone(),
         ..Member::new_voter(disk.index)
     };
-    let view = ClusterView::new(0, holders.iter().map(convert).collect());
-    let get_next = |(_, last): &Segment| Some(view.get_segment_bounds(last.checked_add(1)?));
+    let mut members: Vec<_> = disks.map(convert).collect();
+    members.sort_by_key(|member| member.index);
+    ClusterView::new(0, members)
+}
+
+/// The segments of which every holder satisfies `is_absent`, with or without the added holders.
+fn find_segments(ledger: &DiskLedger, is_absent: impl Fn(&HolderDisk) -> bool) -> Vec<Segment> {
+    let absent = ledger.iterate_disks().filter(|disk| is_absent(disk));
+    let absent_nodes: Set<_> = absent.map(|disk| disk.index).collect();
+    if absent_nodes.is_empty() || absent_nodes.len() < REPLICA_COUNT.min(ledger.holders.len()) {
+        return Vec::new();
+    }
+    // The second ring has every boundary of the first.
+    let rings = [create_ring(ledger.holders.iter()), create_ring(ledger.iterate_disks())];
+    let get_next = |(_, last): &Segment| Some(rings[1].get_segment_bounds(last.checked_add(1)?));
     let has_no_holder = |(first, _): &Segment| {
-        view.select_holders(*first).iter().all(|node| absent_nodes.binary_search(node).is_ok())
+        let is_absent = |node: &NodeIndex| absent_nodes.contains(node);
+        rings.iter().any(|ring| ring.select_holders(*first).iter().all(is_absent))
     };
-    std::iter::successors(Some(view.get_segment_bounds(0)), get_next)
+    std::iter::successors(Some(rings[1].get_segment_bounds(0)), get_next)
         .filter(has_no_holder)
         .collect()
 }
@@ -68,9 +77,9 @@ impl Losses {
         };
         let is_unreachable = |disk: &HolderDisk| is_lost(disk) || !view.is_up(disk.index);
         Self {
-            lost_disk_count: ledger.holders.iter().filter(|disk| is_lost(disk)).count() as u64,
-            new_lost_segments: find_segments(&ledger.holders, is_lost),
-            unreachable_segments: find_segments(&ledger.holders, is_unreachable),
+            lost_disk_count: ledger.iterate_disks().filter(|disk| is_lost(disk)).count() as u64,
+            new_lost_segments: find_segments(&ledger, is_lost),
+            unreachable_segments: find_segments(&ledger, is_unreachable),
             view,
             ledger,
         }
@@ -108,7 +117,8 @@ impl Losses {
     fn awaits_update(&self) -> bool {
         self.unreachable_segments == self.new_lost_segments
             && self.view.version() > self.ledger.view_version
-            && list_holders(&self.view) != self.ledger.holders
+            && (list_holders(&self.view) != self.ledger.holders
+                || !self.ledger.added_holders.is_empty())
     }
 }
 
@@ -165,10 +175,35 @@ impl Maintenance {
             {
                 tracing::debug!(%error, "cannot update the disk ledger");
             }
-            let member_count = self.get_view().members().len() as u32;
-            tokio::time::sleep(MIN_SURVEY_INTERVAL.max(SURVEY_INTERVAL_PER_NODE * member_count))
-                .await;
+            tokio::time::sleep(self.get_survey_interval()).await;
         }
+    }
+
+    /// Records new holders without waiting for their repair, since writes use them at once.
+    pub(super) async fn record_added_holders(self) {
+        let mut views = self.view.clone();
+        loop {
+            self.control.wait_until_ready().await;
+            views.mark_unchanged();
+            if self.control.get_status().leader == Some(self.index)
+                && let Ok(ledger @ DiskLedger { view_version: 1.., .. }) =
+                    self.control.get_disk_ledger()
+            {
+                let known_nodes: Set<_> = ledger.iterate_disks().map(|disk| disk.index).collect();
+                let mut holders = list_holders(&self.get_view());
+                holders.retain(|disk| !known_nodes.contains(&disk.index));
+                if !holders.is_empty() {
+                    let update = LedgerUpdate::Added { holders };
+                    self.control.propose(Command::UpdateDiskLedger(update)).await.ok();
+                }
+            }
+            // The timeout covers a change of the leader, and a proposal that failed.
+            _ = tokio::time::timeout(self.get_survey_interval(), views.changed()).await;
+        }
+    }
+
+    fn get_survey_interval(&self) -> Duration {
+        MIN_SURVEY_INTERVAL.max(SURVEY_INTERVAL_PER_NODE * self.get_view().members().len() as u32)
     }
 
     /// Records the current holders, if they have changed and repair is complete.

@@ -37,6 +37,7 @@ impl Maintenance {
         services.tasks.spawn(maintenance.clone().announce_drains());
         services.tasks.spawn(maintenance.clone().watch_returns());
         services.tasks.spawn(maintenance.clone().maintain_disk_ledger());
+        services.tasks.spawn(maintenance.clone().record_added_holders());
         maintenance
     }
 

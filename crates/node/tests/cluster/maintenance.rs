@@ -132,6 +132,26 @@ async fn removing_three_drained_nodes_at_once_is_no_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_loss_that_includes_a_node_that_has_just_joined_is_reported() {
+    let mut cluster = Cluster::start(7).await;
+    upload_inputs(&mut cluster, 10).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    cluster.add_node().await;
+    let control = cluster.get_gateway().control().clone();
+    wait_until("eight voters", async || control.get_voters().len() == 8).await;
+    let objects = (0..300u64).map(|index| Object::from_blob(index.to_string()));
+    let objects =
+        Vec::from_iter(objects.map(|blob| (blob.clone(), blob.handle().hash.get_prefix())));
+    cluster.get_gateway().retention.upload_objects(TENANT, objects.clone()).await.unwrap();
+    assert_eq!(control.get_disk_ledger().unwrap().holders.len(), 7);
+
+    replace_disks(&mut cluster, &[5, 6, 7]).await;
+    assert!(objects.iter().any(|(blob, _)| count_copies(&cluster, &blob.handle().hash) == 0));
+    wait_until_repaired(&cluster).await;
+    assert!(list_blockers(&cluster, None).await.contains("lost all their holders"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_loss_is_reported_across_restarts_and_fails_only_the_steps_that_need_its_data() {
     let mut cluster = Cluster::start(7).await;
     let inputs = upload_inputs(&mut cluster, 300).await;

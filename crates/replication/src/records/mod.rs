@@ -106,7 +106,7 @@ impl State {
 
     /// Whether `replica` may lack records that this node has acknowledged.
     pub fn is_incomplete(&self, replica: &RecordTable) -> bool {
-        *replica.table.subscribe_data_loss().borrow() || self.repair.has_recent_data_loss()
+        replica.table.has_lost_data() || self.repair.has_unfilled_disk()
     }
 
     /// Reports without delaying the caller, which is not the writer and acknowledges nothing.

@@ -3,7 +3,7 @@
 //! An acknowledged record is on three of the `candidates`. It can be overlooked only if each of
 //! the three is silent or has lost data, and it can return only from a silent one.
 
-use crate::placement::{Router, SEARCH_WIDTH, has_voted, is_voting};
+use crate::placement::{Router, SEARCH_WIDTH, has_voted, is_development_cluster, is_voting};
 use hashfold_model::{NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use smallvec::SmallVec;
 use std::cell::RefCell;
@@ -23,7 +23,8 @@ pub struct Search {
     /// The candidates that are marked down but may still serve reads, as with a full disk. Their
     /// lack of a record proves nothing, since they may not know that their disk is outdated.
     pub down_nodes: NodeList,
-    /// The holders of recent views. Absence needs an answer from one node of each set.
+    /// The holders of recent views of a development cluster, in which fewer than three nodes
+    /// acknowledge a write. Absence needs an answer from one node of each set.
     replica_sets: SmallVec<[NodeList; 2]>,
     /// The members, up or down, of which a writer may have used any three.
     candidates: NodeList,
@@ -33,11 +34,13 @@ impl Search {
     pub fn new(router: &Router, position: Position) -> Self {
         let view = router.view();
         let mut replica_sets: SmallVec<[NodeList; 2]> = SmallVec::new();
-        replica_sets.push(view.select_nodes(position, REPLICA_COUNT, |_| true));
+        if is_development_cluster(view) {
+            replica_sets.push(view.select_nodes(position, REPLICA_COUNT, has_voted));
+        }
         let visited_nodes = RefCell::new(NodeList::new());
         for view in router.iterate_views() {
             let holders = view.select_holders(position);
-            if !replica_sets.contains(&holders) {
+            if is_development_cluster(view) && !replica_sets.contains(&holders) {
                 replica_sets.push(holders);
             }
             // The members that a write passes over now were its targets in an earlier view.
@@ -54,14 +57,13 @@ impl Search {
         let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {
             is_voting(member) && router.is_live(member.index)
         });
-        for node in replica_sets.iter().flatten().chain(&candidates) {
+        for node in &candidates {
             // The failure detector may be stale, and a call to an unreachable node fails quickly.
             if !nodes.contains(node) && view.is_up(*node) {
                 nodes.push(*node);
             }
         }
         // A node that left handed over its records first, unless the disk ledger lists it as lost.
-        // The view of a starting node has no holders.
         replica_sets.retain(|set| {
             !set.is_empty() && set.iter().all(|node| view.find_member(*node).is_some())
         });
@@ -84,8 +86,9 @@ impl Search {
         };
         let may_be_overlooked = !self.candidates.iter().all(has_answered)
             && self.candidates.iter().filter(is_doubtful).count() >= REPLICA_COUNT;
+        // The view of a starting node has no candidates.
         !may_be_overlooked
-            && !self.replica_sets.is_empty()
+            && self.candidates.iter().any(has_answered)
             && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
     }
 }

@@ -16,6 +16,7 @@
 //! Three copies therefore remain, whatever views the nodes have. `tests/drop_model.rs` checks this.
 
 mod changes;
+mod damage;
 mod missing;
 mod objects;
 mod pacer;
@@ -46,8 +47,8 @@ const RECORD_HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
 const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// How long after a loss of data a node's lack of a record counts for less than an answer.
-const DATA_LOSS_RETENTION: Duration = Duration::from_secs(600);
+/// How long after the replacement of its disk a node's lack of a record counts for less than an answer.
+const REPLACEMENT_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct RepairState {
@@ -71,8 +72,6 @@ pub struct RepairState {
     is_busy: AtomicBool,
     busy_until: Mutex<Option<Instant>>,
     copied_bytes: TransferMeter,
-    /// When this node last found that it had lost records.
-    data_lost_at: Mutex<Option<Instant>>,
     /// When this node last found that it has a replacement disk, until repair has filled that.
     disk_replaced_at: Mutex<Option<Instant>>,
     /// The counts that passes maintain.
@@ -107,13 +106,12 @@ impl RepairState {
         self.mark_counts.lock().contains_key(hash)
     }
 
-    fn record_data_loss(&self) {
-        *self.data_lost_at.lock() = Some(Instant::now());
+    pub fn has_unfilled_disk(&self) -> bool {
+        self.disk_replaced_at.lock().is_some_and(|time| time.elapsed() < REPLACEMENT_RETENTION)
     }
 
-    pub fn has_recent_data_loss(&self) -> bool {
-        let times = [*self.data_lost_at.lock(), *self.disk_replaced_at.lock()];
-        times.iter().flatten().any(|time| time.elapsed() < DATA_LOSS_RETENTION)
+    fn get_watched_view_version(&self) -> u64 {
+        self.watched_view_version.load(SeqCst)
     }
 
     pub fn record_foreground_work(&self) {
@@ -161,6 +159,7 @@ pub fn start_tasks(state: &Arc<State>) {
         objects::hand_off_objects,
     ));
     scrub::start_tasks(state);
+    damage::start_tasks(state);
 }
 
 impl State {

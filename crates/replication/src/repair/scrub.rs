@@ -2,14 +2,14 @@
 
 use super::changes::Cause;
 use super::objects::ReplicaScanner;
-use super::{MAX_RETRY_DELAY, Pacer, TABLES};
+use super::{MAX_RETRY_DELAY, Pacer};
 use crate::messages::RequestRepair;
 use crate::objects::Offer;
-use crate::records::TableId;
+use crate::placement::has_voted;
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
 use futures::future::join_all;
-use hashfold_model::{ClusterView, NodeIndex};
+use hashfold_model::{ClusterView, NodeIndex, REPLICA_COUNT};
 use hashfold_store::Replica;
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
@@ -24,23 +24,22 @@ pub fn start_tasks(state: &Arc<State>) {
     state.tasks.spawn(recover_from_restart(state.clone()));
     state.tasks.spawn(replace_corrupt_copies(state.clone(), state.store.subscribe_losses()));
     state.tasks.spawn(run_scrubs(state.clone()));
-    for table in TABLES {
-        state.tasks.spawn(replace_damaged_records(state.clone(), table));
-    }
 }
 
-/// The nodes that share a segment with `local_index`.
-fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<NodeIndex> {
+/// The nodes that share a segment with `local_index`, or would if all voters were up.
+pub fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<NodeIndex> {
     let positions = std::iter::successors(Some(0), |position| {
         view.get_segment_bounds(*position).1.checked_add(1)
     });
-    let holder_sets = positions.map(|position| view.select_holders(position));
+    let holder_sets = positions.flat_map(|position| {
+        [view.select_holders(position), view.select_nodes(position, REPLICA_COUNT, has_voted)]
+    });
     let nodes = holder_sets.filter(|holders| holders.contains(&local_index)).flatten();
     nodes.filter(|node| *node != local_index).collect()
 }
 
 /// Asks every neighbour to compare its data with this node's.
-async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
+pub async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     let _pending = state.repair.count_request();
     let local_index = state.local_index;
     let is_holder = |view: &Arc<ClusterView>| {
@@ -53,6 +52,7 @@ async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     let is_replacement = view.find_member(local_index).is_some_and(|m| m.incarnation > 0);
     let has_lost_data = has_lost_data || is_replacement;
     let mut nodes = state.tasks.run_blocking(move || list_neighbours(&view, local_index)).await;
+    nodes.retain(|node| state.get_view().is_up(*node));
     loop {
         let send_request = |node: NodeIndex| async move {
             state.call(node, RequestRepair { has_lost_data }, 0).await.is_none().then_some(node)
@@ -73,18 +73,6 @@ async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
 async fn recover_from_restart(state: Arc<State>) {
     state.schedule_repair(state.local_index, Cause::Return);
     request_repair(&state, state.store.has_lost_data()).await;
-}
-
-async fn replace_damaged_records(state: Arc<State>, table: TableId) {
-    let table = &state.get_table(table).table;
-    let mut data_loss = table.subscribe_data_loss();
-    while data_loss.wait_for(|has_lost_data| *has_lost_data).await.is_ok() {
-        state.repair.record_data_loss();
-        // Cleared first, so that further damage causes another request. Every start sends one too.
-        log_storage_error(table.clear_data_loss().await);
-        request_repair(&state, true).await;
-        sleep(MAX_RETRY_DELAY).await;
-    }
 }
 
 async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>) {

@@ -345,3 +345,23 @@ async fn persisting_a_new_small_result_takes_two_syncs() {
         .await;
     assert_eq!((results, started_at.elapsed().as_millis() / 100), (vec![Ok(())], 2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_lost_nodes_never_hide_that_an_object_is_absent() {
+    let mut cluster = TestCluster::start(5);
+    cluster
+        .get_replication(0)
+        .store_placed_objects(TENANT, create_placed_blobs(0..50))
+        .await
+        .unwrap();
+    // The two nodes were once the only holders, and now share segments with a learner.
+    cluster.update_members(|members| members[..3].iter_mut().for_each(|m| m.is_up = false));
+    sleep(Duration::from_secs(10)).await;
+    cluster.update_members(|members| members.iter_mut().for_each(|m| m.is_up = m.index < 3));
+    [3, 4].into_iter().for_each(|index| cluster.crash_node(index));
+    let learner = cluster.add_node();
+    cluster.update_member(learner, |member| member.role = hashfold_model::MemberRole::Learner);
+    let hashes = Vec::from_iter((100..400).map(create_key));
+    let results = cluster.get_replication(0).locate_objects(Some(TENANT), &hashes).await;
+    assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
+}

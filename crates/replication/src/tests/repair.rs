@@ -1,7 +1,7 @@
 use super::cluster::*;
 use crate::objects::{ObjectRecord, Offer};
 use crate::records::{Record, TableId};
-use crate::{Grant, Health, ReplicationOptions};
+use crate::{Grant, Health, LocateError, ReplicationOptions};
 use hashfold_model::{Hash, MemberRole, NodeIndex, Object};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -246,6 +246,33 @@ async fn the_scrub_replaces_corrupt_copies_and_records() {
     for hash in list_hashes(&data.objects).iter().filter(|hash| store.is_durable(hash)) {
         assert!(store.verify_object(hash).unwrap());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_table_proves_no_absence_until_its_records_are_replaced() {
+    let mut cluster = TestCluster::start(5);
+    let hashes = list_hashes(&TestData::store(&cluster, 0).await.objects);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    [1, 2].into_iter().for_each(|index| cluster.set_up(index, false));
+    (0..20).for_each(|_| _ = cluster.get_node(0).disk.flip_random_bit("object_records").unwrap());
+    // Neither a restart nor time makes up for the lost records.
+    for delay in [Duration::from_secs(1), Duration::from_secs(3600)] {
+        cluster.restart_node(0);
+        sleep(delay).await;
+        let results = cluster.get_replication(3).locate_objects(Some(TENANT), &hashes).await;
+        assert!(!results.contains(&Err(LocateError::NotFound)));
+        assert!(results.contains(&Err(LocateError::Unavailable)));
+    }
+
+    cluster.restart_node(1);
+    cluster.set_up(1, true);
+    let table = &cluster.get_replication(0).state.object_table.table;
+    cluster.wait_until("the damage is repaired", |_| !table.has_lost_data()).await;
+    cluster.crash_node(1);
+    let hashes = [hashes, vec![create_key(u64::MAX)]].concat();
+    let mut results = cluster.get_replication(3).locate_objects(Some(TENANT), &hashes).await;
+    assert_eq!(results.pop(), Some(Err(LocateError::NotFound)));
+    assert!(results.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]

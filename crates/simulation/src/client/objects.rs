@@ -7,6 +7,9 @@ use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, Tenant
 use hashfold_node::{Node, Uploader};
 use hashfold_replication::{LocateError, StoreError, TransferMeter};
 
+const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
+const UNKNOWN_ENTRY_PREFIX: &str = "unknown entry";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum UploadMode {
     /// `hashfold put`: asks which objects are stored, then sends blobs, then trees.
@@ -45,7 +48,7 @@ impl Client {
                     }
                     Err(error @ StoreError::UnknownEntry { entry, .. }) => {
                         checker.check_read("an upload", tenant, entry.hash, start, false);
-                        Ok(Err(describe_error(error)))
+                        Ok(Err(format!("{UNKNOWN_ENTRY_PREFIX}: {error}")))
                     }
                     Err(error) => {
                         checker.check_refusal("an upload", &describe_error(&error));
@@ -102,13 +105,25 @@ impl Client {
         .await
     }
 
+    /// Like the real client, starts again if a deletion takes an entry before its tree is stored.
     pub async fn upload_objects(
         &mut self,
         uploader: impl Into<Uploader>,
         uploads: &[Upload],
     ) -> Result<()> {
+        let uploader = uploader.into();
+        for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
+            match self.attempt_upload(uploader, uploads).await {
+                Err(error) if error.starts_with(UNKNOWN_ENTRY_PREFIX) => {}
+                result => return result,
+            }
+        }
+        self.attempt_upload(uploader, uploads).await
+    }
+
+    async fn attempt_upload(&mut self, uploader: Uploader, uploads: &[Upload]) -> Result<()> {
         use UploadMode::*;
-        let uploader @ Uploader { tenant, is_input } = uploader.into();
+        let Uploader { tenant, is_input } = uploader;
         let mut hashes = Set::default();
         let mut objects: Vec<_> = uploads.iter().flat_map(|upload| upload.0.clone()).collect();
         objects.retain(|object| hashes.insert(object.handle().hash));

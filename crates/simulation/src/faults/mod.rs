@@ -397,6 +397,7 @@ impl FaultInjector {
             health.under_replicated_object_count + health.under_replicated_record_segment_count == 0
                 && health.pending_repair_count == 0
                 && is_in_ledger(node)
+                && node.get_health_report().unrepaired_disk_count == 0
         };
         // Every node must have seen the last change of the members first.
         sleep(Duration::from_secs(1)).await;

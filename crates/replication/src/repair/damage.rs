@@ -1,0 +1,109 @@
+//! Replaces the records that a damaged table has lost.
+//!
+//! Until then, this node's lack of a record proves nothing. The table's own marker says so, across
+//! restarts, and is cleared only when the neighbours have completed their comparisons.
+
+use super::scrub::{list_neighbours, request_repair};
+use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, TABLES};
+use crate::records::TableId;
+use crate::state::{State, log_storage_error};
+use futures::future::join_all;
+use hashfold_model::{Member, NodeIndex};
+use hashfold_transport::{Lane, Rpc};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tokio::time::{sleep, timeout};
+
+#[derive(Serialize, Deserialize)]
+struct GetRepairStatus {
+    view_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RepairStatus {
+    /// The node may have records that it has yet to send to the caller.
+    is_pending: bool,
+    /// The node may have lost records itself.
+    is_incomplete: bool,
+}
+
+impl Rpc for GetRepairStatus {
+    const METHOD: u16 = 239;
+    const LANE: Lane = Lane::Small;
+    type Reply = Option<RepairStatus>;
+}
+
+pub fn start_tasks(state: &Arc<State>) {
+    state.serve(handle_status_request);
+    for table in TABLES {
+        state.tasks.spawn(replace_damaged_records(state.clone(), table));
+    }
+}
+
+async fn handle_status_request(
+    state: Arc<State>,
+    sender: NodeIndex,
+    request: GetRepairStatus,
+) -> Option<RepairStatus> {
+    let is_view_outdated = state.repair.get_watched_view_version() < request.view_version;
+    let changes = state.repair.changes.lock();
+    Some(RepairStatus {
+        // A restarted node has forgotten the request, and compares everything instead.
+        is_pending: is_view_outdated
+            || changes.contains(sender)
+            || changes.contains(state.local_index),
+        is_incomplete: TABLES.into_iter().any(|table| state.is_incomplete(state.get_table(table))),
+    })
+}
+
+async fn replace_damaged_records(state: Arc<State>, table: TableId) {
+    let table = &state.get_table(table).table;
+    let mut data_loss = table.subscribe_data_loss();
+    while data_loss.wait_for(|has_lost_data| *has_lost_data).await.is_ok() {
+        request_repair(&state, true).await;
+        tokio::select! {
+            biased;
+            // Further damage needs another request.
+            _ = data_loss.changed() => {}
+            () = wait_until_refilled(&state) => {
+                log_storage_error(table.clear_data_loss().await);
+            }
+        }
+        sleep(MAX_RETRY_DELAY / 4).await;
+    }
+}
+
+async fn wait_until_refilled(state: &Arc<State>) {
+    let (mut views, mut delay) = (state.view.clone(), MIN_RETRY_DELAY);
+    loop {
+        views.mark_unchanged();
+        sleep(MIN_RETRY_DELAY).await;
+        if is_refilled(state).await {
+            return;
+        }
+        delay = match timeout(delay, views.changed()).await {
+            Ok(_) => MIN_RETRY_DELAY,
+            Err(_) => (10 * MAX_RETRY_DELAY).min(2 * delay),
+        };
+    }
+}
+
+/// Whether no record that this node has lost can be only on nodes that are silent.
+async fn is_refilled(state: &Arc<State>) -> bool {
+    let (view, local_index) = (state.get_view(), state.local_index);
+    if !view.find_member(local_index).is_some_and(Member::can_hold_replicas) {
+        return false;
+    }
+    let listed_view = view.clone();
+    let nodes = state.tasks.run_blocking(move || list_neighbours(&listed_view, local_index)).await;
+    let query_node = async |node: NodeIndex| {
+        view.is_up(node).then_some(())?;
+        state.call(node, GetRepairStatus { view_version: view.version() }, 0).await
+    };
+    let replies = join_all(nodes.into_iter().map(query_node)).await;
+    let silent_count = replies.iter().filter(|reply| reply.is_none()).count();
+    let incomplete_count = replies.iter().flatten().filter(|status| status.is_incomplete).count();
+    // Each record had two other replicas.
+    replies.iter().flatten().all(|status| !status.is_pending)
+        && (silent_count == 0 || silent_count + incomplete_count < 2)
+}
