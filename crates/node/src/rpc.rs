@@ -6,7 +6,7 @@ use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, KnownValue, Report, RunContext, RunId, Spending, Standing,
+    Assignment, ComputationRecord, KnownValue, Loan, Report, RunContext, RunId, Spending, Standing,
     StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
@@ -53,6 +53,21 @@ define_rpc!(DeliverBulk, 460, (), Lane::Bulk);
 #[derive(Serialize, Deserialize)]
 pub struct ReleaseLoans(pub Vec<(RunId, u64)>);
 define_rpc!(ReleaseLoans, 461, ());
+
+/// Asks for a loan of each of `values` that the receiver has.
+#[derive(Serialize, Deserialize)]
+pub struct BorrowValues {
+    pub run: RunId,
+    pub values: Vec<Handle>,
+}
+define_rpc!(BorrowValues, 465, Vec<Option<LentValue>>, Lane::Bulk);
+
+#[derive(Serialize, Deserialize)]
+pub struct LentValue {
+    pub loan: Loan,
+    /// The loan includes every object that the value reaches.
+    pub has_closure: bool,
+}
 
 /// The sender has steps that will wait this long for a slot.
 #[derive(Serialize, Deserialize)]

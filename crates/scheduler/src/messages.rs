@@ -32,8 +32,8 @@ pub struct RunContext {
     pub is_resumed: bool,
     /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
     pub suspects: Vec<DiskId>,
-    /// An enclosing step found recorded values missing, so a hit counts only with its bytes.
-    pub distrusts_records: bool,
+    /// An enclosing step has [`AssignedStep::requires_bytes`].
+    pub requires_bytes: bool,
     /// An earlier run could not read the cost of a hit, so an unpaid hit counts only if its own
     /// record has its whole price.
     pub requires_whole_costs: bool,
@@ -66,7 +66,7 @@ impl RunContext {
             is_check: false,
             is_resumed: false,
             suspects: Vec::new(),
-            distrusts_records: false,
+            requires_bytes: false,
             requires_whole_costs: false,
             searches_all_claims: false,
             thunk_limit,
@@ -162,10 +162,10 @@ impl Binding {
 pub enum ExecutionMode {
     /// The outcome is unknown. The memo table may answer.
     First,
-    /// The outcome is known but its bytes are lost. If `is_deep`, awaited thunks are executed too.
-    Recompute { is_deep: bool },
+    /// The outcome is known but its bytes are lost.
+    Recompute,
     /// The outcome is known, and is compared with a new execution.
-    Check { is_background: bool, code: CodeVariant, is_deep: bool },
+    Check { is_background: bool, code: CodeVariant },
 }
 
 impl ExecutionMode {
@@ -201,6 +201,9 @@ pub struct AssignedStep {
     pub is_transient: bool,
     /// The step may be handed to any other worker.
     pub is_movable: bool,
+    /// An object that the step or its value reaches by reference was missing, so the memo hits of its
+    /// thunks count only with their bytes.
+    pub requires_bytes: bool,
     /// The earlier executions that timed out. Each lengthens the timeout.
     pub timeout_count: u8,
     pub mode: ExecutionMode,
@@ -277,8 +280,6 @@ pub struct FinishedStep {
     pub outcome: Outcome,
     /// The first holder keeps the value live. The others were sent its bytes.
     pub holders: NodeList,
-    /// The bytes are freed once the consumer has finished.
-    pub is_transient: bool,
     /// The node that executed the step, which is not the reporter after a memo hit.
     pub executor: NodeIndex,
     pub was_executed: bool,
@@ -295,8 +296,8 @@ pub struct FinishedStep {
 pub struct MissingInput {
     /// The object that no node supplied: an input, or something that an input reaches.
     pub object: Hash,
-    /// The inputs that may reach `object`, with the holders that were tried.
-    pub inputs: Vec<(ValueId, NodeList)>,
+    /// The inputs that may reach `object`, and the others that are missing.
+    pub inputs: Vec<ValueId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The event loop of one run.
 
 use super::Coordinator;
+use super::borrowing::BorrowedValue;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
@@ -37,6 +38,7 @@ pub(crate) enum Event {
     RecordsWritten(Vec<(Hash, Standing)>),
     CostsRead(Vec<RecordedCost>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
+    Borrowed(Vec<BorrowedValue>),
     Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
 }
 
@@ -56,7 +58,7 @@ pub(crate) struct RunDriver {
     pub(super) coordinator: Coordinator,
     pub(super) goal: RunGoal,
     pub(super) persistence: PersistenceQueue,
-    id: RunId,
+    pub(super) id: RunId,
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
     start_time: Instant,
@@ -73,6 +75,7 @@ pub(crate) struct RunDriver {
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
     pub(super) pins: Map<Hash, PinGuard>,
+    pub(super) borrowed_values: Map<StepIndex, Hold>,
     /// A hold ends the run, instead of this driver.
     is_held: bool,
     pub(super) is_locating: bool,
@@ -103,6 +106,7 @@ impl RunDriver {
             baseline_log_index: 0,
             has_failed_call: false,
             pins: Map::default(),
+            borrowed_values: Map::default(),
             is_held: false,
             is_locating: false,
             location_attempt_count: 0,
@@ -222,6 +226,7 @@ impl RunDriver {
                 self.progress.ledger_mut().handle_reads(costs);
             }
             Event::Persisted(node, results) => self.handle_persistence(node, results),
+            Event::Borrowed(values) => self.handle_borrowed_values(values),
             Event::Located { locations, lost_hashes } => {
                 self.is_locating = false;
                 self.progress.finish_locating();
@@ -258,6 +263,7 @@ impl RunDriver {
         self.apply_faults();
         self.progress.probe_workers();
         self.progress.release_delayed_steps();
+        self.release_borrowed_values();
         self.record_lost_holders();
         if cfg!(debug_assertions) && self.progress.graph().step_count() <= MAX_CHECKED_STEP_COUNT {
             self.progress.check_invariants();
@@ -282,6 +288,7 @@ impl RunDriver {
             let step_count = self.progress.graph().step_count();
             let start_time = Instant::now();
             self.coordinator.run_in_place(step_count, || self.progress.update_plan());
+            self.borrow_values();
             let interval =
                 MIN_REPLANNING_INTERVAL.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
             self.next_replanning = start_time + extend_interval(interval, start_time.elapsed());

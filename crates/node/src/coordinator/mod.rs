@@ -1,5 +1,6 @@
 //! Drives a run's [`Progress`]: ships assignments, takes reports, and writes what has settled.
 
+mod borrowing;
 mod driver;
 mod inputs;
 mod nested;

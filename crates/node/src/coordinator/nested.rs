@@ -141,7 +141,7 @@ impl Coordinator {
         if let Some(node) = request.preferred_worker {
             progress.prefer_worker(progress.outputs()[0], node);
         }
-        let loading = self.load_records(&mut progress, |_| !request.context.distrusts_records);
+        let loading = self.load_records(&mut progress, |_| !request.context.requires_bytes);
         let (locations, ()) =
             tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
         (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));

@@ -69,15 +69,6 @@ impl Continuation {
     }
 }
 
-/// Whether `task`, or a step that awaits it, has lost values more than once.
-fn has_repeated_loss(task: &Task) -> bool {
-    task.run.context.distrusts_records
-        || matches!(
-            task.mode,
-            ExecutionMode::Recompute { is_deep: true } | ExecutionMode::Check { is_deep: true, .. }
-        )
-}
-
 impl Worker {
     pub(super) fn start_evaluation(
         &self,
@@ -93,13 +84,12 @@ impl Worker {
         thunk_holders.insert(0, self.index);
         let handles = (continuation.locations.values().map(|location| location.handle))
             .chain(task.values.iter().filter_map(Value::get_handle));
-        let distrusts_records = has_repeated_loss(task);
         let request = NestedRequest {
             context: RunContext {
                 depth: run.context.depth + 1,
                 thunk_holders,
                 suspects: run.context.suspects.clone(),
-                distrusts_records,
+                requires_bytes: run.context.requires_bytes || task.requires_bytes,
                 payer: run.context.payer.or(Some(task.ticket)),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),

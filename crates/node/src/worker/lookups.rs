@@ -50,7 +50,7 @@ impl Worker {
         };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         let mut hold = None;
-        if task.run.context.distrusts_records {
+        if task.run.context.requires_bytes {
             let location = Location { handle, holders: [evidence.node][..].into() };
             hold = Some(self.fetch_and_hold(vec![location], &task.run.meter).await.pop()?.ok()?);
         }

@@ -12,6 +12,7 @@ mod fetching;
 mod handover;
 mod holds;
 mod host;
+mod lending;
 mod lookups;
 mod memory;
 mod precompilation;
@@ -238,6 +239,7 @@ impl Worker {
         self.register(|worker, from, RequestSteps(request)| async move {
             worker.hand_over_steps(from, &request)
         });
+        self.register(|worker, _, request| worker.lend_values(request));
         self.register(|worker, _, EndRun(run)| async move { worker.end_run(run) });
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));

@@ -133,7 +133,6 @@ impl CompletedStep {
                     context.create_witness(Evidence { outcome, node: local_node }, false, None)
                 }),
                 is_durable: false,
-                is_transient: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },
@@ -239,7 +238,6 @@ impl State {
         let completion = self.queue.finish_step(ticket, finished.key_prefix, value);
         if let Some(hold) = hold.filter(|hold| completion.is_transient && hold.is_pin()) {
             hold.allow_discarding();
-            finished.is_transient = true;
         }
         let readers = completion.readers;
         if is_local

@@ -21,13 +21,13 @@ impl Progress {
     /// ledger must have every result of `take_spending`.
     pub fn withdraw_incomplete_blocks(&mut self) {
         for step in self.topology.order() {
-            let state = &self.steps[*step as usize];
+            let state = &self.steps[*step];
             let has_failed_input = || {
-                state
-                    .cause
-                    .is_some_and(|cause| matches!(self.errors[&cause], StepError::Failure { .. }))
+                state.cause.is_some_and(|cause| {
+                    matches!(self.steps.errors[&cause], StepError::Failure { .. })
+                })
             };
-            if !state.is_settled && !state.is_paid && !has_failed_input() {
+            if !state.is_settled() && !state.is_paid && !has_failed_input() {
                 self.ledger.withdraw_block(*step);
             }
         }
@@ -36,15 +36,15 @@ impl Progress {
     /// Notes that the tenant has paid for `step`, and therefore for the steps that it demands.
     /// Call it before `apply_record`.
     pub fn apply_payment(&mut self, step: StepIndex) {
-        if self.steps[step as usize].is_paid {
+        if self.steps[step].is_paid {
             return;
         }
         self.lift_limits(step);
         let (mut next, mut stack) = (Some(step), Vec::new());
         while let Some(step) = next {
-            let state = &mut self.steps[step as usize];
+            let state = &mut self.steps[step];
             if !std::mem::replace(&mut state.is_paid, true) {
-                let is_unpaid = |demand: &StepIndex| !self.steps[*demand as usize].is_paid;
+                let is_unpaid = |demand: &StepIndex| !self.steps[*demand].is_paid;
                 stack.extend(self.graph.iterate_demands(step).filter(is_unpaid));
             }
             next = stack.pop();
@@ -54,7 +54,7 @@ impl Progress {
     /// An answer that the tenant has not paid for is a hit only where executing the step would have
     /// given it too. Its demands are hits then, so its resolved key leads to its price.
     pub(super) fn admits_hit(&self, step: StepIndex, cost: Option<&Cost>) -> bool {
-        let (state, limits) = (&self.steps[step as usize], self.get_limits(step));
+        let (state, limits) = (&self.steps[step], self.get_limits(step));
         state.is_paid
             || self.context.is_check
             || self.topology.is_demanded(step)
@@ -69,14 +69,14 @@ impl Progress {
     }
 
     pub(super) fn charge_settled_step(&mut self, step: StepIndex) {
-        let state = &self.steps[step as usize];
+        let state = &self.steps[step];
         if state.is_paid || self.context.is_check {
             self.paid_step_count += 1;
             return;
         }
         let shared_key = if state.was_executed { None } else { self.compute_resolved_key(step) };
         if let Some(key) = shared_key {
-            self.steps[step as usize].key_prefix = key.get_prefix();
+            self.steps[step].key_prefix = key.get_prefix();
         }
         self.spending.charges.extend(match self.context.depth {
             0 => Some(Charge::Step { computation: self.hashes[step as usize], shared_key }),
@@ -86,7 +86,7 @@ impl Progress {
 
     /// Accounts for what was obtained or used on behalf of `step`.
     pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
-        if self.steps.get(step as usize).is_some_and(|state| !state.is_paid) {
+        if self.steps.get(step).is_some_and(|state| !state.is_paid) {
             self.spending.append(spending);
         }
     }
@@ -109,7 +109,7 @@ impl Progress {
     pub fn list_answered_keys(&mut self) -> Vec<Hash> {
         let mut keys = Vec::new();
         for step in self.topology.clone().order() {
-            if self.steps[*step as usize].is_settled && self.is_application(*step) {
+            if self.steps[*step].is_settled() && self.is_application(*step) {
                 keys.extend(self.compute_resolved_key(*step));
             }
         }
@@ -121,7 +121,7 @@ impl Progress {
     }
 
     fn is_covered(&self, step: StepIndex) -> bool {
-        self.steps[step as usize].is_paid || self.ledger.covers_step(&self.hashes[step as usize])
+        self.steps[step].is_paid || self.ledger.covers_step(&self.hashes[step as usize])
     }
 
     /// Whether the step's outcome must be withheld, because the budget does not pay for it.
@@ -133,7 +133,7 @@ impl Progress {
     pub fn count_finished_steps(&self) -> u64 {
         match self.context.budget {
             Some(_) => self.paid_step_count + self.ledger.count_covered_steps(),
-            None => self.settled_count,
+            None => self.steps.settled_count(),
         }
     }
 
@@ -144,10 +144,10 @@ impl Progress {
         let prefixes: Vec<u64> = charges.map(|(key, _)| key.get_prefix()).collect();
         let mut charged_prefixes: Set<u64> = prefixes.into_iter().collect();
         let is_hit = |step: &&StepIndex| {
-            let state = &self.steps[**step as usize];
+            let state = &self.steps[**step];
             self.is_application(**step)
                 && (state.is_paid
-                    || state.is_settled
+                    || state.is_settled()
                         && !self.is_beyond_budget(**step)
                         && !charged_prefixes.remove(&state.key_prefix))
         };

@@ -1,7 +1,9 @@
 //! Executes settled steps again on other nodes.
 
 use super::Progress;
+use super::steps::StepTable;
 use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, Outcome, StepIndex, Witness};
+use std::collections::BTreeMap;
 
 /// One in this many sampled checks uses the second compiler back end.
 const ALTERNATE_BACKEND_DIVISOR: u64 = 4;
@@ -28,6 +30,40 @@ impl CheckPurpose {
     }
 }
 
+#[derive(Default)]
+pub(super) struct Checks {
+    pending: BTreeMap<StepIndex, CheckPurpose>,
+    /// Of each step's latest check. One that another run made has no witness.
+    pub outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
+    /// A step is sampled if its draw is below this.
+    pub sampling_threshold: u64,
+}
+
+impl Checks {
+    /// Whether no check is pending.
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    #[inline]
+    pub fn find_purpose(&self, step: StepIndex) -> Option<CheckPurpose> {
+        self.pending.get(&step).copied()
+    }
+
+    #[inline]
+    pub fn is_pending(&self, step: StepIndex) -> bool {
+        self.pending.contains_key(&step)
+    }
+
+    /// # Panics
+    /// If a step with a pending check has not settled, or has an error.
+    pub fn check_invariants(&self, steps: &StepTable) {
+        for step in self.pending.keys() {
+            assert!(steps[*step].is_settled() && steps[*step].cause.is_none(), "step {step}");
+        }
+    }
+}
+
 impl Progress {
     /// Executes `step` again on a node other than its executor and `excluded`, if one exists.
     /// Returns false for a step that is not settled, or whose arguments are unknown.
@@ -37,18 +73,16 @@ impl Progress {
         purpose: CheckPurpose,
         excluded: &[NodeIndex],
     ) -> bool {
-        let state = &mut self.steps[step as usize];
-        if !state.is_settled || state.cause.is_some() {
+        let state = &self.steps[step];
+        if !state.is_settled() || state.cause.is_some() {
             return false;
         }
         // A check never uses shared code, so the compiler is avoided only if other nodes remain.
         let compiler = (state.witness.and_then(|witness| witness.find_remote_compiler()))
             .filter(|_| self.dispatcher.worker_count() > excluded.len() + 2);
         let nodes = excluded.iter().copied().chain(state.executor).chain(compiler);
-        self.exclusions.insert(step, nodes.collect());
-        if state.check.replace(purpose).is_none() {
-            self.pending_check_count += 1;
-        }
+        self.attempts.open_attempt(step).excluded_nodes = nodes.collect();
+        self.checks.pending.insert(step, purpose);
         self.dispatcher.unassign_step(step, None);
         self.needs_replanning = true;
         true
@@ -59,7 +93,7 @@ impl Progress {
     pub fn request_all_checks(&mut self) -> bool {
         let mut is_requested = false;
         for step in self.topology.clone().order() {
-            is_requested |= !self.check_outcomes.contains_key(step)
+            is_requested |= !self.checks.outcomes.contains_key(step)
                 && self.request_check(*step, CheckPurpose::Requested, &[]);
         }
         is_requested
@@ -69,40 +103,39 @@ impl Progress {
     /// with all their ancestors. `outcomes` maps computation hashes.
     pub fn apply_checked_outcomes(&mut self, outcomes: &Map<Hash, Outcome>) {
         for step in self.topology.order() {
-            let state = &self.steps[*step as usize];
+            let state = &self.steps[*step];
             if let Some(outcome) = outcomes.get(&self.hashes[*step as usize])
-                && state.is_settled
+                && state.is_settled()
                 && state.get_outcome() == Some(*outcome)
             {
-                self.check_outcomes.entry(*step).or_insert((None, *outcome));
+                self.checks.outcomes.entry(*step).or_insert((None, *outcome));
             }
         }
     }
 
     /// The computation hash of each step whose check gave its settled outcome, with that outcome.
     pub fn iterate_checked_outcomes(&self) -> impl Iterator<Item = (Hash, Outcome)> + '_ {
-        self.check_outcomes.iter().filter_map(|(step, (_, outcome))| {
-            let is_confirmed = self.steps[*step as usize].get_outcome() == Some(*outcome);
+        self.checks.outcomes.iter().filter_map(|(step, (_, outcome))| {
+            let is_confirmed = self.steps[*step].get_outcome() == Some(*outcome);
             is_confirmed.then_some((self.hashes[*step as usize], *outcome))
         })
     }
 
     /// The execution and outcome of the step's latest check in this run.
     pub fn find_check_outcome(&self, step: StepIndex) -> Option<(Witness, Outcome)> {
-        let (witness, outcome) = *self.check_outcomes.get(&step)?;
+        let (witness, outcome) = *self.checks.outcomes.get(&step)?;
         Some((witness?, outcome))
     }
 
     /// Whether a nested run lacks an object that only the step that awaited it could replace.
     pub fn has_lost_run_time_input(&self) -> bool {
         self.context.depth > 0
-            && (self.find_irreplaceable_object().is_some() || !self.unlocated_objects.is_empty())
+            && (self.find_irreplaceable_object().is_some() || !self.objects.unlocated.is_empty())
     }
 
     pub(super) fn end_check(&mut self, step: StepIndex) {
-        if self.steps[step as usize].check.take().is_some() {
-            self.pending_check_count -= 1;
-            self.exclusions.remove(&step);
+        if self.checks.pending.remove(&step).is_some() {
+            self.attempts.open_attempt(step).excluded_nodes.clear();
         }
     }
 }

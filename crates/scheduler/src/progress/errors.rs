@@ -5,16 +5,16 @@ use hashfold_model::{Hash, StepIndex};
 
 impl Progress {
     pub(super) fn fail_step(&mut self, step: StepIndex, error: StepError) {
-        if self.errors.get(&step) == Some(&StepError::DeterminismFault) {
+        if self.steps.errors.get(&step) == Some(&StepError::DeterminismFault) {
             return;
         }
-        self.errors.insert(step, error);
+        self.steps.errors.insert(step, error);
         self.block_step(step, step);
         self.block_consumers(step, step);
     }
 
     pub(super) fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
-        self.steps[step as usize].cause = Some(cause);
+        self.steps[step].cause = Some(cause);
         self.dispatcher.unassign_step(step, None);
         self.end_check(step);
     }
@@ -22,14 +22,16 @@ impl Progress {
     /// A fault also overrides settled outcomes and other errors.
     pub(super) fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
         let topology = self.topology.clone();
-        let is_fault = self.errors[&cause] == StepError::DeterminismFault;
+        let is_fault = self.steps.errors[&cause] == StepError::DeterminismFault;
         let mut stack = topology.get_consumers(first).to_vec();
         while let Some(step) = stack.pop() {
-            let state = &self.steps[step as usize];
+            let state = &self.steps[step];
             let is_unaffected = match state.cause {
-                Some(known) => !is_fault || self.errors[&known] == StepError::DeterminismFault,
+                Some(known) => {
+                    !is_fault || self.steps.errors[&known] == StepError::DeterminismFault
+                }
                 None => {
-                    !is_fault && state.is_settled && self.dispatcher.find_worker(step).is_none()
+                    !is_fault && state.is_settled() && self.dispatcher.find_worker(step).is_none()
                 }
             };
             if !is_unaffected {

@@ -51,30 +51,31 @@ impl Progress {
             self.lift_limits(step);
         }
         let admits_hit = self.admits_hit(step, record.cost.as_deref());
-        let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step];
         state.has_origin |= record.has_origin;
         let Some(Evidence { outcome, node }) = record.hit else { return };
-        if !admits_hit || !state.is_settled && requires_ancestors && state.unsettled_input_count > 0
+        if !admits_hit
+            || !state.is_settled() && requires_ancestors && state.unsettled_input_count > 0
         {
             return;
         }
         if !record.diagnostic.is_empty() {
-            self.diagnostics.insert(step, record.diagnostic.to_string());
+            self.steps.diagnostics.insert(step, record.diagnostic.to_string());
         }
-        let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step];
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
             state.witness = record.witness;
             state.is_sampling_candidate = self.context.is_resumed;
             state.is_unconfirmed = !state.is_published;
-            self.set_outcome(step, outcome, smallvec![node]);
-            if self.context.requires_whole_costs && !self.steps[step as usize].is_paid {
+            self.steps[step].set_outcome(outcome, smallvec![node]);
+            if self.context.requires_whole_costs && !self.steps[step].is_paid {
                 let (key, cost) = (self.hashes[step as usize], record.cost.as_deref().cloned());
                 self.spending.charges.push(Charge::Reduction { key, cost });
             }
             self.settle_step(step, false);
             if let Some(cost) = &record.cost
-                && !self.steps[step as usize].is_paid
+                && !self.steps[step].is_paid
                 && !self.context.is_check
                 && self.graph.iterate_demands(step).next().is_none()
             {
@@ -86,14 +87,14 @@ impl Progress {
     /// Uses an outcome that was returned to the tenant before. Call it before `apply_record`.
     pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
         self.apply_payment(step);
-        self.steps[step as usize].is_published = true;
-        self.set_outcome(step, outcome, NodeList::new());
+        self.steps[step].is_published = true;
+        self.steps[step].set_outcome(outcome, NodeList::new());
         self.settle_step(step, false);
     }
 
     /// The graph's objects that are located, and are trees.
     pub fn list_located_trees(&self) -> Vec<Hash> {
-        let handles = self.objects.iter().flatten().map(|location| location.handle);
+        let handles = self.objects.locations.iter().flatten().map(|location| location.handle);
         handles.filter(|handle| handle.kind == Kind::Tree).map(|tree| tree.hash).collect()
     }
 
@@ -107,7 +108,7 @@ impl Progress {
             graph.get_edges(*step),
         ) {
             (Some(Selector::Path(path)), [Edge::Reference(index)]) => {
-                Some((*step, path, self.objects[*index as usize].as_ref()?))
+                Some((*step, path, self.objects.locations[*index as usize].as_ref()?))
             }
             _ => None,
         };
@@ -116,9 +117,9 @@ impl Progress {
 
     /// Uses the value of a selection that the coordinator resolved itself, with its true holders.
     pub fn apply_selection(&mut self, step: StepIndex, location: Location) {
-        let (outcome, state) = (Outcome::Value(location.handle), &mut self.steps[step as usize]);
+        let (outcome, state) = (Outcome::Value(location.handle), &mut self.steps[step]);
         if state.get_outcome().is_none_or(|known| known == outcome) {
-            state.is_unconfirmed |= !state.is_settled;
+            state.is_unconfirmed |= !state.is_settled();
             state.was_executed = true;
             state.executor.get_or_insert(self.local_node);
             state.witness.get_or_insert(self.context.create_witness(
@@ -126,13 +127,13 @@ impl Progress {
                 true,
                 None,
             ));
-            self.set_outcome(step, outcome, location.holders);
+            self.steps[step].set_outcome(outcome, location.holders);
             self.settle_step(step, false);
         }
     }
 
     /// Notes that the tenant can already find the step by its hash.
     pub fn apply_known_origin(&mut self, step: StepIndex) {
-        self.steps[step as usize].has_origin = true;
+        self.steps[step].has_origin = true;
     }
 }

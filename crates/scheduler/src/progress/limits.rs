@@ -9,8 +9,8 @@ use hashfold_model::{Limits, StepIndex};
 
 impl Progress {
     pub fn get_limits(&self, step: StepIndex) -> Limits {
-        let (state, limits) = (&self.steps[step as usize], self.graph.get_limits(step));
-        if state.is_settled || state.has_lifted_limits {
+        let (state, limits) = (&self.steps[step], self.graph.get_limits(step));
+        if state.is_settled() || state.has_lifted_limits {
             Limits::UNBOUNDED
         } else if self.context.depth == 0 {
             limits.to_bounded()
@@ -23,9 +23,9 @@ impl Progress {
     pub fn lift_limits(&mut self, step: StepIndex) {
         let (mut next, mut stack) = (Some(step), Vec::new());
         while let Some(step) = next {
-            self.steps[step as usize].has_lifted_limits = true;
+            self.steps[step].has_lifted_limits = true;
             for demand in self.graph.iterate_demands(step) {
-                if !std::mem::replace(&mut self.steps[demand as usize].has_lifted_limits, true) {
+                if !std::mem::replace(&mut self.steps[demand].has_lifted_limits, true) {
                     stack.push(demand);
                 }
             }

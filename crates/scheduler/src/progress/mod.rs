@@ -5,20 +5,23 @@
 //! computation hash was in the memo table. Only settled outcomes are recorded under computation
 //! hashes (I7) or published (I4).
 
+mod attempts;
 mod charges;
 mod checks;
 mod errors;
 mod hits;
 mod limits;
 mod misses;
+mod objects;
 mod outcomes;
-mod persistence;
+mod outputs;
 mod records;
 mod replanning;
 mod reports;
-mod restoration;
 mod sampling;
 mod shipping;
+mod steps;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -28,16 +31,18 @@ use crate::WorkerStatus;
 use crate::dispatch::Dispatcher;
 use crate::planner::PlanningState;
 use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId};
-use bytes::Bytes;
+use attempts::Attempts;
 pub use checks::CheckPurpose;
-use hashfold_model::{
-    Failure, Graph, Hash, Location, Map, NodeIndex, NodeList, Operation, Outcome, StepIndex,
-    Witness,
-};
+use checks::Checks;
+use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Operation, Outcome, StepIndex};
 pub use hits::RecordSummary;
+use objects::StoredObjects;
+use outputs::Outputs;
 pub use records::ComputationRecord;
-use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
+use steps::StepTable;
+use survey::Survey;
+pub use survey::{Lender, ValueRequests};
 
 /// Why a step has no value that may be returned.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,60 +63,8 @@ pub enum StepResolution<'a> {
     },
 }
 
-#[derive(Clone, Debug, Default)]
-struct StepState {
-    /// The value, once reported. Its holders are empty if they are unknown.
-    value: Option<Location>,
-    /// The failure, once reported.
-    failure: Option<Failure>,
-    key_prefix: u64,
-    executor: Option<NodeIndex>,
-    witness: Option<Witness>,
-    /// From the first plan that had the step.
-    rank: u32,
-    /// The step whose entry in `Progress::errors` prevents this one from having an outcome.
-    cause: Option<StepIndex>,
-    unsettled_input_count: u32,
-    /// How often the step's value, or a value that it awaited, was found missing.
-    loss_count: u8,
-    /// How often an attempt at the step missed any object.
-    miss_count: u8,
-    timeout_count: u8,
-    /// It reads more on its first worker than its arguments show.
-    is_immovable: bool,
-    /// The bytes of `value` are freed once its consumer has finished.
-    is_transient: bool,
-    is_output: bool,
-    is_settled: bool,
-    is_published: bool,
-    /// The bytes of `value` are believed to be gone.
-    is_lost: bool,
-    is_persisted: bool,
-    /// The outcome comes from an execution of this run, and not from the memo table.
-    was_executed: bool,
-    /// The tenant has paid for it, or for a step that demands it.
-    is_paid: bool,
-    has_origin: bool,
-    /// It, or a step that demands it, had an outcome in an earlier run.
-    has_lifted_limits: bool,
-    /// The outcome came from one replica, whose record may never have been acknowledged.
-    is_unconfirmed: bool,
-    /// This run executed the step, or an earlier run of the job may have.
-    is_sampling_candidate: bool,
-    check: Option<CheckPurpose>,
-}
-
-impl StepState {
-    fn get_outcome(&self) -> Option<Outcome> {
-        let value = self.value.as_ref().map(|location| Outcome::Value(location.handle));
-        value.or(self.failure.map(Outcome::Failure))
-    }
-
-    fn find_available_value(&self) -> Option<&Location> {
-        self.value.as_ref().filter(|_| !self.is_lost)
-    }
-}
-
+/// Each part owns its state and knows no other part, except those that its methods are given.
+/// `Progress` passes each event on to the parts that it concerns.
 pub struct Progress {
     graph: Arc<Graph>,
     hashes: Arc<Vec<Hash>>,
@@ -120,38 +73,20 @@ pub struct Progress {
     local_node: NodeIndex,
     policy: PlacementPolicy,
     seed: u64,
-    sampling_threshold: u64,
 
-    steps: Vec<StepState>,
-    outputs: Vec<StepIndex>,
-    /// `None` until the object is located, and again after it is found missing.
-    objects: Vec<Option<Location>>,
-    literals: Map<u32, Bytes>,
+    steps: StepTable,
+    outputs: Outputs,
+    objects: StoredObjects,
+    attempts: Attempts,
+    checks: Checks,
+    survey: Survey,
+    dispatcher: Dispatcher,
+
     /// The graph's operations that have been shipped. Assignments share them.
     operations: Vec<Option<Arc<Operation>>>,
-    errors: BTreeMap<StepIndex, StepError>,
-    diagnostics: Map<StepIndex, String>,
-    exclusions: Map<StepIndex, NodeList>,
-    /// The nodes that could not compile a module of the step.
-    compiler_failures: Map<StepIndex, BTreeSet<NodeIndex>>,
-    /// The node for a step's next assignment, where it has its inputs.
-    preferred_workers: Map<StepIndex, NodeIndex>,
-    check_outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
-
-    dispatcher: Dispatcher,
     needs_replanning: bool,
     plan_count: u32,
-
-    /// Outputs before this position in `outputs` are complete.
-    output_cursor: usize,
-    pending_check_count: usize,
-    settled_count: u64,
     new_records: Vec<ComputationRecord>,
-    unpersisted_outputs: Vec<StepIndex>,
-    unlocated_objects: BTreeSet<u32>,
-    missing_objects: BTreeSet<Hash>,
-    misses: misses::Misses,
-    restoration: restoration::Restoration,
     /// The charges that the driver has not taken yet.
     spending: Spending,
     ledger: Ledger,
@@ -170,15 +105,13 @@ impl Progress {
         (local_node, policy, seed): (NodeIndex, PlacementPolicy, u64),
     ) -> Self {
         let topology = Arc::new(Topology::new(&graph, &outputs));
-        let mut steps: Vec<StepState> = (0..graph.step_count() as StepIndex)
-            .map(|step| StepState {
-                unsettled_input_count: graph.iterate_demands(step).count() as u32,
-                ..StepState::default()
-            })
-            .collect();
-        outputs.iter().for_each(|output| steps[*output as usize].is_output = true);
         Self {
-            objects: vec![None; graph.objects().len()],
+            steps: StepTable::new(&graph, &outputs),
+            outputs: Outputs::new(outputs),
+            objects: StoredObjects::new(graph.objects().len()),
+            attempts: Attempts::default(),
+            checks: Checks::default(),
+            survey: Survey::default(),
             operations: vec![None; graph.operations().len()],
             dispatcher: Dispatcher::new(graph.step_count(), context.depth > 0),
             spending: Spending::default(),
@@ -191,27 +124,9 @@ impl Progress {
             local_node,
             policy,
             seed,
-            sampling_threshold: 0,
-            steps,
-            outputs,
-            literals: Map::default(),
-            errors: BTreeMap::new(),
-            diagnostics: Map::default(),
-            exclusions: Map::default(),
-            compiler_failures: Map::default(),
-            preferred_workers: Map::default(),
-            check_outcomes: BTreeMap::new(),
             needs_replanning: true,
             plan_count: 0,
-            output_cursor: 0,
-            pending_check_count: 0,
-            settled_count: 0,
             new_records: Vec::new(),
-            unpersisted_outputs: Vec::new(),
-            unlocated_objects: BTreeSet::new(),
-            missing_objects: BTreeSet::new(),
-            misses: misses::Misses::default(),
-            restoration: restoration::Restoration::None,
             buffer: Vec::new(),
         }
     }
@@ -229,7 +144,7 @@ impl Progress {
     }
 
     pub fn outputs(&self) -> &[StepIndex] {
-        &self.outputs
+        self.outputs.steps()
     }
 
     /// The steps that the outputs demand, in topological order.
@@ -242,83 +157,64 @@ impl Progress {
         self.dispatcher.now = now;
     }
 
-    pub fn set_object(&mut self, index: u32, location: Location) {
-        self.objects[index as usize] = Some(location);
-        self.needs_replanning |= self.unlocated_objects.remove(&index);
-    }
-
-    /// Sends a small object with every assignment that names it.
-    pub fn set_literal(&mut self, index: u32, bytes: Bytes) {
-        self.literals.insert(index, bytes);
-    }
-
-    /// Objects that steps wait for. Pass each to `set_object` once it is available.
-    pub fn unlocated_objects(&self) -> &BTreeSet<u32> {
-        &self.unlocated_objects
-    }
-
-    /// The hashes that workers could not fetch. Some are intermediates, which are recomputed.
-    pub fn take_missing_objects(&mut self) -> BTreeSet<Hash> {
-        std::mem::take(&mut self.missing_objects)
-    }
-
     pub fn get_resolution(&self, step: StepIndex) -> StepResolution<'_> {
-        let state = &self.steps[step as usize];
+        let state = &self.steps[step];
         // A published output outlives an abort of an ancestor, unless that must be checked too.
-        let is_valid_alone = state.is_published && !state.is_lost && !self.context.executes_twice;
-        let is_fault = |cause| self.errors[&cause] == StepError::DeterminismFault;
+        let is_valid_alone = state.is_published && !state.is_lost() && !self.context.executes_twice;
+        let is_fault = |cause| self.steps.errors[&cause] == StepError::DeterminismFault;
         match (state.cause, state.get_outcome()) {
             (Some(cause), _) if cause == step || !is_valid_alone || is_fault(cause) => {
-                StepResolution::Error { cause, error: &self.errors[&cause] }
+                StepResolution::Error { cause, error: &self.steps.errors[&cause] }
             }
-            (_, Some(outcome)) if state.is_settled => StepResolution::Settled(outcome),
+            (_, Some(outcome)) if state.is_settled() => StepResolution::Settled(outcome),
             _ => StepResolution::Pending,
         }
     }
 
     pub fn find_value(&self, step: StepIndex) -> Option<&Location> {
-        self.steps[step as usize].value.as_ref()
+        self.steps[step].find_value()
     }
 
     pub fn get_diagnostic(&self, step: StepIndex) -> &str {
-        self.diagnostics.get(&step).map_or("", String::as_str)
+        self.steps.diagnostics.get(&step).map_or("", String::as_str)
     }
 
     pub fn is_published(&self, step: StepIndex) -> bool {
-        self.steps[step as usize].is_published
+        self.steps[step].is_published
     }
 
     /// Whether the output has an error, a settled failure, or a settled value that is ready.
     fn is_output_complete(&self, step: StepIndex) -> bool {
         match self.get_resolution(step) {
             StepResolution::Pending => false,
-            StepResolution::Settled(Outcome::Value(_)) => self.steps[step as usize].is_persisted,
+            StepResolution::Settled(Outcome::Value(_)) => self.steps[step].is_persisted,
             StepResolution::Settled(Outcome::Failure(_)) | StepResolution::Error { .. } => true,
         }
     }
 
     /// Whether the output is complete, and was executed twice if the job asks for that.
     pub fn is_output_returnable(&self, step: StepIndex) -> bool {
-        let is_checked = self.pending_check_count == 0 && self.check_outcomes.contains_key(&step);
+        let is_checked = self.checks.is_empty() && self.checks.outcomes.contains_key(&step);
         self.is_output_complete(step) && (is_checked || !self.context.executes_twice)
     }
 
     pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
-        let faults = self.errors.iter().filter(|(_, error)| **error == StepError::DeterminismFault);
+        let faults =
+            self.steps.errors.iter().filter(|(_, error)| **error == StepError::DeterminismFault);
         faults.map(|(step, _)| *step).collect()
     }
 
     /// Whether every output is complete and every check has finished.
     pub fn is_finished(&mut self) -> bool {
-        while self.outputs.get(self.output_cursor).is_some_and(|s| self.is_output_complete(*s)) {
-            self.output_cursor += 1;
+        while self.outputs.find_first_open().is_some_and(|step| self.is_output_complete(step)) {
+            self.outputs.close_first();
         }
-        self.output_cursor == self.outputs.len() && self.pending_check_count == 0
+        self.outputs.find_first_open().is_none() && self.checks.is_empty()
     }
 
     /// An error other than a deterministic failure, if any step has one.
     pub fn find_abort(&self) -> Option<&StepError> {
-        self.errors.values().find(|error| !matches!(error, StepError::Failure { .. }))
+        self.steps.errors.values().find(|error| !matches!(error, StepError::Failure { .. }))
     }
 
     /// Each worker's totals over all its sessions.
@@ -329,16 +225,15 @@ impl Progress {
     /// The states of up to `limit` steps that keep the run from finishing, for a debug log.
     pub fn describe_open_steps(&self, limit: usize) -> Vec<String> {
         let is_open = |step: &&StepIndex| {
-            let state = &self.steps[**step as usize];
+            let state = &self.steps[**step];
             self.dispatcher.find_worker(**step).is_some()
-                || state.is_lost
-                || !state.is_settled && state.get_outcome().is_some()
+                || state.is_lost()
+                || state.is_reported()
                 || state.is_output && !self.is_output_complete(**step)
         };
         let describe = |step: &StepIndex| {
             let (operation, edges) = (self.graph.get_operation(*step), self.graph.get_edges(*step));
-            let (state, placement) =
-                (&self.steps[*step as usize], self.dispatcher.get_placement(*step));
+            let (state, placement) = (&self.steps[*step], self.dispatcher.get_placement(*step));
             format!("{step}: {operation:?} {edges:?} {state:?} {placement:?}")
         };
         self.topology.order().iter().filter(is_open).take(limit).map(describe).collect()
@@ -350,18 +245,8 @@ impl Progress {
     /// If a count that is kept incrementally is wrong.
     pub fn check_invariants(&self) {
         self.dispatcher.check_invariants();
-        let check_count = self.steps.iter().filter(|state| state.check.is_some()).count();
-        assert_eq!(self.pending_check_count, check_count);
-        for step in self.topology.order() {
-            let is_unsettled = |input: &StepIndex| {
-                let state = &self.steps[*input as usize];
-                !state.is_settled || state.failure.is_some()
-            };
-            let expected_count = self.graph.iterate_demands(*step).filter(is_unsettled).count();
-            let state = &self.steps[*step as usize];
-            assert_eq!(state.unsettled_input_count as usize, expected_count, "step {step}");
-            assert!(!state.is_settled || state.get_outcome().is_some(), "step {step}");
-        }
+        self.steps.check_invariants(&self.graph, self.topology.order());
+        self.checks.check_invariants(&self.steps);
     }
 
     pub fn count_assigned_steps(&self) -> usize {
@@ -377,8 +262,8 @@ impl PlanningState for Progress {
     #[inline]
     fn find_location(&self, value: ValueId) -> Option<&Location> {
         match value {
-            ValueId::Object(index) => self.objects[index as usize].as_ref(),
-            ValueId::Step(step) => self.steps[step as usize].find_available_value(),
+            ValueId::Object(index) => self.objects.locations[index as usize].as_ref(),
+            ValueId::Step(step) => self.steps[step].find_available_value(),
         }
     }
 
@@ -388,6 +273,6 @@ impl PlanningState for Progress {
 
     #[inline]
     fn list_excluded_nodes(&self, step: StepIndex) -> &[NodeIndex] {
-        self.exclusions.get(&step).map_or(&[], |nodes| nodes)
+        self.attempts.list_excluded_nodes(step)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Progress, StepError};
 use crate::ValueId;
-use hashfold_model::{Argument, Edge, Hash, Location, NodeList, Outcome, StepIndex, rules};
+use hashfold_model::{Argument, Edge, Hash, StepIndex, rules};
 use smallvec::{SmallVec, smallvec};
 
 impl Progress {
@@ -26,22 +26,13 @@ impl Progress {
         Some(self.graph.get_operation(step).compute_hash(arguments.into_iter(), &mut self.buffer))
     }
 
-    pub(super) fn set_outcome(&mut self, step: StepIndex, outcome: Outcome, holders: NodeList) {
-        let state = &mut self.steps[step as usize];
-        match outcome {
-            Outcome::Value(handle) => state.value = Some(Location { handle, holders }),
-            Outcome::Failure(failure) => state.failure = Some(failure),
-        }
-        state.is_lost = false;
-    }
-
     /// Discards the step's outcome if it came from other values than its demands settled on.
     pub(super) fn confirm_key(&mut self, step: StepIndex) -> bool {
         let expected_prefix = self.compute_resolved_key(step).map(|key| key.get_prefix());
-        let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step];
         let is_confirmed = expected_prefix == Some(state.key_prefix);
         if !is_confirmed {
-            (state.value, state.failure, state.is_persisted) = (None, None, false);
+            state.discard_outcome();
             self.needs_replanning = true;
         }
         is_confirmed
@@ -52,29 +43,26 @@ impl Progress {
         let topology = self.topology.clone();
         let mut stack: SmallVec<[(StepIndex, bool); 8]> = smallvec![(first, is_new)];
         while let Some((step, is_new)) = stack.pop() {
-            let state = &mut self.steps[step as usize];
-            if std::mem::replace(&mut state.is_settled, true) {
+            if !self.steps.settle_outcome(step) {
                 continue;
             }
-            self.settled_count += 1;
-            let failure = state.failure;
             self.charge_settled_step(step);
-            self.steps[step as usize].has_origin |= is_new;
+            self.steps[step].has_origin |= is_new;
             // The worker already recorded a step without demands, since its two keys are equal.
             if is_new && self.graph.iterate_demands(step).next().is_some() {
                 self.queue_computation_record(step);
             }
-            if let Some(failure) = failure {
+            if let Some(failure) = self.steps[step].find_settled_failure() {
                 let diagnostic = self.get_diagnostic(step).to_owned();
-                self.errors.entry(step).or_insert(StepError::Failure { failure, diagnostic });
+                self.steps.errors.entry(step).or_insert(StepError::Failure { failure, diagnostic });
                 self.block_consumers(step, step);
                 continue;
             }
-            self.queue_persistence(step);
+            self.outputs.queue_persistence(step, &self.steps);
             for consumer in topology.get_consumers(step) {
-                let state = &mut self.steps[*consumer as usize];
+                let state = &mut self.steps[*consumer];
                 state.unsettled_input_count -= 1;
-                let is_waiting = !state.is_settled && state.get_outcome().is_some();
+                let is_waiting = state.is_reported();
                 if state.unsettled_input_count == 0 && is_waiting && self.confirm_key(*consumer) {
                     stack.push((*consumer, true));
                 }

@@ -49,7 +49,7 @@ impl ComputationRecord {
 
 impl Progress {
     pub(super) fn queue_computation_record(&mut self, step: StepIndex) {
-        let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step];
         let is_repeated = state.is_unconfirmed && state.is_paid && state.has_origin;
         (state.has_origin, state.is_unconfirmed) = (true, false);
         let evidence = state.get_outcome().zip(state.executor).into_iter();
@@ -90,11 +90,11 @@ impl Progress {
 
     /// Records both outcomes if `other` differs from the settled one, which raises a fault (I6).
     pub(super) fn record_disagreement_of_outcome(&mut self, step: StepIndex, other: Evidence) {
-        let state = &self.steps[step as usize];
+        let state = &self.steps[step];
         let Some(outcome) = state.get_outcome().filter(|known| *known != other.outcome) else {
             return;
         };
-        if state.is_settled {
+        if state.is_settled() {
             let known = Evidence { outcome, node: state.executor.unwrap_or(self.local_node) };
             let (key, evidence) = (self.hashes[step as usize], smallvec![known, other]);
             self.new_records.push(ComputationRecord { key, evidence, ..Default::default() });
@@ -110,7 +110,7 @@ impl Progress {
     pub fn queue_remaining_origins(&mut self) {
         for (state, hash) in self.steps.iter_mut().zip(self.hashes.iter()) {
             if !std::mem::replace(&mut state.has_origin, true) {
-                let (key, is_settled) = (*hash, state.is_settled);
+                let (key, is_settled) = (*hash, state.is_settled());
                 self.new_records.push(ComputationRecord { key, is_settled, ..Default::default() });
             }
         }

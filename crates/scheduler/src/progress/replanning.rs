@@ -1,15 +1,31 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
-use super::Progress;
-use crate::planner::{Plan, Planner, PlanningState};
+use super::steps::Availability;
+use super::survey::SurveyedRun;
+use super::{Lender, Progress, ValueRequests};
+use crate::planner::{Plan, Planner};
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, Set, StepIndex};
+use hashfold_model::{NodeIndex, Outcome, Set, StepIndex};
 
+/// What the run needs of a step. Each includes the previous ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Demand {
     None,
     Outcome,
+    /// For readers that already keep the value live, or whose miss costs less than a survey.
     Bytes,
+    /// For a reader that is about to be assigned.
+    Loan,
+    /// A loan of every object that the value reaches.
+    Closure,
+}
+
+#[derive(Default)]
+struct RemainingWork {
+    /// In topological order.
+    unassigned_steps: Vec<StepIndex>,
+    /// The steps whose values the survey must ask for.
+    unsurveyed_steps: Vec<StepIndex>,
 }
 
 impl Progress {
@@ -20,40 +36,77 @@ impl Progress {
         is_changed
     }
 
-    /// Recomputes the intermediates that only unreachable nodes hold, without first waiting for
-    /// each of their consumers to fail. An output may be durable, so its loss is not assumed.
+    /// Lets the next plan look for the intermediates that unreachable nodes kept live, without first
+    /// waiting for each of their consumers to fail. An output may be durable, so it is left alone.
     pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+        self.survey.retain_loans(|_, lender| is_reachable(lender.node));
         let is_nested = self.context.depth > 0;
-        for state in &mut self.steps {
-            if let Some(value) = state.find_available_value()
-                && (is_nested || !state.is_output)
-                && !value.holders.is_empty()
-                && !value.holders.iter().any(|node| is_reachable(*node))
+        for state in self.steps.iter_mut().filter(|state| is_nested || !state.is_output) {
+            let holder = state.find_value().and_then(|value| value.holders.first());
+            if state.availability == Availability::Assumed
+                && holder.is_some_and(|node| !is_reachable(*node))
             {
-                state.is_lost = true;
+                state.availability = Availability::Doubtful;
                 self.needs_replanning = true;
             }
+        }
+    }
+
+    /// The values to borrow before the next plan. Pass the result to `handle_lenders`.
+    pub fn take_value_requests(&mut self) -> Option<ValueRequests> {
+        self.survey.take_requests()
+    }
+
+    /// `lenders` has at most one entry for each step. Keep its loan while `is_borrowed` holds.
+    pub fn handle_lenders(&mut self, lenders: impl Iterator<Item = (StepIndex, Lender)>) {
+        self.survey.finish_round(lenders);
+        self.needs_replanning = true;
+    }
+
+    pub fn is_borrowed(&self, step: StepIndex) -> bool {
+        self.survey.find_lender(step).is_some()
+    }
+
+    /// Ends the loans of the values that no assigned step reads. Call it periodically.
+    pub fn release_dead_values(&mut self) {
+        if !self.survey.is_running() && !self.needs_replanning() {
+            let is_assigned = |step: &StepIndex| self.dispatcher.find_worker(*step).is_some();
+            self.survey
+                .retain_loans(|step, _| self.topology.get_consumers(step).iter().any(is_assigned));
         }
     }
 
     /// Starts `step` on `node` if that is usable, because it reads more there than its arguments
     /// show. It is not handed over, and is planned like any other step after a failure.
     pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
-        self.preferred_workers.insert(step, node);
-        self.steps[step as usize].is_immovable = true;
+        let attempt = self.attempts.open_attempt(step);
+        (attempt.preferred_worker, attempt.is_immovable) = (Some(node), true);
     }
 
     pub fn needs_replanning(&self) -> bool {
-        self.needs_replanning || self.dispatcher.has_returned_steps
+        (self.needs_replanning || self.dispatcher.has_returned_steps) && !self.survey.is_running()
     }
 
-    /// Assigns every step that must run and has no worker. It takes time linear in the graph.
+    /// Assigns every step that must run and has no worker, unless a survey or a restoration must end
+    /// first. It takes time linear in the graph.
     pub fn update_plan(&mut self) {
+        if self.survey.is_running() {
+            return;
+        }
         let workers = self.dispatcher.list_usable_workers();
-        let steps = self.find_unassigned_steps();
+        let RemainingWork { unassigned_steps: steps, unsurveyed_steps } =
+            self.find_remaining_work();
         self.dispatcher.has_returned_steps = false;
         self.needs_replanning = workers.is_empty() && !steps.is_empty();
-        if self.update_restoration() || workers.is_empty() || steps.is_empty() {
+        let is_restoring = self.objects.update_restoration();
+        let Self { graph, topology, steps: table, dispatcher, .. } = self;
+        let used_workers = if self.plan_count > 0 { &workers[..] } else { &[] };
+        let run = SurveyedRun { graph, topology, steps: table, dispatcher, workers: used_workers };
+        if is_restoring || workers.is_empty() || self.survey.start_round(unsurveyed_steps, &run) {
+            return;
+        }
+        self.survey.finish_plan();
+        if steps.is_empty() {
             return;
         }
         let planner = Planner {
@@ -74,10 +127,10 @@ impl Progress {
         for ((step, node), rank) in steps.into_iter().zip(nodes).zip(ranks) {
             // A later plan ranks only its own steps. One that had no rank is needed now, and has 0.
             if !is_replanned {
-                self.steps[step as usize].rank = rank;
+                self.steps[step].rank = rank;
             }
             let node = self.take_preferred_worker(step, &workers).unwrap_or(node);
-            choices.push((self.steps[step as usize].rank, step, node));
+            choices.push((self.steps[step].rank, step, node));
         }
         choices.sort_by_key(|(rank, ..)| *rank);
         for (_, step, node) in choices {
@@ -90,12 +143,9 @@ impl Progress {
         step: StepIndex,
         workers: &[WorkerCapacity],
     ) -> Option<NodeIndex> {
-        if self.preferred_workers.is_empty() {
-            return None;
-        }
-        let node = self.preferred_workers.remove(&step)?;
+        let node = self.attempts.take_preferred_worker(step)?;
         let is_usable = workers.iter().any(|worker| worker.node == node);
-        if is_usable && self.list_excluded_nodes(step).contains(&node) {
+        if is_usable && self.attempts.list_excluded_nodes(step).contains(&node) {
             self.dispatcher.open_outbox(node).revoked.push(step);
             return None;
         }
@@ -114,69 +164,103 @@ impl Progress {
         }
     }
 
+    /// Marks the value of `step` lost or borrowed, as the survey found it. Returns false if the survey
+    /// must ask for it.
+    fn apply_survey(&mut self, step: StepIndex, demand: Demand) -> bool {
+        let state = &mut self.steps[step];
+        let Some(value) = state.find_available_value() else { return true };
+        let is_durable = state.is_persisted && self.context.depth == 0 || value.holders.is_empty();
+        let is_due = match state.availability {
+            Availability::Doubtful => demand >= Demand::Bytes,
+            _ => demand >= Demand::Loan && !is_durable,
+        };
+        if !is_due || !self.survey.has_answer(step) {
+            return !is_due;
+        }
+        let lender = self.survey.find_lender(step);
+        match lender.filter(|lender| lender.has_closure || demand < Demand::Closure) {
+            Some(Lender { node, .. }) => {
+                let others = value.holders.iter().copied().filter(|holder| *holder != node);
+                let holders = [node].into_iter().chain(others).collect();
+                state.set_outcome(Outcome::Value(value.handle), holders);
+            }
+            None => state.availability = Availability::Lost,
+        }
+        true
+    }
+
+    /// What a step that must run needs of its inputs.
+    fn choose_input_demand(&self, step: StepIndex) -> Demand {
+        // The inputs of a new job are memo hits, whose readers may hit too.
+        let is_new = self.plan_count == 0 && !self.context.is_check && !self.context.is_resumed;
+        if is_new && self.steps[step].is_pending() || self.dispatcher.find_worker(step).is_some() {
+            Demand::Bytes
+        } else if self.attempts.is_delayed(step) {
+            // Nothing would keep them live.
+            Demand::Outcome
+        } else if self.attempts.requires_bytes(step) {
+            Demand::Closure
+        } else {
+            Demand::Loan
+        }
+    }
+
     /// Walks from the outputs to the steps whose outcomes or bytes they still need.
-    fn find_unassigned_steps(&mut self) -> Vec<StepIndex> {
+    fn find_remaining_work(&mut self) -> RemainingWork {
         let mut demands = vec![Demand::None; self.steps.len()];
-        let (mut unassigned, mut impossible) = (Vec::new(), Vec::new());
-        self.unlocated_objects.clear();
+        let (mut work, mut impossible) = (RemainingWork::default(), Vec::new());
+        self.objects.unlocated.clear();
         for step in self.topology.clone().order().iter().rev().copied() {
-            let state = &self.steps[step as usize];
+            let (state, is_checked) = (&self.steps[step], self.checks.is_pending(step));
             let own_demand = match state.is_output {
                 true if !state.is_persisted => Demand::Bytes,
                 // Its worker made it durable, but it is not returned until its ancestors settle.
-                true if !state.is_settled => Demand::Outcome,
+                true if !state.is_settled() => Demand::Outcome,
                 _ => Demand::None,
             };
             let demand = own_demand.max(demands[step as usize]);
             // A published output stays valid after an abort of an ancestor, but cannot be recomputed.
-            if state.cause.is_some() || demand == Demand::None && state.check.is_none() {
+            if state.cause.is_some() || demand == Demand::None && !is_checked {
                 continue;
             }
-            let must_run = state.check.is_some()
-                || state.get_outcome().is_none()
-                || state.is_lost && demand == Demand::Bytes;
-            let (is_settled, is_assigned) =
-                (state.is_settled, self.dispatcher.find_worker(step).is_some());
-            // Nothing would keep the inputs of a delayed step live.
-            let reads_inputs = must_run && (is_assigned || !self.is_delayed(step));
-            let is_repeated = reads_inputs && !is_assigned && state.get_outcome().is_some();
-            let needs_ancestry = self.misses.distrusts_caches
-                && (is_repeated || reads_inputs && !is_assigned && state.miss_count > 0);
-            if state.is_unconfirmed {
+            if !self.apply_survey(step, demand) {
+                work.unsurveyed_steps.push(step);
+            }
+            if self.steps[step].is_unconfirmed {
                 self.queue_computation_record(step);
             }
-            if !must_run && is_settled {
+            let state = &self.steps[step];
+            if state.is_lost() && demand == Demand::Closure {
+                self.attempts.open_attempt(step).requires_bytes = true;
+            }
+            let must_run =
+                is_checked || state.is_pending() || state.is_lost() && demand >= Demand::Bytes;
+            if !must_run && state.is_settled() {
                 continue;
             }
-            let input_demand = if reads_inputs { Demand::Bytes } else { Demand::Outcome };
+            let input_demand =
+                if must_run { self.choose_input_demand(step) } else { Demand::Outcome };
             let mut is_blocked = false;
             for edge in self.graph.get_edges(step) {
                 match ValueId::from_edge(*edge) {
                     Some(ValueId::Step(input)) => {
                         demands[input as usize] = demands[input as usize].max(input_demand);
-                        let input_state = &mut self.steps[input as usize];
-                        // The first execution was the value's last reader.
-                        input_state.is_lost |=
-                            is_repeated && std::mem::take(&mut input_state.is_transient);
-                        input_state.is_lost |= needs_ancestry
-                            && !input_state.is_persisted
-                            && input_state.value.is_some();
-                        let has_failed = input_state.is_settled && input_state.failure.is_some();
-                        if let Some(cause) = input_state.cause.or(has_failed.then_some(input)) {
-                            impossible.push((step, cause));
-                        }
+                        let input_state = &self.steps[input];
+                        let failed_input = input_state.find_settled_failure().map(|_| input);
+                        impossible.extend(input_state.cause.or(failed_input).map(|c| (step, c)));
                     }
                     Some(ValueId::Object(index))
-                        if must_run && self.objects[index as usize].is_none() =>
+                        if must_run && self.objects.locations[index as usize].is_none() =>
                     {
-                        self.unlocated_objects.insert(index);
+                        self.objects.unlocated.insert(index);
                         is_blocked = true;
                     }
                     _ => {}
                 }
             }
-            if reads_inputs && !is_blocked && !is_assigned {
-                unassigned.push(step);
+            let is_assigned = self.dispatcher.find_worker(step).is_some();
+            if input_demand >= Demand::Bytes && !is_blocked && !is_assigned {
+                work.unassigned_steps.push(step);
             }
         }
         // These had a settled outcome when their input failed, and were found lost only later.
@@ -184,8 +268,8 @@ impl Progress {
             self.block_step(step, cause);
             self.block_consumers(step, cause);
         }
-        unassigned.retain(|step| self.steps[*step as usize].cause.is_none());
-        unassigned.reverse();
-        unassigned
+        work.unassigned_steps.retain(|step| self.steps[*step].cause.is_none());
+        work.unassigned_steps.reverse();
+        work
     }
 }

@@ -30,11 +30,11 @@ impl Progress {
                 self.fail_step(step, StepError::Aborted(message));
             }
             StepResult::TimedOut => {
-                let state = &mut self.steps[step as usize];
-                state.timeout_count = state.timeout_count.saturating_add(1);
+                let attempt = self.attempts.open_attempt(step);
+                attempt.timeout_count = attempt.timeout_count.saturating_add(1);
                 // With every node excluded, a check could run on the step's own executor.
-                if state.check.is_none() {
-                    self.exclusions.entry(step).or_default().push(node);
+                if !self.checks.is_pending(step) {
+                    attempt.excluded_nodes.push(node);
                 }
                 self.dispatcher.unassign_step(step, Some(node));
                 self.needs_replanning = true;
@@ -42,7 +42,7 @@ impl Progress {
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => self.retry_on_other_node(step, node),
             StepResult::CompilerFailure(message) => {
-                let nodes = self.compiler_failures.entry(step).or_default();
+                let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
                 nodes.insert(node);
                 if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count()) {
                     self.fail_step(step, StepError::Aborted(message));
@@ -54,7 +54,7 @@ impl Progress {
     }
 
     fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
-        let exclusions = self.exclusions.entry(step).or_default();
+        let exclusions = &mut self.attempts.open_attempt(step).excluded_nodes;
         if !exclusions.contains(&failed_node) {
             exclusions.push(failed_node);
         }
@@ -69,16 +69,15 @@ impl Progress {
         finished: FinishedStep,
     ) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
-        let state = &mut self.steps[step as usize];
-        if !state.is_paid {
+        if !self.steps[step].is_paid {
             self.spending.charges.extend(finished.charges);
         }
         let is_assignee = self.dispatcher.find_worker(step) == Some(node);
-        if state.check.is_some() && is_assignee {
+        if self.checks.is_pending(step) && is_assignee {
             self.dispatcher.unassign_step(step, Some(node));
             let expected_prefix = self.compute_resolved_key(step).map(|key| key.get_prefix());
             if finished.was_executed && expected_prefix == Some(key_prefix) {
-                self.check_outcomes.insert(step, (finished.witness, outcome));
+                self.checks.outcomes.insert(step, (finished.witness, outcome));
                 self.end_check(step);
                 // The record under the resolved key may have been lost since the first execution.
                 self.record_disagreement_of_outcome(step, Evidence { outcome, node });
@@ -87,7 +86,7 @@ impl Progress {
             }
         }
 
-        let state = &mut self.steps[step as usize];
+        let state = &mut self.steps[step];
         match state.get_outcome() {
             Some(known) if known != outcome => {
                 if self.compute_resolved_key(step).map(|key| key.get_prefix()) == Some(key_prefix) {
@@ -99,7 +98,7 @@ impl Progress {
                 }
                 return;
             }
-            Some(_) if !state.is_lost => {
+            Some(_) if !state.is_lost() => {
                 if is_assignee {
                     self.dispatcher.unassign_step(step, Some(node));
                 }
@@ -115,21 +114,21 @@ impl Progress {
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
                 if !finished.diagnostic.is_empty() {
-                    self.diagnostics.insert(step, finished.diagnostic);
+                    self.steps.diagnostics.insert(step, finished.diagnostic);
                 }
             }
         }
-        if self.steps[step as usize].check.is_none() {
+        if !self.checks.is_pending(step) {
             self.dispatcher.unassign_step(step, Some(node));
         }
-        self.set_outcome(step, outcome, holders);
-        self.steps[step as usize].is_transient = finished.is_transient;
+        self.steps[step].set_outcome(outcome, holders);
+        self.survey.discard_answer(step);
         if matches!(outcome, Outcome::Value(_)) {
-            self.announce_value(step, is_assignee.then_some(node));
+            self.announce_value(step, is_assignee);
         }
-        let state = &self.steps[step as usize];
-        if state.is_settled {
-            self.queue_persistence(step);
+        let state = &self.steps[step];
+        if state.is_settled() {
+            self.outputs.queue_persistence(step, &self.steps);
         } else if state.unsettled_input_count == 0 && self.confirm_key(step) {
             self.settle_step(step, true);
         }

@@ -8,21 +8,21 @@ impl Progress {
     /// Each application is sampled with probability `rate`. Call it before the first plan, so that the
     /// inputs of those are kept.
     pub fn set_check_rate(&mut self, rate: f64) {
-        self.sampling_threshold = (rate * u64::MAX as f64) as u64;
+        self.checks.sampling_threshold = (rate * u64::MAX as f64) as u64;
     }
 
     pub(super) fn is_sampled(&self, step: StepIndex) -> bool {
         let draw = self.hashes[step as usize].get_prefix() ^ self.seed;
-        draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.sampling_threshold
+        draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.checks.sampling_threshold
     }
 
     /// The sampled applications that the job executed, and that have settled.
     pub fn sample_executed_steps(&self) -> Vec<StepIndex> {
         let is_chosen = |step: &StepIndex| {
-            let state = &self.steps[*step as usize];
+            let state = &self.steps[*step];
             self.is_sampled(*step)
                 && state.is_sampling_candidate
-                && state.is_settled
+                && state.is_settled()
                 && state.cause.is_none()
                 && matches!(self.graph.get_operation(*step), Operation::Apply(_))
         };
@@ -35,7 +35,7 @@ impl Progress {
     /// The settled steps that used run-time thunks on `node`, which then sampled those.
     pub fn list_awaiting_steps(&self, node: NodeIndex) -> Vec<StepIndex> {
         let has_awaited = |step: &StepIndex| {
-            let witness = self.steps[*step as usize].witness;
+            let witness = self.steps[*step].witness;
             witness.is_some_and(|witness| !witness.is_self_contained && witness.executor == node)
         };
         self.topology.order().iter().copied().filter(has_awaited).collect()
@@ -57,13 +57,16 @@ impl Progress {
         let planning = (self.local_node, self.policy, self.seed.wrapping_add(1));
         let mut fork =
             Self::new(self.graph.clone(), self.hashes.clone(), outputs, context, planning);
-        (fork.objects, fork.literals) = (self.objects.clone(), self.literals.clone());
+        fork.objects = self.objects.fork();
         for step in fork.topology.clone().order().iter().copied() {
-            let (source, state) = (&self.steps[step as usize], &mut fork.steps[step as usize]);
-            if source.is_settled && source.cause.is_none() {
-                (state.value, state.failure) = (source.value.clone(), source.failure);
+            let (source, state) = (&self.steps[step], &mut fork.steps[step]);
+            if let Some(outcome) = source.get_outcome()
+                && source.is_settled()
+                && source.cause.is_none()
+            {
+                let holders = source.find_value().map(|value| value.holders.clone());
+                state.set_outcome(outcome, holders.unwrap_or_default());
                 (state.executor, state.witness) = (source.executor, source.witness);
-                state.is_transient = source.is_transient;
                 fork.lift_limits(step);
                 fork.settle_step(step, false);
             }

@@ -10,19 +10,18 @@ use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
 use std::sync::Arc;
 
 impl Progress {
-    /// Forwards the value of `step` to the consumers that its producer may not have told. `assignee`
-    /// is the reporter, unless the step had been taken from it. Then no consumer is sure to have the
+    /// Forwards the value of `step` to the consumers that its producer may not have told. Unless
+    /// `is_assignee`, the step had been taken from its reporter. Then no consumer is sure to have the
     /// value: the reporter may have dropped their list.
-    pub(super) fn announce_value(&mut self, step: StepIndex, assignee: Option<NodeIndex>) {
-        if assignee.is_some() && self.plan_count <= 1 {
+    pub(super) fn announce_value(&mut self, step: StepIndex, is_assignee: bool) {
+        if is_assignee && self.plan_count <= 1 {
             return;
         }
         for consumer in self.topology.get_consumers(step) {
             let placement = self.dispatcher.get_placement(*consumer);
-            // A repeated recomputation forgets a value that arrived before it, even on the same node.
-            let is_deep = self.choose_mode(*consumer) == ExecutionMode::Recompute { is_deep: true };
+            // The consumer's node may have received the value, and forgotten it, before the consumer.
             if let Some(node) = placement.worker
-                && assignee.is_none_or(|other| is_deep || placement.is_replanned && node != other)
+                && (!is_assignee || placement.is_replanned)
             {
                 let forwarded = &mut self.dispatcher.open_outbox(node).forwarded;
                 if forwarded.last() != Some(&step) {
@@ -46,8 +45,7 @@ impl Progress {
 
     /// Finds the workers that have missed a message. Call it periodically.
     pub fn probe_workers(&mut self) {
-        let is_known =
-            |input: StepIndex| self.steps[input as usize].find_available_value().is_some();
+        let is_known = |input: StepIndex| self.steps[input].find_available_value().is_some();
         let has_retries = self.is_waiting_for_objects();
         self.dispatcher
             .probe_workers(has_retries, |step| self.graph.iterate_demands(step).all(is_known));
@@ -73,7 +71,7 @@ impl Progress {
         for step in steps {
             let is_unlocated = |edge: &Edge| {
                 matches!(ValueId::from_edge(*edge), Some(ValueId::Object(index))
-                    if self.objects[index as usize].is_none())
+                    if self.objects.locations[index as usize].is_none())
             };
             if self.graph.get_edges(step).iter().any(is_unlocated) {
                 self.dispatcher.unassign_step(step, Some(node));
@@ -90,8 +88,9 @@ impl Progress {
     }
 
     fn describe_step(&self, step: StepIndex) -> AssignedStep {
-        let (state, mode) = (&self.steps[step as usize], self.choose_mode(step));
+        let (state, mode) = (&self.steps[step], self.choose_mode(step));
         let Route { destinations, pushes_bytes, .. } = self.find_route(step);
+        let attempt = self.attempts.get(step);
         let has_demands = self.graph.iterate_demands(step).next().is_some();
         AssignedStep {
             step,
@@ -108,10 +107,11 @@ impl Progress {
             is_returned: self.context.depth == 0
                 && !self.context.is_check
                 && state.is_output
-                && !state.is_settled,
+                && !state.is_settled(),
             is_transient: mode == ExecutionMode::First && self.is_transient(step),
-            is_movable: !state.is_immovable && self.list_excluded_nodes(step).is_empty(),
-            timeout_count: state.timeout_count,
+            is_movable: attempt.is_none_or(|a| !a.is_immovable && a.excluded_nodes.is_empty()),
+            requires_bytes: attempt.is_some_and(|attempt| attempt.requires_bytes),
+            timeout_count: attempt.map_or(0, |attempt| attempt.timeout_count),
             mode,
         }
     }
@@ -125,7 +125,7 @@ impl Progress {
             Some(value) => self.topology.is_shared(value),
             None => false,
         };
-        !self.steps[step as usize].is_output
+        !self.steps[step].is_output
             && self.context.depth == 0
             && !self.context.executes_twice
             && !self.is_sampled(*consumer)
@@ -136,7 +136,7 @@ impl Progress {
 
     fn find_route(&self, step: StepIndex) -> Route {
         let mut route = Route { step, destinations: NodeList::new(), pushes_bytes: false };
-        if self.steps[step as usize].find_available_value().is_some() {
+        if self.steps[step].find_available_value().is_some() {
             return route;
         }
         for consumer in self.topology.get_consumers(step) {
@@ -153,16 +153,13 @@ impl Progress {
     }
 
     fn choose_mode(&self, step: StepIndex) -> ExecutionMode {
-        let state = &self.steps[step as usize];
-        let is_deep = state.loss_count > 1 || state.is_lost && self.misses.distrusts_caches;
-        match state.check {
-            Some(purpose) if !state.is_lost => {
-                let is_background = purpose == CheckPurpose::Sampled;
-                let code = purpose.select_code(&self.hashes[step as usize]);
-                ExecutionMode::Check { is_background, code, is_deep }
-            }
-            _ if state.is_lost || is_deep => ExecutionMode::Recompute { is_deep },
-            _ => ExecutionMode::First,
+        match self.checks.find_purpose(step) {
+            _ if self.steps[step].is_lost() => ExecutionMode::Recompute,
+            Some(purpose) => ExecutionMode::Check {
+                is_background: purpose == CheckPurpose::Sampled,
+                code: purpose.select_code(&self.hashes[step as usize]),
+            },
+            None => ExecutionMode::First,
         }
     }
 }
@@ -181,7 +178,7 @@ impl AssignmentBuilder {
             return;
         }
         let bytes = match id {
-            ValueId::Object(index) => progress.literals.get(&index).cloned(),
+            ValueId::Object(index) => progress.objects.literals.get(&index).cloned(),
             ValueId::Step(_) => None,
         };
         let (location, is_shared) = (location.clone(), progress.topology.is_shared(id));

@@ -32,7 +32,7 @@ impl<D: QueueData> Queue<D> {
             for slot in run.values.iter() {
                 let expected_count = reference_counts.get(&slot.id).copied().unwrap_or(0);
                 assert_eq!(slot.reference_count, expected_count, "references to {:?}", slot.id);
-                let is_live = expected_count > 0 || slot.is_output || run.has_more_steps;
+                let is_live = slot.is_live(run.has_more_steps);
                 assert!(is_live || slot.hold.is_none(), "the dead value {:?} is held", slot.id);
                 reserved_bytes += slot.reservation.byte_count();
             }

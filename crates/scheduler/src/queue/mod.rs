@@ -90,6 +90,7 @@ pub struct Task<D: QueueData> {
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,
     pub is_returned: bool,
+    pub requires_bytes: bool,
     pub timeout_count: u8,
     pub continuation: Option<Box<D::Continuation>>,
 }
@@ -309,7 +310,6 @@ impl<D: QueueData> Queue<D> {
         run.values.reserve(steps.len() + values.len());
         self.edit_run(id, |editor| {
             revoked.into_iter().for_each(|step| editor.revoke_step(step));
-            steps.iter().for_each(|assigned| editor.forget_dead_inputs(assigned));
             // The steps take their references first, or the values would be dead on arrival.
             let added_steps: Vec<StepIndex> = (steps.into_iter())
                 .filter_map(|assigned| {
@@ -337,7 +337,9 @@ impl<D: QueueData> Queue<D> {
         values: impl Iterator<Item = (KnownValue, Arrival<D>)>,
     ) {
         self.open_run(id);
-        self.edit_run(id, |editor| values.for_each(|(v, arrival)| editor.set_value(v, arrival)));
+        self.edit_run(id, |editor| {
+            values.for_each(|(v, arrival)| editor.take_delivery(v, arrival))
+        });
     }
 
     /// Removes the run, and returns its attachment so that the driver can cancel its work.

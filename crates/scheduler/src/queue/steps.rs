@@ -237,11 +237,12 @@ impl<D: QueueData> RunEditor<'_, D> {
         }
         // A value from an earlier assignment is lost or wrong, unless this one only checks it.
         if !matches!(mode, ExecutionMode::Check { .. }) {
-            self.run.values[output].location = None;
+            let slot = &mut self.run.values[output];
+            (slot.location, slot.dead_location) = (None, None);
         }
         let add_reference = |edge: &Edge| {
             let index = self.run.values.open_slot(ValueId::from_edge(*edge)?);
-            self.run.values[index].reference_count += 1;
+            self.run.values[index].add_reference();
             Some(index)
         };
         let inputs = assigned.edges.iter().filter_map(add_reference).collect();
@@ -414,8 +415,15 @@ impl<D: QueueData> RunEditor<'_, D> {
     /// `None` if an argument was found missing since it arrived.
     pub fn create_task(&self, step: StepIndex) -> Option<Task<D>> {
         let queued = self.run.steps.get(&step)?;
-        let AssignedStep { binding, computation, mode, is_returned, timeout_count, .. } =
-            queued.assigned;
+        let AssignedStep {
+            binding,
+            computation,
+            mode,
+            is_returned,
+            requires_bytes,
+            timeout_count,
+            ..
+        } = queued.assigned;
         let edges = &queued.assigned.edges;
         let mut values = SmallVec::with_capacity(edges.len());
         let mut holders = SmallVec::with_capacity(edges.len());
@@ -448,6 +456,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             computation,
             mode,
             is_returned,
+            requires_bytes,
             timeout_count,
             continuation: None,
         })
@@ -481,8 +490,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         };
         let forget_location = |index: &SlotIndex| {
             let slot = &mut values[*index];
-            let location = slot.location.take_if(|location| is_missing(location.handle))?;
-            Some((slot.id, location.holders))
+            slot.location.take_if(|location| is_missing(location.handle)).map(|_| slot.id)
         };
         let inputs = queued.inputs.iter().filter_map(forget_location).collect();
         let binding = queued.assigned.binding;

@@ -50,6 +50,7 @@ fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignm
             is_transient: false,
             is_movable: true,
             timeout_count: 0,
+            requires_bytes: false,
             mode: ExecutionMode::First,
         };
         assignment.add_step(assigned, &operation, Limits::default());
@@ -276,4 +277,28 @@ fn steps_that_wait_for_a_slot_do_not_keep_another_tenant_from_fetching() {
     let (context, arrivals) = (RunContext::new(JobId([1; 16]), TenantId(1), 0), arrivals.collect());
     worker.queue.handle_assignment((run, &context), assignment, arrivals, || ());
     assert_eq!(worker.poll_effects().fetches.len(), 2);
+}
+
+#[test]
+fn later_consumer_of_a_dead_value_waits_for_its_new_location() {
+    let mut worker = Worker::new(0);
+    worker.take_assignment(create_assignment(&[&[]], Vec::new()));
+    worker.run_next_step();
+    let effects = worker.take_assignment(create_assignment(&[&[], &[Edge::Strict(0)]], Vec::new()));
+    assert!(effects.fetches.is_empty());
+    assert_eq!(worker.start_step(), None);
+}
+
+#[test]
+fn value_that_precedes_its_consumer_is_live_until_that_finishes() {
+    let mut worker = Worker::new(0);
+    worker.take_assignment(create_assignment(&[], Vec::new()));
+    let hold = Rc::default();
+    let arrival = Arrival { is_local: true, hold: Some(Rc::clone(&hold)) };
+    let value = create_value(ValueId::Step(7), 8, &[1]);
+    worker.queue.handle_deliveries(RUN, [(value, arrival)].into_iter());
+    worker.take_assignment(create_assignment(&[&[Edge::Strict(7)]], Vec::new()));
+    assert!(is_live(&hold));
+    worker.run_next_step();
+    assert!(!is_live(&hold));
 }

@@ -2,7 +2,7 @@
 
 use super::fetching::{Locality, Reservation};
 use super::{Delivery, QueueData, RunEditor};
-use crate::{AssignedStep, Binding, ExecutionMode, KnownValue, Route, StepResult, ValueId};
+use crate::{Binding, KnownValue, Route, StepResult, ValueId};
 use hashfold_model::{Location, Map, NodeList, StepIndex};
 use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
@@ -20,7 +20,10 @@ pub(super) struct SlotIndex(u32);
 
 pub(super) struct ValueSlot<D: QueueData> {
     pub id: ValueId,
+    /// Absent for a dead intermediate. A later consumer waits to be told, since the bytes may be gone.
     pub location: Option<Location>,
+    /// What `location` was, to compare with the coordinator's value.
+    pub dead_location: Option<Location>,
     /// Set if the producer sent the value.
     pub key_prefix: Option<u64>,
     pub locality: Locality,
@@ -34,6 +37,8 @@ pub(super) struct ValueSlot<D: QueueData> {
     pub is_module: bool,
     /// An output of the run, which is live until the run ends.
     pub is_output: bool,
+    /// The value was delivered before the assignment of its consumer.
+    pub awaits_consumer: bool,
     /// If the value will be discarded, the time to compute it again from values that are kept.
     pub recomputation_time: Duration,
     /// The binding under which the value's step last finished here or left.
@@ -70,6 +75,7 @@ impl<D: QueueData> ValueTable<D> {
             self.slots.push(ValueSlot {
                 id,
                 location: None,
+                dead_location: None,
                 key_prefix: None,
                 locality: Locality::Remote,
                 hold: None,
@@ -78,6 +84,7 @@ impl<D: QueueData> ValueTable<D> {
                 is_shared: false,
                 is_module: false,
                 is_output: false,
+                awaits_consumer: false,
                 recomputation_time: Duration::ZERO,
                 ended_binding: Binding::default(),
                 reservation: Reservation::default(),
@@ -119,6 +126,16 @@ impl<D: QueueData> IndexMut<SlotIndex> for ValueTable<D> {
 }
 
 impl<D: QueueData> ValueSlot<D> {
+    pub fn add_reference(&mut self) {
+        self.reference_count += 1;
+        self.awaits_consumer = false;
+    }
+
+    /// `has_more_steps` tells whether the run's next assignment may name any value.
+    pub fn is_live(&self, has_more_steps: bool) -> bool {
+        self.reference_count > 0 || self.is_output || self.awaits_consumer || has_more_steps
+    }
+
     pub fn describe(&self) -> Option<KnownValue> {
         let Self { id, is_shared, key_prefix, .. } = *self;
         let location = self.location.clone()?;
@@ -127,21 +144,31 @@ impl<D: QueueData> ValueSlot<D> {
 }
 
 impl<D: QueueData> RunEditor<'_, D> {
+    /// Takes a value from its producer.
+    pub fn take_delivery(&mut self, value: KnownValue, arrival: Arrival<D>) {
+        let index = self.run.values.open_slot(value.id);
+        let slot = &mut self.run.values[index];
+        slot.awaits_consumer |= !slot.is_live(self.run.has_more_steps);
+        self.set_value(value, arrival);
+    }
+
     pub fn set_value(&mut self, value: KnownValue, arrival: Arrival<D>) {
         let KnownValue { id, location, is_shared, key_prefix, .. } = value;
         let index = self.run.values.open_slot(id);
         let slot = &mut self.run.values[index];
         slot.is_shared |= is_shared;
-        if let Some(known) = slot.location.take_if(|known| known.handle != location.handle) {
-            // The coordinator's value is the recorded one, so it wins over a producer's.
-            if key_prefix.is_some() {
-                slot.location = Some(known);
-                return self.shared.effects.released_holds.extend(arrival.hold);
-            }
-            if let (ValueId::Step(step), Some(key_prefix)) = (id, slot.key_prefix) {
-                let result = StepResult::Disagreement { key_prefix, location: known };
-                self.push_report(step, Binding::default(), result);
-            }
+        let is_different = |known: &Location| known.handle != location.handle;
+        // The coordinator's value is the recorded one, so it wins over a producer's.
+        if key_prefix.is_some() && slot.location.as_ref().is_some_and(is_different) {
+            return self.shared.effects.released_holds.extend(arrival.hold);
+        }
+        let dead_location = slot.dead_location.take().filter(is_different);
+        if let Some(known) = slot.location.take_if(|known| is_different(known)).or(dead_location)
+            && let (ValueId::Step(step), Some(known_prefix), None) =
+                (id, slot.key_prefix, key_prefix)
+        {
+            let result = StepResult::Disagreement { key_prefix: known_prefix, location: known };
+            self.push_report(step, Binding::default(), result);
         }
         self.run.values[index].key_prefix = key_prefix;
         self.store_value(index, location, arrival);
@@ -174,23 +201,6 @@ impl<D: QueueData> RunEditor<'_, D> {
         self.wake_waiters(index);
     }
 
-    /// A repeated recomputation waits for the inputs that its assignment does not list. Those are
-    /// recomputed too, so the location of a dead copy would only cause another miss.
-    pub fn forget_dead_inputs(&mut self, assigned: &AssignedStep) {
-        if assigned.mode != (ExecutionMode::Recompute { is_deep: true }) {
-            return;
-        }
-        for input in assigned.edges.iter().filter_map(|edge| edge.get_demand()) {
-            if let Some(index) = self.run.values.find_slot(ValueId::Step(input))
-                && let slot = &mut self.run.values[index]
-                && slot.reference_count == 0
-                && slot.hold.is_none()
-            {
-                slot.location = None;
-            }
-        }
-    }
-
     pub fn wake_waiters(&mut self, index: SlotIndex) {
         for step in std::mem::take(&mut self.run.values[index].waiters) {
             self.advance_step(step);
@@ -209,16 +219,22 @@ impl<D: QueueData> RunEditor<'_, D> {
         }
         slot.reader_rank = u32::MAX;
         self.shared.fetcher.release_reservation(&mut slot.reservation);
-        if !slot.is_output
-            && !self.run.has_more_steps
-            && let Some(hold) = slot.hold.take()
-        {
-            self.shared.effects.released_holds.push(hold);
-            // A later consumer must find out whether the bytes are still here.
-            if slot.locality == Locality::Local && !slot.is_module {
-                slot.locality = Locality::Remote;
-            }
+        if slot.is_live(self.run.has_more_steps) {
+            return;
         }
+        let hold = slot.hold.take();
+        let is_intermediate = matches!(slot.id, ValueId::Step(_));
+        if is_intermediate && slot.location.is_some() {
+            slot.dead_location = slot.location.take();
+        }
+        // A later consumer must find out whether the bytes are still here.
+        if (hold.is_some() || is_intermediate)
+            && slot.locality == Locality::Local
+            && !slot.is_module
+        {
+            slot.locality = Locality::Remote;
+        }
+        self.shared.effects.released_holds.extend(hold);
     }
 
     /// Releases the values that were kept for steps that did not come.

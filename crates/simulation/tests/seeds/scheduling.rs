@@ -7,11 +7,10 @@ static REPORTS: LazyLock<Vec<Report>> = LazyLock::new(|| run_seeds(0..160, 4, No
 
 /// The engine violates these statements on some seeds. Until it does not, the given percentage of the
 /// seeds must stay within the given multiple of the bound, which only guards against regressions.
-const UNMET_STATEMENTS: [(Statement, usize, f64); 4] = [
+const UNMET_STATEMENTS: [(Statement, usize, f64); 3] = [
     (Statement::IdleSlots, 50, 1.5),
     (Statement::SingleArrival, 25, 1.0),
     (Statement::MovedBytes, 50, 1.25),
-    (Statement::Recomputation, 80, 1.0),
 ];
 
 #[test]
@@ -57,6 +56,7 @@ fn seeds_reach_every_mechanism() {
         "cancelling hit",
         "preemption",
         "loss",
+        "survey",
     ] {
         let reports = REPORTS.iter().filter(|r| r.mechanism_counts.contains_key(mechanism));
         let seed_count = reports.count();

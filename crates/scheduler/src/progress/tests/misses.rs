@@ -1,7 +1,7 @@
 //! What follows when a worker cannot fetch an object.
 
 use super::*;
-use crate::MissingInput;
+use crate::{Lender, MissingInput, ValueId};
 
 fn start_single_step() -> Progress {
     let mut scenario = Scenario::default();
@@ -47,4 +47,67 @@ fn nested_run_stops_only_for_repeated_misses_of_one_object() {
         progress.update_plan();
     }
     assert_eq!(progress.find_irreplaceable_object(), Some(create_handle("unreachable", 0).hash));
+}
+
+const CHAIN_LENGTH: StepIndex = 100;
+const LAST: StepIndex = CHAIN_LENGTH - 1;
+
+/// A chain whose last step, its only output, has missed its input.
+fn start_chain_with_miss() -> Progress {
+    let mut scenario = Scenario::default();
+    let mut step = scenario.add_step("first", &[]);
+    while step < LAST {
+        step = scenario.add_step("next", &[Edge::Strict(step)]);
+    }
+    scenario.steps = vec![LAST];
+    let mut progress = scenario.start_run(3);
+    (0..LAST).for_each(|step| progress.report_execution(progress.get_assignee(step), step));
+    let object = progress.find_value(LAST - 1).unwrap().handle.hash;
+    let missing = MissingInput { object, inputs: vec![ValueId::Step(LAST - 1)] };
+    progress.handle_missing_input(progress.get_assignee(LAST), LAST, missing);
+    progress
+}
+
+/// Plans while node 2 lends only the values of `cached_steps`. Returns the number of survey rounds.
+fn plan_with_cache(progress: &mut Progress, cached_steps: &[StepIndex]) -> usize {
+    for round_count in 0.. {
+        progress.update_plan();
+        let Some(requests) = progress.take_value_requests() else { return round_count };
+        assert_eq!(progress.count_assigned_steps(), 0);
+        let steps = requests[&2].iter().map(|(step, _)| *step);
+        let lender = Lender { node: 2, has_closure: true };
+        progress.handle_lenders(steps.filter(|s| cached_steps.contains(s)).map(|s| (s, lender)));
+    }
+    unreachable!("the range has no end")
+}
+
+fn list_assigned_steps(progress: &Progress) -> Vec<StepIndex> {
+    (0..CHAIN_LENGTH).filter(|step| progress.dispatcher.find_worker(*step).is_some()).collect()
+}
+
+#[test]
+fn one_plan_recomputes_exactly_the_absent_ancestry() {
+    let mut progress = start_chain_with_miss();
+    assert_eq!(plan_with_cache(&mut progress, &[10, 20]), 3);
+    assert_eq!(list_assigned_steps(&progress), Vec::from_iter(21..CHAIN_LENGTH));
+    assert_eq!(progress.find_value(20).unwrap().holders[0], 2);
+    progress.check_invariants();
+}
+
+#[test]
+fn missed_value_that_a_node_lends_is_not_recomputed() {
+    let mut progress = start_chain_with_miss();
+    assert_eq!(plan_with_cache(&mut progress, &[LAST - 1]), 1);
+    assert_eq!(list_assigned_steps(&progress), [LAST]);
+}
+
+#[test]
+fn value_is_borrowed_until_its_consumers_finish() {
+    let mut progress = start_chain_with_miss();
+    plan_with_cache(&mut progress, &[10, 20]);
+    progress.release_dead_values();
+    assert_eq!([10, 20].map(|step| progress.is_borrowed(step)), [false, true]);
+    progress.report_execution(progress.get_assignee(21), 21);
+    progress.release_dead_values();
+    assert!(!progress.is_borrowed(20));
 }

@@ -93,7 +93,6 @@ impl Progress {
             key_prefix: self.compute_resolved_key(step).unwrap().get_prefix(),
             outcome: Outcome::Value(create_handle(&format!("result {step}"), 8)),
             holders: [node][..].into(),
-            is_transient: false,
             executor: node,
             was_executed: true,
             witness: None,

@@ -1,0 +1,124 @@
+//! The locations of the graph's stored objects, and the restoration of lost ones.
+//!
+//! Planning waits for a restoration. A plan made meanwhile would place the consumers of the blocked
+//! steps far from the restored objects, and each worker that was assigned a lost object would ask
+//! every node for it.
+
+use super::Progress;
+use bytes::Bytes;
+use hashfold_model::{Hash, Location, Map, NodeIndex};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Restoration {
+    #[default]
+    None,
+    /// Objects were discarded, and `update_plan` has not yet found out which of them are needed.
+    Discarded,
+    /// Needed objects wait for the next attempt to locate them.
+    Requested,
+    Running,
+}
+
+#[derive(Default)]
+pub(super) struct StoredObjects {
+    /// `None` until the object is located, and again after it is found missing.
+    pub locations: Vec<Option<Location>>,
+    pub literals: Map<u32, Bytes>,
+    /// The objects without a location that steps wait for.
+    pub unlocated: BTreeSet<u32>,
+    /// The hashes that workers could not fetch, and that the driver has not taken yet.
+    pub missing: BTreeSet<Hash>,
+    pub latest_miss_time: Option<Duration>,
+    /// An object that a nested run needs, and that only an enclosing run can restore or recompute.
+    pub irreplaceable: Option<Hash>,
+    restoration: Restoration,
+}
+
+impl StoredObjects {
+    pub fn new(object_count: usize) -> Self {
+        Self { locations: vec![None; object_count], ..Self::default() }
+    }
+
+    /// The same locations and literals, for another run of the graph.
+    pub fn fork(&self) -> Self {
+        Self {
+            locations: self.locations.clone(),
+            literals: self.literals.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether any location was discarded.
+    fn discard_unreachable(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) -> bool {
+        let is_unreachable = |Location { holders, .. }: &mut Location| {
+            !holders.is_empty() && !holders.iter().any(|node| is_reachable(*node))
+        };
+        let discarded = self.locations.iter_mut().filter_map(|slot| slot.take_if(is_unreachable));
+        let is_changed = discarded.count() > 0;
+        if is_changed {
+            self.restoration = Restoration::Discarded;
+        }
+        is_changed
+    }
+
+    /// Returns whether the restoration was at `from`.
+    fn advance_restoration(&mut self, from: Restoration, to: Restoration) -> bool {
+        let is_due = self.restoration == from;
+        if is_due {
+            self.restoration = to;
+        }
+        is_due
+    }
+
+    /// Call it when `unlocated` is current. Returns whether planning must wait.
+    pub fn update_restoration(&mut self) -> bool {
+        if self.unlocated.is_empty() {
+            self.restoration = Restoration::None;
+        }
+        self.advance_restoration(Restoration::Discarded, Restoration::Requested);
+        self.restoration != Restoration::None
+    }
+}
+
+impl Progress {
+    pub fn set_object(&mut self, index: u32, location: Location) {
+        self.objects.locations[index as usize] = Some(location);
+        self.needs_replanning |= self.objects.unlocated.remove(&index);
+    }
+
+    /// Sends a small object with every assignment that names it.
+    pub fn set_literal(&mut self, index: u32, bytes: Bytes) {
+        self.objects.literals.insert(index, bytes);
+    }
+
+    /// Objects that steps wait for. Pass each to `set_object` once it is available.
+    pub fn unlocated_objects(&self) -> &BTreeSet<u32> {
+        &self.objects.unlocated
+    }
+
+    /// The hashes that workers could not fetch. Some are intermediates, which are recomputed.
+    pub fn take_missing_objects(&mut self) -> BTreeSet<Hash> {
+        std::mem::take(&mut self.objects.missing)
+    }
+
+    /// Forgets the locations of the stored objects that only unreachable nodes hold. If steps need
+    /// any, nothing is assigned until one attempt to locate them has ended.
+    pub fn discard_unreachable_objects(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+        // The objects of a nested run are its parent's values, which it cannot locate.
+        self.needs_replanning |=
+            self.context.depth == 0 && self.objects.discard_unreachable(is_reachable);
+    }
+
+    /// An attempt to locate or restore `unlocated_objects` has started.
+    pub fn start_locating(&mut self) {
+        self.objects.advance_restoration(Restoration::Requested, Restoration::Running);
+    }
+
+    /// That attempt has ended, whatever it found.
+    pub fn finish_locating(&mut self) {
+        self.needs_replanning |=
+            self.objects.advance_restoration(Restoration::Running, Restoration::None);
+    }
+}

@@ -1,0 +1,233 @@
+//! What a run knows of each step, and the transitions between a step's phases.
+
+use super::StepError;
+use hashfold_model::{
+    Failure, Graph, Location, Map, NodeIndex, NodeList, Outcome, StepIndex, Witness,
+};
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+/// An outcome, with the holders of a value. They are empty if they are unknown.
+#[derive(Clone, Debug)]
+enum Answer {
+    Value(Location),
+    Failure(Failure),
+}
+
+#[derive(Clone, Debug, Default)]
+enum Phase {
+    #[default]
+    Pending,
+    /// Recorded under the resolved key. It returns to `Pending` if it used other values than its
+    /// demands settle on.
+    Reported(Answer),
+    /// Final, apart from the holders.
+    Settled(Answer),
+}
+
+/// What is known about the bytes of a step's value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Availability {
+    /// The consumers that were assigned with the step keep the value live.
+    #[default]
+    Assumed,
+    /// The node that kept the value live is unreachable, or a worker could not fetch it.
+    Doubtful,
+    /// The step must execute again before its value is read.
+    Lost,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct StepState {
+    phase: Phase,
+    pub availability: Availability,
+    pub key_prefix: u64,
+    pub executor: Option<NodeIndex>,
+    pub witness: Option<Witness>,
+    /// From the first plan that had the step.
+    pub rank: u32,
+    /// The step whose entry in `StepTable::errors` prevents this one from having an outcome.
+    pub cause: Option<StepIndex>,
+    /// The demands that have not settled on a value.
+    pub unsettled_input_count: u32,
+    pub is_output: bool,
+    pub is_published: bool,
+    pub is_persisted: bool,
+    /// The outcome comes from an execution of this run, and not from the memo table.
+    pub was_executed: bool,
+    /// The tenant has paid for it, or for a step that demands it.
+    pub is_paid: bool,
+    pub has_origin: bool,
+    /// It, or a step that demands it, had an outcome in an earlier run.
+    pub has_lifted_limits: bool,
+    /// The outcome came from one replica, whose record may never have been acknowledged.
+    pub is_unconfirmed: bool,
+    /// This run executed the step, or an earlier run of the job may have.
+    pub is_sampling_candidate: bool,
+}
+
+impl StepState {
+    fn find_answer(&self) -> Option<&Answer> {
+        match &self.phase {
+            Phase::Pending => None,
+            Phase::Reported(answer) | Phase::Settled(answer) => Some(answer),
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self.phase, Phase::Pending)
+    }
+
+    pub fn is_reported(&self) -> bool {
+        matches!(self.phase, Phase::Reported(_))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        matches!(self.phase, Phase::Settled(_))
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.availability == Availability::Lost
+    }
+
+    pub fn get_outcome(&self) -> Option<Outcome> {
+        self.find_answer().map(|answer| match answer {
+            Answer::Value(location) => Outcome::Value(location.handle),
+            Answer::Failure(failure) => Outcome::Failure(*failure),
+        })
+    }
+
+    pub fn find_value(&self) -> Option<&Location> {
+        match self.find_answer()? {
+            Answer::Value(location) => Some(location),
+            Answer::Failure(_) => None,
+        }
+    }
+
+    pub fn find_available_value(&self) -> Option<&Location> {
+        self.find_value().filter(|_| !self.is_lost())
+    }
+
+    pub fn find_settled_failure(&self) -> Option<Failure> {
+        match self.phase {
+            Phase::Settled(Answer::Failure(failure)) => Some(failure),
+            _ => None,
+        }
+    }
+
+    /// Gives a pending step its outcome, or the value of any other step new holders.
+    ///
+    /// # Panics
+    /// In a debug build, if the step has settled on another outcome.
+    pub fn set_outcome(&mut self, outcome: Outcome, holders: NodeList) {
+        let answer = match outcome {
+            Outcome::Value(handle) => Answer::Value(Location { handle, holders }),
+            Outcome::Failure(failure) => Answer::Failure(failure),
+        };
+        self.phase = if self.is_settled() {
+            debug_assert_eq!(
+                self.get_outcome(),
+                Some(outcome),
+                "a settled outcome must not change"
+            );
+            Phase::Settled(answer)
+        } else {
+            Phase::Reported(answer)
+        };
+        self.availability = Availability::Assumed;
+    }
+
+    /// # Panics
+    /// If the step has settled.
+    pub fn discard_outcome(&mut self) {
+        assert!(!self.is_settled(), "a settled outcome must not be discarded");
+        (self.phase, self.availability) = Default::default();
+        self.is_persisted = false;
+    }
+}
+
+pub(super) struct StepTable {
+    states: Vec<StepState>,
+    settled_count: u64,
+    pub errors: BTreeMap<StepIndex, StepError>,
+    pub diagnostics: Map<StepIndex, String>,
+}
+
+impl StepTable {
+    pub fn new(graph: &Graph, outputs: &[StepIndex]) -> Self {
+        let create_state = |step| StepState {
+            unsettled_input_count: graph.iterate_demands(step).count() as u32,
+            ..StepState::default()
+        };
+        let mut states: Vec<_> = (0..graph.step_count() as StepIndex).map(create_state).collect();
+        outputs.iter().for_each(|output| states[*output as usize].is_output = true);
+        Self { states, settled_count: 0, errors: BTreeMap::new(), diagnostics: Map::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.states.len()
+    }
+
+    pub fn get(&self, step: StepIndex) -> Option<&StepState> {
+        self.states.get(step as usize)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut StepState> {
+        self.states.iter_mut()
+    }
+
+    pub fn settled_count(&self) -> u64 {
+        self.settled_count
+    }
+
+    /// Returns false if the step had already settled.
+    ///
+    /// # Panics
+    /// If the step is pending.
+    pub fn settle_outcome(&mut self, step: StepIndex) -> bool {
+        let phase = &mut self[step].phase;
+        let is_new = !matches!(phase, Phase::Settled(_));
+        *phase = match std::mem::take(phase) {
+            Phase::Pending => panic!("step {step} cannot settle without an outcome"),
+            Phase::Reported(answer) | Phase::Settled(answer) => Phase::Settled(answer),
+        };
+        self.settled_count += u64::from(is_new);
+        is_new
+    }
+
+    /// # Panics
+    /// If a count of one of `demanded_steps` is wrong, or its fields contradict one another.
+    pub fn check_invariants(&self, graph: &Graph, demanded_steps: &[StepIndex]) {
+        let settled_count = self.states.iter().filter(|state| state.is_settled()).count();
+        assert_eq!(self.settled_count, settled_count as u64);
+        let is_unsettled =
+            |input: &StepIndex| !self[*input].is_settled() || self[*input].find_value().is_none();
+        for step in demanded_steps {
+            let (state, demands) = (&self[*step], graph.iterate_demands(*step));
+            let expected_count = demands.filter(is_unsettled).count();
+            assert_eq!(state.unsettled_input_count as usize, expected_count, "step {step}");
+            let has_value = state.find_value().is_some();
+            assert!(has_value || state.availability == Availability::Assumed, "step {step}");
+            assert!(
+                state.cause.is_none_or(|cause| self.errors.contains_key(&cause)),
+                "step {step}"
+            );
+        }
+    }
+}
+
+impl Index<StepIndex> for StepTable {
+    type Output = StepState;
+
+    #[inline]
+    fn index(&self, step: StepIndex) -> &StepState {
+        &self.states[step as usize]
+    }
+}
+
+impl IndexMut<StepIndex> for StepTable {
+    #[inline]
+    fn index_mut(&mut self, step: StepIndex) -> &mut StepState {
+        &mut self.states[step as usize]
+    }
+}
