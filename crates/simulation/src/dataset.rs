@@ -26,6 +26,10 @@ impl Upload {
         self.0.last().expect("an upload has an object")
     }
 
+    pub fn count_bytes(&self) -> u64 {
+        self.0.iter().map(|object| object.bytes().len() as u64).sum()
+    }
+
     pub fn get_handle(&self) -> Handle {
         self.get_root().handle()
     }

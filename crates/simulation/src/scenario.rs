@@ -2,7 +2,7 @@
 
 use crate::audit::Audit;
 use crate::checker::Promise;
-use crate::client::{Client, Load};
+use crate::client::{Client, Load, QUOTA_TENANT, QuotaLedger};
 use crate::cluster::{Cluster, wait_until};
 use crate::dataset::generate_dataset;
 use crate::faults::{FaultInjector, RECOVERY_TIMEOUT, is_ready_voter};
@@ -12,6 +12,7 @@ use hashfold_control::Command;
 use hashfold_model::TenantId;
 use hashfold_node::Node;
 use hashfold_transport::Tasks;
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -64,6 +65,11 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
         let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
         clients.spawn(client.run_load(load.clone()));
     }
+    let quota_ledger = Arc::new(Mutex::new(QuotaLedger::default()));
+    for _ in (0..CLIENT_COUNT).filter(|_| load.storage_share > 0.0) {
+        let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
+        clients.spawn(client.run_quota_load(quota_ledger.clone(), load.max_interval_ms));
+    }
     let dataset = load.datasets[0].clone();
     let mut injector =
         FaultInjector::new(cluster.clone(), dataset, Random::new(random.draw_seed()));
@@ -87,7 +93,8 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     }
     let loss = injector.lose_minority().await;
     let workload = Workload::generate(random.draw_seed(), load.max_step_count, &[], &mut random);
-    let mut audit = Audit { cluster, injector, loss, client: auditor, random };
+    let quota_ledger = std::mem::take(&mut *quota_ledger.lock());
+    let mut audit = Audit { cluster, quota_ledger, injector, loss, client: auditor, random };
     if let Err((promise, description)) = audit.check_survivors(workload).await {
         audit.cluster.checker.report_violation(promise, description);
     }
@@ -113,14 +120,14 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
         ledger.is_ok_and(|ledger| ledger.holders.len() == view.borrow().members().len())
     })
     .await?;
-    for TenantId(id) in &TENANTS[1..] {
+    for TenantId(id) in TENANTS[1..].iter().chain([&QUOTA_TENANT]) {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
     }
     Ok(wait_for_nodes(has_all_tenants).await?)
 }
 
 fn has_all_tenants(node: &Node) -> bool {
-    TENANTS.iter().all(|tenant| node.control().get_tenant(*tenant).is_some())
+    TENANTS.iter().chain([&QUOTA_TENANT]).all(|tenant| node.control().get_tenant(*tenant).is_some())
 }
 
 fn draw_load(

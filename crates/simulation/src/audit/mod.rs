@@ -5,7 +5,7 @@ mod objects;
 mod steps;
 
 use crate::checker::{Job, Promise};
-use crate::client::Client;
+use crate::client::{Client, QuotaLedger};
 use crate::cluster::{Cluster, wait_until};
 use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
 use crate::random::Random;
@@ -26,6 +26,7 @@ pub struct Audit {
     pub injector: FaultInjector,
     pub loss: Loss,
     pub client: Client,
+    pub quota_ledger: QuotaLedger,
     pub random: Random,
 }
 
@@ -91,6 +92,7 @@ impl Audit {
             self.injector.wait_for_members().await;
         }
         if self.keeps_replicas() {
+            self.client.audit_quota(std::mem::take(&mut self.quota_ledger)).await?;
             self.check_reclamation().await?;
         }
         Ok(())

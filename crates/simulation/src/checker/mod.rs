@@ -37,6 +37,8 @@ pub enum Promise {
     Doubt,
     /// A tenant pays for each of its distinct steps exactly once.
     Billing,
+    /// A storage quota counts all that a tenant stores, and nothing else.
+    Quota,
     /// No node panics.
     Invariant,
 }

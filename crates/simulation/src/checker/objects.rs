@@ -110,6 +110,15 @@ impl Checker {
         }
     }
 
+    /// After a fault, two nodes may admit uploads at once, or count from outdated records.
+    pub fn check_quota(&self, stored_bytes: u64, limit_bytes: u64) {
+        if stored_bytes > limit_bytes && !self.0.lock().has_faults {
+            let description =
+                format!("{stored_bytes} bytes are stored under a quota of {limit_bytes}");
+            self.report_violation(Promise::Quota, description);
+        }
+    }
+
     /// The objects that have `expectation` for a tenant, among those that any tenant has named.
     pub fn list_objects(&self, expectation: Expectation) -> BTreeSet<(TenantId, Hash)> {
         let (time, history) = (self.advance_time(), self.0.lock());

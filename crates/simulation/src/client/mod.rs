@@ -3,9 +3,11 @@
 mod jobs;
 mod load;
 mod objects;
+mod quota;
 mod removals;
 
 pub use load::Load;
+pub use quota::{QUOTA_TENANT, QuotaLedger};
 pub use removals::Deletion;
 
 use crate::cluster::Cluster;
