@@ -167,7 +167,8 @@ define_rpc!(DelegateAttachment, 411, bool, Lane::Bulk);
 #[derive(Serialize, Deserialize)]
 pub struct ReportUnusedObjects {
     pub tenant: TenantId,
-    pub hashes: Vec<Hash>,
+    /// Each with whether it is an input.
+    pub objects: Vec<(Hash, bool)>,
 }
 define_rpc!(ReportUnusedObjects, 412, (), Lane::Bulk);
 

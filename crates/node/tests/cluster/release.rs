@@ -24,7 +24,7 @@ async fn create_graph(cluster: &mut Cluster, content: &str) -> (Vec<Value>, Hash
     (vec![cluster.upload_module("toolbox").await, input, padding, step], hash)
 }
 
-async fn wait_until_indexed(cluster: &Cluster) {
+pub async fn wait_until_indexed(cluster: &Cluster) {
     let control = cluster.get_gateway().control();
     wait_until("every root is indexed", || {
         control.get_retention_status(TENANT).list_unindexed_roots().is_empty()
@@ -235,7 +235,7 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
 }
 
 /// Sends `objects` as `run` does, and returns a graph that reads the last one.
-async fn send_inputs(cluster: &mut Cluster, objects: &[Object]) -> Vec<Value> {
+pub async fn send_inputs(cluster: &mut Cluster, objects: &[Object]) -> Vec<Value> {
     let (node, uploader) = (cluster.get_gateway(), Uploader { tenant: TENANT, is_input: true });
     let hashes = Vec::from_iter(objects.iter().map(|object| object.handle().hash));
     let stored = node.retention.find_uploaded_objects(uploader, &hashes, false).await.unwrap();
@@ -287,4 +287,36 @@ async fn trees_count_toward_the_stored_bytes() {
     assert_eq!(node.replication().measure_stored_bytes(TENANT).await, Ok(expected_bytes));
     assert_eq!(delete_object(node, tree).await, DeletionStatus::Deleted);
     assert_eq!(node.replication().measure_stored_bytes(TENANT).await, Ok(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_the_inputs_of_steps_that_it_has_not_returned() {
+    let mut cluster = Cluster::start(5).await;
+    let objects = create_directory(&[Object::from_blob("file")]);
+    let mut lines = send_inputs(&mut cluster, &objects).await;
+    let first_job = cluster.run_lines(&lines).await.status.job;
+    lines.pop();
+    let mut aborted = create_step("aborted", "toolbox", "checksum", &["file"]);
+    aborted["limits"] = json!({"fuel": 1});
+    lines.push(aborted);
+    assert_eq!(cluster.run_lines(&lines).await.outputs[0].get_result(), None);
+    cluster.get_gateway().retention.release_job(TENANT, first_job).await.unwrap();
+    assert!(is_readable(cluster.get_gateway(), objects[0].handle().hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_whose_objects_are_unreachable_is_completed_later() {
+    let mut cluster = Cluster::start(5).await;
+    let objects = create_directory(&[Object::from_blob("file")]);
+    let lines = send_inputs(&mut cluster, &objects).await;
+    let job = cluster.run_lines(&lines).await.status.job;
+    wait_until_indexed(&cluster).await;
+    // Only a node that is down has the tree.
+    let [file, tree] = [0, 1].map(|index| objects[index].handle().hash);
+    let holder = *cluster.nodes.iter().rfind(|(_, n)| n.store().is_durable(&tree)).unwrap().0;
+    cluster.crash_node(holder);
+    cluster.nodes.values().for_each(|node| node.store().remove_objects(&[tree]).unwrap());
+    cluster.get_gateway().retention.release_job(TENANT, job).await.unwrap_err();
+    cluster.start_node(holder).await;
+    wait_until("the input is collected", || count_copies(&cluster, &file) == 0).await;
 }

@@ -4,9 +4,10 @@ use crate::deletion::{
     count_copies, create_directory, get_hash, is_readable, put_objects, wait_until,
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::release::{send_inputs, wait_until_indexed};
 use hashfold_control::Attachment;
 use hashfold_model::{Hash, Location, Object};
-use hashfold_node::JobOptions;
+use hashfold_node::{JobOptions, NodeOptions};
 use hashfold_replication::Grant;
 use serde_json::Value;
 use std::time::Duration;
@@ -168,4 +169,22 @@ async fn an_unfinished_job_keeps_the_outputs_that_it_has_stored() {
     // No root lists the output of a cancelled job.
     cluster.get_gateway().jobs.cancel_job(TENANT, job).await.unwrap();
     wait_until_collected(&cluster, output).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn inputs_whose_job_never_starts_are_removed_after_many_sweeps() {
+    let configure = |options: &mut NodeOptions| options.sweep_interval = SWEEP_INTERVAL / 100;
+    let mut cluster = Cluster::start_with_options(5, configure).await;
+    let [used, unused] =
+        ["used", "unused"].map(|text| create_directory(&[Object::from_blob(text)]));
+    let lines = send_inputs(&mut cluster, &used).await;
+    cluster.run_lines(&lines).await;
+    wait_until_indexed(&cluster).await;
+    send_inputs(&mut cluster, &unused).await;
+    wait_for_sweeps(&cluster, "sent").await;
+    assert_eq!(count_copies(&cluster, &unused[0].handle().hash), 3);
+    for (used, unused) in used.iter().zip(&unused) {
+        wait_until_collected(&cluster, unused.handle().hash).await;
+        assert!(is_readable(cluster.get_gateway(), used.handle().hash).await);
+    }
 }

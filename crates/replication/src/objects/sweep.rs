@@ -32,7 +32,7 @@ impl Replication {
         self.state.write_records(objects.iter().map(create_record).collect()).await.map(drop)
     }
 
-    /// The grants in the local records from `start` on that are only held for a root.
+    /// The grants in the local records from `start` on that are valid, and are no uploads.
     pub async fn scan_held_objects(&self, start: Hash) -> Result<Page<GrantedObject>, Unavailable> {
         let scan = move |state: &Arc<State>| {
             let page = state.object_table.table.scan(start, PAGE_LENGTH);
@@ -41,7 +41,7 @@ impl Replication {
                 let Some(record) = ObjectRecord::decode(bytes) else { continue };
                 for grant in &record.grants {
                     let object = state.find_granted_object(grant.tenant, *hash, record.clone())?;
-                    objects.extend(object.filter(|object| object.state == GrantState::HeldForRoot));
+                    objects.extend(object.filter(|object| object.state != GrantState::Uploaded));
                 }
             }
             Ok((objects, page.get(PAGE_LENGTH - 1).and_then(|(key, _)| key.get_successor())))

@@ -12,6 +12,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// The last attempt is after about an hour. The sweep collects what remains.
 const COLLECTION_ATTEMPT_COUNT: u32 = 12;
+/// A restart may have interrupted the collection of the last removals. The sweep covers the others.
+const REPEATED_REMOVAL_COUNT: u64 = 16;
 
 /// The node that indexes, expires and sweeps the roots and grants of `tenant`.
 pub(super) fn select_maintainer(view: &ClusterView, tenant: TenantId) -> Option<NodeIndex> {
@@ -30,7 +32,6 @@ impl Retention {
     }
 
     /// Collects this node's copies of the objects of each removal, at least `delay` after it ends.
-    /// A restart begins with the first removal.
     async fn follow_removals(self, delay: Duration) {
         let mut collected_epochs = Map::<TenantId, u64>::default();
         loop {
@@ -38,7 +39,9 @@ impl Retention {
             sleep(delay).await;
             for status in statuses {
                 let closed_epoch = status.get_closed_epoch();
-                let epoch = collected_epochs.entry(status.tenant).or_default();
+                let epoch = collected_epochs
+                    .entry(status.tenant)
+                    .or_insert(closed_epoch.saturating_sub(REPEATED_REMOVAL_COUNT));
                 let mut hashes = Vec::new();
                 while *epoch < closed_epoch
                     && let Ok(announced) = self.control.read_removal(status.tenant, *epoch + 1)

@@ -9,7 +9,7 @@ use super::search::{Purpose, RootSearch, Verdict};
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::types::JobSettings;
 use crate::{JobError, Retention};
-use hashfold_control::{Command, EndState, JobEntry, RetentionCommand};
+use hashfold_control::{Command, EndState, JobEntry, RetentionCommand, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
 use hashfold_replication::GrantState;
 use std::time::Duration;
@@ -81,7 +81,17 @@ impl Retention {
             return Err(JobError::Unfinished(job));
         }
         let retention = self.clone();
-        self.run_detached(async move { retention.release_jobs(tenant, &[job]).await }).await
+        self.run_detached(async move {
+            let result = retention.release_jobs(tenant, &[job]).await;
+            // An expiry is repeated until it succeeds, also if the client gives up.
+            if result.is_err() && retention.control.is_job_released(tenant, job)? {
+                let (roots, pins, expiries) = (RootSet::default(), Vec::new(), vec![(job, 0)]);
+                let command = RetentionCommand::IndexRoots { roots, pins, expiries };
+                retention.control.propose(Command::Retention(tenant, command)).await.ok();
+            }
+            result
+        })
+        .await
     }
 
     /// A job whose objects cannot be listed is released too, but the call then fails.

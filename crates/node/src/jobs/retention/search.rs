@@ -20,8 +20,8 @@ pub(super) enum Purpose {
     Deletion { max_epoch: u64 },
     /// These jobs with their inputs, and no upload.
     Release(Set<JobId>),
-    /// No root, input or upload. It also spares what unfinished jobs have stored so far.
-    Sweep,
+    /// These inputs, and no job or upload. It spares what unfinished jobs have stored so far.
+    Sweep { inputs: Set<Hash> },
 }
 
 #[derive(Default)]
@@ -72,12 +72,15 @@ impl<'a> RootSearch<'a> {
                 }
             };
             let is_given_up = match *self.purpose {
-                Purpose::Release(_) | Purpose::Sweep
+                Purpose::Release(_) | Purpose::Sweep { .. }
                     if object.may_be_upload(retention.storage.was_record_lost(hash)) =>
                 {
                     false
                 }
-                Purpose::Sweep => object.is_complete && object.state == GrantState::HeldForRoot,
+                Purpose::Sweep { ref inputs } => {
+                    object.is_complete
+                        && (object.state == GrantState::HeldForRoot || inputs.contains(hash))
+                }
                 Purpose::Release(_) if !object.is_complete => {
                     let message =
                         format!("an upload of object {hash} may be on nodes that are down");
@@ -179,8 +182,11 @@ impl<'a> RootSearch<'a> {
     }
 
     async fn list_kept_objects(&self, entry: &JobEntry) -> Result<Vec<NamedObject>, JobError> {
-        let mut objects = self.retention.list_job_objects(entry, InputScope::Needed).await?;
-        if let (Purpose::Sweep, None) = (self.purpose, &entry.end) {
+        // Only a deletion takes the inputs of steps that a retained job has not returned.
+        let is_deletion = matches!(self.purpose, Purpose::Deletion { .. });
+        let scope = if is_deletion { InputScope::Needed } else { InputScope::All };
+        let mut objects = self.retention.list_job_objects(entry, scope).await?;
+        if let (Purpose::Sweep { .. }, None) = (self.purpose, &entry.end) {
             let outputs = self.retention.list_known_outputs(entry).await?;
             objects
                 .extend(outputs.into_iter().map(|hash| (hash, DeletionStatus::Result(entry.id))));
@@ -193,8 +199,7 @@ impl<'a> RootSearch<'a> {
             self.retention.read_retained_trees(self.tenant, root)?;
         let is_given_up = match *self.purpose {
             Purpose::Deletion { max_epoch } => epoch <= max_epoch,
-            Purpose::Release(_) => is_input,
-            Purpose::Sweep => false,
+            Purpose::Release(_) | Purpose::Sweep { .. } => is_input,
         };
         trees.retain(|tree| !(is_given_up && self.given_up_trees.contains(tree)));
         // Among the candidates, only a tree that was uploaded after the deletion gets this status.

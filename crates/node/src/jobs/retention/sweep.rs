@@ -11,28 +11,31 @@ use super::removal::MAX_REMOVAL_OBJECT_COUNT;
 use super::search::Purpose;
 use crate::rpc::{CALL_TIMEOUT, ReportUnusedObjects};
 use crate::{JobError, Retention};
-use hashfold_control::Root;
+use hashfold_control::{Root, TreeRoot};
 use hashfold_model::{Hash, Kind, Map, Set, TenantId};
-use hashfold_replication::{GrantedObject, Unavailable};
+use hashfold_replication::{GrantState, GrantedObject, Unavailable};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{mem::take, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// Limits a sweep to 16,000 copies or records a second.
 const PAGE_DELAY: Duration = Duration::from_millis(250);
 
-/// At most [`MAX_REMOVAL_OBJECT_COUNT`] for each tenant. Later sweeps find the rest.
-type Candidates = BTreeMap<TenantId, BTreeSet<Hash>>;
+/// An input may be sent days before its job starts. This is a week at the default interval.
+const UNUSED_INPUT_SWEEP_COUNT: u32 = 168;
 
-fn add_candidate(candidates: &mut Candidates, tenant: TenantId, hash: Hash) {
-    let hashes = candidates.entry(tenant).or_default();
-    if hashes.len() < MAX_REMOVAL_OBJECT_COUNT {
-        hashes.insert(hash);
+/// A value for at most [`MAX_REMOVAL_OBJECT_COUNT`] objects of each tenant. Later sweeps find the rest.
+type Candidates<T> = BTreeMap<TenantId, BTreeMap<Hash, T>>;
+
+fn add_candidate<T>(candidates: &mut Candidates<T>, tenant: TenantId, hash: Hash, value: T) {
+    let values = candidates.entry(tenant).or_default();
+    if values.len() < MAX_REMOVAL_OBJECT_COUNT {
+        values.insert(hash, value);
     }
 }
 
-/// Remembers for one sweep which pins have a root that is not given up.
+/// Remembers for one sweep which pins have a retained job or an uploaded tree.
 struct PinCache<'a> {
     retention: &'a Retention,
     pins: Map<(TenantId, u64), bool>,
@@ -40,8 +43,9 @@ struct PinCache<'a> {
 
 impl PinCache<'_> {
     fn is_retained(&self, tenant: TenantId, root: Root) -> Result<bool, JobError> {
-        Ok(self.retention.read_retained_job(tenant, root)?.is_some()
-            || !self.retention.read_retained_trees(tenant, root)?.trees.is_empty())
+        let TreeRoot { is_input, trees, .. } = self.retention.read_retained_trees(tenant, root)?;
+        Ok(!is_input && !trees.is_empty()
+            || self.retention.read_retained_job(tenant, root)?.is_some())
     }
 
     /// Whether a later release or deletion will judge `object`, or it is kept for good.
@@ -75,9 +79,11 @@ impl Retention {
         let reported = Arc::new(Mutex::new(Candidates::new()));
         self.tasks.spawn(self.clone().run_sweeps());
         self.tasks.spawn(self.clone().remove_unused_objects(reported.clone()));
-        self.transport.register(move |_, ReportUnusedObjects { tenant, hashes }| {
+        self.transport.register(move |_, ReportUnusedObjects { tenant, objects }| {
             let mut reported = reported.lock();
-            hashes.into_iter().for_each(|hash| add_candidate(&mut reported, tenant, hash));
+            for (hash, is_input) in objects {
+                add_candidate(&mut reported, tenant, hash, is_input);
+            }
             async {}
         });
     }
@@ -87,7 +93,7 @@ impl Retention {
         // A random phase spreads the nodes.
         let random_bits = Kind::Blob.hash_bytes(&self.options.seed.to_le_bytes()).get_prefix();
         sleep(interval.mul_f64(random_bits as f64 / u64::MAX as f64)).await;
-        let (mut unrecorded_hashes, mut unused_objects) = Default::default();
+        let (mut unrecorded_hashes, mut unused_counts) = Default::default();
         loop {
             self.control.wait_until_ready().await;
             unrecorded_hashes =
@@ -95,7 +101,7 @@ impl Retention {
                     tracing::debug!(%error, "cannot sweep the copies");
                     Set::default()
                 });
-            unused_objects = self.sweep_grants(&unused_objects).await.unwrap_or_else(|error| {
+            unused_counts = self.sweep_grants(&unused_counts).await.unwrap_or_else(|error| {
                 tracing::debug!(%error, "cannot sweep the grants");
                 Candidates::new()
             });
@@ -137,46 +143,53 @@ impl Retention {
             .is_some_and(|l| !l.was_lost(position) && !l.is_unreachable(position))
     }
 
-    /// Returns the objects of the local records that are held for no retained root, and reports
-    /// those that `previous_objects` has too.
-    async fn sweep_grants(&self, previous_objects: &Candidates) -> Result<Candidates, JobError> {
+    /// Counts the successive sweeps in which no retained root seemed to need each object of the local
+    /// records, and reports those that have been unused for long enough.
+    async fn sweep_grants(
+        &self,
+        previous_counts: &Candidates<u32>,
+    ) -> Result<Candidates<u32>, JobError> {
         let mut cache = PinCache { retention: self, pins: Map::default() };
-        let (mut next_hash, mut unused_objects) = (Some(Hash::default()), Candidates::new());
+        let (mut counts, mut due_objects) = (Candidates::new(), Candidates::new());
+        let mut next_hash = Some(Hash::default());
         while let Some(start) = next_hash {
             let page = self.replication.scan_held_objects(start).await;
             let objects;
             (objects, next_hash) = page.map_err(super::create_unavailable_error)?;
             for object in objects {
-                if !cache.is_accounted_for(&object)? {
-                    add_candidate(&mut unused_objects, object.get_grant().tenant, object.hash);
+                if cache.is_accounted_for(&object)? {
+                    continue;
                 }
+                let (tenant, hash) = (object.get_grant().tenant, object.hash);
+                let previous_count = previous_counts.get(&tenant).and_then(|c| c.get(&hash));
+                let count = previous_count.map_or(1, |count| count + 1);
+                let is_input = object.state == GrantState::Input;
+                if count > if is_input { UNUSED_INPUT_SWEEP_COUNT } else { 1 } {
+                    add_candidate(&mut due_objects, tenant, hash, is_input);
+                }
+                add_candidate(&mut counts, tenant, hash, count);
             }
             sleep(PAGE_DELAY).await;
         }
-        for (&tenant, hashes) in &unused_objects {
-            let previous_hashes = previous_objects.get(&tenant).into_iter();
-            let hashes: Vec<Hash> = previous_hashes
-                .flat_map(|previous| previous.intersection(hashes))
-                .copied()
-                .collect();
-            if let (Some(node), [_, ..]) =
-                (select_maintainer(&self.get_view(), tenant), &hashes[..])
-            {
-                let request = ReportUnusedObjects { tenant, hashes };
+        for (tenant, objects) in due_objects {
+            if let Some(node) = select_maintainer(&self.get_view(), tenant) {
+                let request = ReportUnusedObjects { tenant, objects: Vec::from_iter(objects) };
                 self.transport.call(node, request, CALL_TIMEOUT).await.ok();
             }
         }
-        Ok(unused_objects)
+        Ok(counts)
     }
 
     /// One removal for each tenant and interval, so that its roots are not read for every node.
-    async fn remove_unused_objects(self, reported: Arc<Mutex<Candidates>>) {
+    async fn remove_unused_objects(self, reported: Arc<Mutex<Candidates<bool>>>) {
         loop {
             sleep(self.options.sweep_interval).await;
             let candidates = take(&mut *reported.lock());
-            for (tenant, hashes) in candidates {
-                let hashes = Vec::from_iter(hashes);
-                if let Err(error) = self.remove_objects(tenant, &Purpose::Sweep, &hashes).await {
+            for (tenant, mut objects) in candidates {
+                let hashes = Vec::from_iter(objects.keys().copied());
+                objects.retain(|_, is_input| *is_input);
+                let purpose = Purpose::Sweep { inputs: objects.into_keys().collect() };
+                if let Err(error) = self.remove_objects(tenant, &purpose, &hashes).await {
                     tracing::debug!(tenant = tenant.0, %error, "cannot remove unused objects");
                 }
             }
