@@ -16,6 +16,7 @@ from hashfold.errors import (
     StepError,
     StepFailedError,
     UnavailableError,
+    UnknownObjectsError,
     UnsupportedFormatError,
     UnsupportedOperationError,
 )
@@ -39,6 +40,7 @@ __all__ = [
     "StepError",
     "StepFailedError",
     "UnavailableError",
+    "UnknownObjectsError",
     "UnsupportedFormatError",
     "UnsupportedOperationError",
     "WasmFunction",

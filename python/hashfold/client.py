@@ -20,6 +20,7 @@ from hashfold.errors import (
     InvalidInputError,
     JobCancelledError,
     StepFailedError,
+    UnknownObjectsError,
 )
 from hashfold.graph import Graph, StrPath
 from hashfold.progress import ProgressBars, is_interactive
@@ -104,9 +105,9 @@ class Job:
         return JobStatus._from_record(json.loads(self._client._connection.cancel_job(self.id)))
 
     def release(self) -> int:
-        """Gives up the finished job's results and its hold on its inputs.
+        """Gives up the finished job's results, and the inputs that were sent with it.
 
-        Returns the total size of the blobs that this removed.
+        Returns the total size of the objects that this removed.
         """
         return self._client._connection.release_job(self.id)
 
@@ -247,9 +248,17 @@ class Client:
     ) -> Job:
         label = self.default_label if label is None else label
         options = (execute_twice, budget, expire_after, label)
-        uploaded = self._upload_graph(graph)
-        with self._create_progress_bars() as bars:
-            encoded_report = self._connection.submit_graph(uploaded, waits_for_end, options, bars)
+
+        def send_graph() -> _native._Report:
+            uploaded = self._upload_graph(graph)
+            with self._create_progress_bars() as bars:
+                return self._connection.submit_graph(uploaded, waits_for_end, options, bars)
+
+        try:
+            encoded_report = send_graph()
+        except UnknownObjectsError:
+            # The release of an earlier job may have removed an input that was not sent again.
+            encoded_report = send_graph()
         report = _decode_report(*encoded_report)
         self.last_job = Job(self, report["job"], report if waits_for_end else None)
         return self.last_job
@@ -307,15 +316,16 @@ class Client:
     def put_paths(self, paths: StrPath | Iterable[StrPath]) -> list[str]:
         """Stores files and directories durably, and returns their hashes."""
         paths = [paths] if isinstance(paths, str | os.PathLike) else paths
-        return self._connection.put_paths([os.fspath(path) for path in paths], confirms_copies=True)
+        return self._connection.put_paths([os.fspath(path) for path in paths], is_input=False)
 
     def delete_objects(self, hashes: Iterable[str], *, recursive: bool = False) -> dict[str, str]:
         """Deletes uploads, and returns "deleted", "kept" or "not_found" for each object."""
         records = json.loads(self._connection.delete_objects(list(hashes), recursive))
         return {record["hash"]: record["status"] for record in records}
 
-    def find_missing_objects(self, hashes: Iterable[str]) -> set[str]:
-        return set(self._connection.find_missing_objects(list(hashes)))
+    def find_missing_objects(self, hashes: Iterable[str], counts_inputs: bool = False) -> set[str]:
+        """Those of `hashes` that are no uploads and, with `counts_inputs`, no inputs of jobs."""
+        return set(self._connection.find_missing_objects(list(hashes), counts_inputs))
 
     def read_blobs(self, hashes: Iterable[str]) -> list[bytes]:
         """Downloads and verifies blobs in batches."""

@@ -13,6 +13,10 @@ class ForbiddenError(InvalidInputError):
     """The token's role, or the operator's list of bucket endpoints, does not allow the request."""
 
 
+class UnknownObjectsError(InvalidInputError):
+    """A graph names a hash that the tenant has not stored, or has removed."""
+
+
 class UnavailableError(HashfoldError):
     """The cluster is unreachable or overloaded. The call is safe to repeat."""
 

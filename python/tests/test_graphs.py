@@ -117,6 +117,29 @@ def test_released_job_gives_up_its_input(cluster: hashfold.Client, tmp_path: Pat
     assert cluster.delete_objects([input_hash]) == {input_hash: "deleted"}
 
 
+def test_input_that_a_release_removes_before_the_submission_is_sent_again(
+    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "input"
+    path.write_text(str(path))
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["checksum"], inputs=[graph.add_file(path)])
+    earlier_jobs = [cluster.run_graph(graph)]
+    input_hash = graph._file_hashes[str(path)]
+    upload_graph = cluster._upload_graph
+
+    def upload_and_release(graph: hashfold.Graph) -> object:
+        uploaded = upload_graph(graph)
+        if earlier_jobs:
+            earlier_jobs.pop().release()
+            assert cluster.find_missing_objects([input_hash], counts_inputs=True)
+        return uploaded
+
+    monkeypatch.setattr(cluster, "_upload_graph", upload_and_release)
+    cluster.run_graph(graph).get_result()
+    assert not cluster.find_missing_objects([input_hash], counts_inputs=True)
+
+
 def test_progress_is_shown(
     cluster: hashfold.LocalCluster, capsys: pytest.CaptureFixture[str]
 ) -> None:

@@ -82,4 +82,4 @@ def test_every_reference_value_is_reproduced(cluster: hashfold.Client, model: st
     for key, value in expected.items():
         tolerance = 0 if key.endswith("count") else 1e-9
         np.testing.assert_allclose(results[key].values, value, rtol=tolerance, err_msg=key)
-    assert not cluster.find_missing_objects([provider_hash])
+    assert not cluster.find_missing_objects([provider_hash], counts_inputs=True)

@@ -3,7 +3,8 @@
 use crate::Gateway;
 use crate::error::{ApiError, Result};
 use crate::metrics::RequestTimer;
-use axum::extract::{FromRequestParts, Request, State};
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -63,6 +64,22 @@ fn require_permission(is_permitted: bool, requirement: &str) -> Result<()> {
     is_permitted.then_some(()).ok_or_else(|| {
         ApiError::new(ErrorCode::Forbidden, format!("permission denied: this needs {requirement}"))
     })
+}
+
+/// The body of a request that needs a submitter or admin token.
+pub struct SubmittedBody {
+    pub tenant: TenantId,
+    pub body: Body,
+}
+
+impl FromRequest<Gateway> for SubmittedBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, gateway: &Gateway) -> Result<Self> {
+        let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut parts, gateway).await?;
+        caller.require_submitter().map(|()| Self { tenant: caller.tenant, body })
+    }
 }
 
 fn create_token_error(message: &str) -> ApiError {

@@ -97,7 +97,7 @@ def copy_batch(files: list[StoredFile], client: Client) -> list[str]:
         for file in files:
             if describe_file(file_system, file.path) != file:
                 raise InvalidInputError(f"{file.path} changed after it was opened; open it again")
-        return client._connection.put_paths(paths, confirms_copies=False)
+        return client._connection.put_paths(paths, is_input=True)
 
 
 def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
@@ -107,7 +107,7 @@ def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[Stor
     with open_cache("hash") as cache:
         values = {file: cache.find_value(trust_version(file)) for file in files}
     hashes = {file: value.decode() for file, value in values.items() if value}
-    missing_hashes = client.find_missing_objects(hashes.values())
+    missing_hashes = client.find_missing_objects(hashes.values(), counts_inputs=True)
     return {file: hash for file, hash in hashes.items() if hash not in missing_hashes}
 
 

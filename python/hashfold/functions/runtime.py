@@ -82,7 +82,7 @@ def use_stored_runtime(graph: Graph, client: Client | None) -> None:
     if graph not in _runtime_nodes:
         return
     files = (INTERPRETER, *LIBRARIES)
-    if client and not client.find_missing_objects(file.hash for file in files):
+    if client and not client.find_missing_objects([f.hash for f in files], counts_inputs=True):
         for file in files:
             graph._replace_object(_runtime_nodes[graph][file.name], file.hash)
     elif not is_runtime_installed():

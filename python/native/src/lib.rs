@@ -27,6 +27,7 @@ use tokio::runtime::Runtime;
 pyo3::import_exception!(hashfold.errors, ForbiddenError);
 pyo3::import_exception!(hashfold.errors, InvalidInputError);
 pyo3::import_exception!(hashfold.errors, UnavailableError);
+pyo3::import_exception!(hashfold.errors, UnknownObjectsError);
 
 const KERNELS: &[u8] = include_bytes!("../../../procedures/modules/arrays.wasm");
 /// How often a blocked call reports progress and handles signals.
@@ -37,6 +38,9 @@ fn convert_error(error: ClientError) -> PyErr {
         true => UnavailableError::new_err(error.to_string()),
         false if error.get_code() == Some(ErrorCode::Forbidden) => {
             ForbiddenError::new_err(error.to_string())
+        }
+        false if error.get_code() == Some(ErrorCode::UnknownObjects) => {
+            UnknownObjectsError::new_err(error.to_string())
         }
         false => InvalidInputError::new_err(error.to_string()),
     }
@@ -169,7 +173,7 @@ impl Connection {
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<UploadedGraph> {
         self.run_request(python, on_progress, async |client| {
-            let mut file = GraphFile::parse(graph_file)?;
+            let (client, mut file) = (client.for_job_inputs(), GraphFile::parse(graph_file)?);
             client.store_blobs(blobs.into_iter().map(Bytes::from_owner).collect(), false).await?;
             let paths: Vec<String> =
                 file.list_files().iter().map(|file| file.path.into()).collect();
@@ -270,10 +274,11 @@ impl Connection {
         &self,
         python: Python<'_>,
         paths: Vec<PathBuf>,
-        confirms_copies: bool,
+        is_input: bool,
     ) -> PyResult<Vec<String>> {
-        let handles = self.run_request(python, None, async |client| {
-            client.store_paths(&paths, confirms_copies).await
+        let handles = self.run_request(python, None, async |client| match is_input {
+            true => client.for_job_inputs().store_paths(&paths, false).await,
+            false => client.put_paths(&paths).await,
         })?;
         Ok(handles.iter().map(|handle| handle.hash.to_string()).collect())
     }
@@ -282,10 +287,13 @@ impl Connection {
         &self,
         python: Python<'_>,
         hashes: Vec<String>,
+        counts_inputs: bool,
     ) -> PyResult<Vec<String>> {
         let hashes = parse_hashes(&hashes)?;
-        let missing = self
-            .run_request(python, None, async |client| client.find_missing_objects(&hashes).await)?;
+        let missing = self.run_request(python, None, async |client| {
+            let client = if counts_inputs { client.for_job_inputs() } else { client };
+            client.find_missing_objects(&hashes).await
+        })?;
         Ok(missing.iter().map(Hash::to_string).collect())
     }
 

@@ -77,7 +77,10 @@ impl BucketConnection {
         let hashes = vec![OnceLock::new(); objects.len()];
         let record_hash = |index: usize, hash: Hash| _ = hashes[index].set(hash.to_string());
         self.connection.get().run_request(python, on_progress, async |client| {
-            client.ingest_bucket_objects(&self.bucket, &objects, &record_hash).await
+            client
+                .for_job_inputs()
+                .ingest_bucket_objects(&self.bucket, &objects, &record_hash)
+                .await
         })?;
         Ok(hashes.into_iter().filter_map(OnceLock::into_inner).collect())
     }

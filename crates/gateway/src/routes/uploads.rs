@@ -1,6 +1,6 @@
 //! Routes that store objects.
 
-use crate::authentication::Caller;
+use crate::authentication::{Caller, SubmittedBody};
 use crate::body::{check_size, stream_body};
 use crate::error::{ApiError, Result};
 use crate::extract::{Query, create_binary_response};
@@ -38,8 +38,7 @@ struct BlobParameters {
     #[param(value_type = Option<u64>)]
     position: Option<Position>,
     /// Stores a job's input, which the release of its last job removes, rather than an upload.
-    #[serde(default)]
-    input: bool,
+    input: Option<bool>,
 }
 
 /// Store the request body durably as a blob
@@ -50,11 +49,9 @@ struct BlobParameters {
 )]
 async fn put_blob(
     State(gateway): State<Gateway>,
-    caller: Caller,
     Query(BlobParameters { hash, size, position, input }): Query<BlobParameters>,
-    body: Body,
+    SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<Json<ObjectRecord>> {
-    caller.require_submitter()?;
     let size = size.or(body.size_hint().exact());
     check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
     let position = position.unwrap_or_else(|| {
@@ -62,12 +59,16 @@ async fn put_blob(
     });
     let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
     let upload = gateway.node.retention.upload_stream(
-        Uploader { tenant: caller.tenant, is_input: input },
+        create_uploader(tenant, input),
         position,
         hash,
         chunks,
     );
-    Ok(Json(gateway.run_upload(caller.tenant, size, upload).await?.into()))
+    Ok(Json(gateway.run_upload(tenant, size, upload).await?.into()))
+}
+
+fn create_uploader(tenant: TenantId, input: Option<bool>) -> Uploader {
+    Uploader { tenant, is_input: input == Some(true) }
 }
 
 fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
@@ -94,8 +95,7 @@ fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
 #[into_params(parameter_in = Query)]
 struct BatchParameters {
     /// Stores a job's inputs, which the release of their last job removes, rather than uploads.
-    #[serde(default)]
-    input: bool,
+    input: Option<bool>,
 }
 
 /// Store a batch of blobs and trees durably
@@ -106,20 +106,15 @@ struct BatchParameters {
 )]
 async fn upload_objects(
     State(gateway): State<Gateway>,
-    caller: Caller,
     Query(BatchParameters { input }): Query<BatchParameters>,
-    body: Body,
+    SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<StatusCode> {
-    caller.require_submitter()?;
     let (frame, _reservation) =
-        gateway.read_body(caller.tenant, body, gateway.options.max_batch_bytes).await?;
+        gateway.read_body(tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
     let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
-    let upload = gateway
-        .node
-        .retention
-        .upload_objects(Uploader { tenant: caller.tenant, is_input: input }, objects);
-    gateway.run_upload(caller.tenant, Some(size), upload).await?;
+    let upload = gateway.node.retention.upload_objects(create_uploader(tenant, input), objects);
+    gateway.run_upload(tenant, Some(size), upload).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -161,8 +156,7 @@ struct QueryParameters {
     /// Counts an object as stored only once three live nodes confirm it, and copies it if needed.
     confirm: Option<bool>,
     /// Counts the inputs of jobs as stored too.
-    #[serde(default)]
-    input: bool,
+    input: Option<bool>,
 }
 
 /// Find which of a list of objects the tenant should upload
@@ -183,7 +177,7 @@ async fn find_missing_objects(
     }
     let mut hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
     let finding = gateway.node.retention.find_uploaded_objects(
-        Uploader { tenant: caller.tenant, is_input: input },
+        create_uploader(caller.tenant, input),
         &hashes,
         confirm == Some(true),
     );
@@ -198,16 +192,15 @@ async fn find_missing_objects(
     request_body(content = String, content_type = "application/vnd.hashfold.binary"),
     responses((status = 204, description = "A job on these objects is accepted without delay"))
 )]
-async fn protect_objects(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    body: Body,
-) -> Result<StatusCode> {
-    caller.require_submitter()?;
+async fn protect_objects(gateway: State<Gateway>, request: SubmittedBody) -> Result<StatusCode> {
     let hashes = gateway
-        .read_hashes(caller.tenant, body, gateway.options.max_batch_bytes / size_of::<Hash>())
+        .read_hashes(
+            request.tenant,
+            request.body,
+            gateway.options.max_batch_bytes / size_of::<Hash>(),
+        )
         .await?;
-    let results = gateway.node.retention.locate_current_objects(caller.tenant, &hashes).await;
+    let results = gateway.node.retention.locate_current_objects(request.tenant, &hashes).await;
     let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
     for (hash, result) in hashes.into_iter().zip(results) {
         match result {
@@ -219,7 +212,7 @@ async fn protect_objects(
     if !unknown_hashes.is_empty() {
         return Err(ApiError::from_unknown_objects(&unknown_hashes));
     }
-    let result = gateway.node.archive().protect_objects(caller.tenant, locations).await;
+    let result = gateway.node.archive().protect_objects(request.tenant, locations).await;
     result.map(|()| StatusCode::NO_CONTENT).map_err(ApiError::from_unavailability)
 }
 
@@ -229,13 +222,9 @@ async fn protect_objects(
     request_body(content = String, content_type = "application/vnd.hashfold.binary"),
     responses((status = 204, description = "A job starts these modules without compiling them"))
 )]
-async fn distribute_modules(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    body: Body,
-) -> Result<StatusCode> {
-    caller.require_submitter()?;
-    let hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_MODULE_COUNT).await?;
-    gateway.node.distribute_modules(caller.tenant, &hashes).await;
+async fn distribute_modules(gateway: State<Gateway>, request: SubmittedBody) -> Result<StatusCode> {
+    let hashes =
+        gateway.read_hashes(request.tenant, request.body, binary::MAX_MODULE_COUNT).await?;
+    gateway.node.distribute_modules(request.tenant, &hashes).await;
     Ok(StatusCode::NO_CONTENT)
 }
