@@ -55,6 +55,8 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub checker: Checker,
     pub settings: Settings,
+    /// Has a further reference for each request that a node is handling.
+    pub running_requests: Arc<()>,
     started_at: Instant,
     founding_permit: Arc<MemoryPermit>,
     machines: Mutex<BTreeMap<NodeIndex, Machine>>,
@@ -112,6 +114,7 @@ impl Cluster {
             network,
             checker,
             settings,
+            running_requests: Arc::default(),
             started_at: Instant::now(),
             founding_permit: Arc::default(),
             machines: Mutex::default(),

@@ -92,6 +92,9 @@ impl Audit {
             self.injector.wait_for_members().await;
         }
         if self.keeps_replicas() {
+            // An upload that its client gave up may take effect after a deletion.
+            let requests = &self.cluster.running_requests;
+            wait_until(RECOVERY_TIMEOUT, || Arc::strong_count(requests) == 1).await;
             self.client.audit_quota(std::mem::take(&mut self.quota_ledger)).await?;
             self.check_reclamation().await?;
         }

@@ -50,7 +50,9 @@ impl Client {
         loop {
             if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
                 let (tasks, handling) = (node.tasks().clone(), request(node.clone()));
+                let running_request = self.cluster.running_requests.clone();
                 let reply = tasks.spawn_with_result(async move {
+                    let _running_request = running_request;
                     node.control().is_ready().then_some(())?;
                     timeout(REQUEST_TIMEOUT, handling).await.ok()
                 });
