@@ -57,7 +57,7 @@ pub enum ClientCommand {
     },
     /// Stop a job
     Cancel { job: JobId },
-    /// Give up a finished job's results and its hold on its inputs
+    /// Give up a finished job's results, and the files that were sent with it
     Release { job: JobId },
     /// List or search jobs, newest first
     Jobs(ListArguments),

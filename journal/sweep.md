@@ -1,0 +1,50 @@
+# Sweeping what nothing needs
+
+## Problem
+
+On commit 8d184da, 57 of 100,000 seeds ended with a copy that nothing needed, although the check excused the copies of
+unconfirmed uploads and the unrecorded outputs of cancelled jobs. Space was freed only by following a removal, so whatever
+no removal listed, or arrived after it, stayed for good. The six such failures among the first seeds that I looked at had three forms:
+
+| grant at the end | seeds | cause, inferred from the grant |
+| --- | --- | --- |
+| None | 3017932, 3019368 | The copy arrived after both collection passes, or never had a record. |
+| For a root, without a pin | 3015561, 3015659, 3019867 | An output or a description was stored, and no root ever listed it. |
+| An upload, with the unknown pin | 3013516 | A result was restored while its record was unreachable, and so became an upload. |
+
+Releasing a job also kept the files that `run` had sent, so a nightly user's disks still filled.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A cleanup at each place where a write can fail | Rejected. The description had one already, and a crash skips any of them. |
+| Check each copy once, some time after it arrives | Not built. The list is lost at a restart, and a record that was on one replica can vanish after the check. Both need a full pass anyway. |
+| Mark from all roots, then remove the rest | Not built. It reads every retained job on one node, and one unreadable root stops it. |
+| A periodic pass on each node that only proposes candidates | Chosen. It needs no state on disk and no hook on the write path. Pins rule out most objects locally. The existing collection and removal decide, so their models still apply. |
+
+A pass costs one batched record read for each copy and one local scan of the records, at 4,096 for each 250 ms. By that
+rate, not by measurement, a node with 300,000 copies and as many records takes 40 s an hour.
+
+## Decisions
+
+- **A copy without a record first gets a revoked record.** A writer confirms its copies again if its record took over a
+  second, but a suspended machine's clock stops. The revoked grant tells the writer without a clock, as a tombstone does.
+- **Copies in a segment whose records were lost are never swept.** They may be all that is left of confirmed data.
+- **Reports became part of their root.** They had the same grant as a stray output, which is why an earlier attempt excused
+  such outputs instead. Giving reports a permanent grant when they are stored would have kept those of failed attempts to finish.
+- **A restoration has its own epoch.** It counts as an upload only while the grant has no other epoch, or if the record's segment
+  was lost. So a record that was merely unreachable decides once it returns.
+- **Candidates go to one node for the tenant.** The outputs of a long job have no pin yet, so each of 3,000 nodes would
+  otherwise read its graph every hour.
+- **Inputs are a third kind of grant.** With the grant of a result, the sweep would take them during an upload of several hours.
+  With that of an upload, no release could. A retained job keeps all its inputs from releases, not only those of its results,
+  because `eval` may ask for any step.
+
+## Wrong guesses
+
+- I expected the lost nodes could keep running during the check. In 3 of 10,000 seeds a copy was then always present. In the
+  one whose log shows the cause, a node that could not reach the control log kept trying to finish its jobs, and stores a
+  report each time. The lost nodes now run during the releases and deletions, and stop before the wait.
+- The first check of quotas failed in 8 seeds of the `retention` scenario. In the one examined, requests that their clients had
+  given up were still running during the final deletion. The audit now waits for them.
