@@ -51,6 +51,8 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> Result<()>;
     /// Starts writing a range to the device without waiting, which shortens a later sync.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
+    /// Frees the page cache of a synced range that will hardly be read.
+    fn release_cache(&self, _offset: u64, _length: u64) {}
     /// Whether reading at `offset` would not wait for the device. True if that is unknown.
     fn is_cached(&self, _offset: u64) -> bool {
         true

@@ -213,6 +213,17 @@ impl DiskFile for RealFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn release_cache(&self, offset: u64, length: u64) {
+        // Advice that fails is harmless.
+        _ = rustix::fs::fadvise(
+            &self.file,
+            offset,
+            length.try_into().ok(),
+            rustix::fs::Advice::DontNeed,
+        );
+    }
+
+    #[cfg(target_os = "linux")]
     fn start_write_back(&self, offset: u64, length: u64) {
         let flags = libc::SYNC_FILE_RANGE_WRITE;
         // SAFETY: the call takes no pointer. The next sync reports any write error.
