@@ -75,7 +75,11 @@ impl State {
 
 /// Both of the archive's tables hold only what can be rebuilt.
 pub fn open_table(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> hashfold_store::Result<Table> {
-    let options = TableOptions { memory_table_bytes: 4 << 20, tolerates_data_loss: true };
+    let options = TableOptions {
+        memory_table_bytes: 4 << 20,
+        tolerates_data_loss: true,
+        ..Default::default()
+    };
     Table::open(disk, name, options, tasks)
 }
 

@@ -1,4 +1,4 @@
-//! A wide step reads its small arguments ahead from one holder each, which may fail.
+//! How steps read their arguments: small ones ahead, from holders that may fail, and large ones once.
 
 mod common;
 
@@ -56,4 +56,34 @@ fn arguments_are_read_past_a_paused_and_a_killed_holder() {
     cluster.kill_nodes(&[3]);
     cluster.pause_node(4);
     run_and_check(&cluster);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_large_input_of_two_steps_is_read_once() {
+    const BLOB_COUNT: u64 = 4;
+    const BLOB_BYTES: u64 = 16 << 20;
+    // The blobs fit the cache only in turn.
+    let variables = [("HASHFOLD_MEMORY_CACHE", "40MiB"), ("HASHFOLD_CHECK_RATE", "0")];
+    let cluster = Cluster::start_with(1, &["--slots", "2"], &variables);
+    let mut graph = GraphText::new();
+    graph.add_step("second-0", "echo", &[]);
+    for index in 1..=BLOB_COUNT {
+        let [input, first, second] = ["input", "first", "second"].map(|n| format!("{n}-{index}"));
+        cluster.workspace.write_file(&input, generate_bytes(BLOB_BYTES as usize, index));
+        graph.add_line(json!({"name": input, "file": input}));
+        graph.add_step(&first, "checksum", &[&input, &format!("second-{}", index - 1)]);
+        graph.add_step(&second, "checksum", &[&input, &first]);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    cluster.expect_success(&["upload", "graph.jsonl", "-o", "uploaded.jsonl"]);
+    let count_read_bytes = || {
+        let path = format!("/proc/{}/io", cluster.get_node(0).pid.unwrap());
+        let text = std::fs::read_to_string(path).unwrap();
+        text.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse::<u64>().unwrap()
+    };
+    let initial_bytes = count_read_bytes();
+    run_and_check(&cluster);
+    let read_bytes = count_read_bytes() - initial_bytes;
+    assert!(read_bytes < BLOB_COUNT * BLOB_BYTES * 5 / 4, "read_bytes = {read_bytes}");
 }

@@ -397,3 +397,24 @@ async fn a_kept_chunk_enters_memory_at_its_first_read_and_leaves_with_its_blob()
     store.remove_objects(&[hash]).unwrap();
     assert_eq!(list_tiers(), [None, None]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_results_do_not_displace_a_reserved_blob() {
+    for frees_chunks in [false, true] {
+        let (process, blob) = (Process::new(0), generate_large_blob(4));
+        let (store, hash) = (open_store_with_memory(&process, 8 << 20), get_hash(&blob));
+        insert_all_durable(&store, std::slice::from_ref(&blob)).await.unwrap();
+        let reservation = store.reserve_cache(blob.handle(), u64::MAX, frees_chunks).unwrap();
+        assert!(store.reserve_cache(blob.handle(), u64::MAX, frees_chunks).is_none());
+        (0..4).for_each(|index| _ = store.read_and_keep_chunk(&hash, index).unwrap());
+        let random = &mut StdRng::seed_from_u64(0);
+        let insert_result =
+            |_| store.insert_pinned(Object::from_blob(generate_bytes(random, 100_000..100_001)));
+        let _pins: Vec<_> = (0..200).map(insert_result).collect();
+        let list_tiers = || [0, 1, 2, 3].map(|index| store.locate_chunk(&hash, index).unwrap());
+        assert_eq!(list_tiers(), [ChunkTier::Memory; 4]);
+        drop(reservation);
+        let expected_tier = if frees_chunks { ChunkTier::PageCache } else { ChunkTier::Memory };
+        assert_eq!(list_tiers(), [expected_tier; 4]);
+    }
+}

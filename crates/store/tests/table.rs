@@ -14,7 +14,11 @@ use std::sync::Arc;
 type Model = BTreeMap<Hash, Bytes>;
 
 fn open_table(process: &Process, tolerates_data_loss: bool) -> Result<Table> {
-    let options = TableOptions { memory_table_bytes: 8 << 10, tolerates_data_loss };
+    let options = TableOptions {
+        memory_table_bytes: 8 << 10,
+        block_cache_bytes: 32 << 10,
+        tolerates_data_loss,
+    };
     Table::open(process.share_disk(), "test", options, &process.tasks)
 }
 

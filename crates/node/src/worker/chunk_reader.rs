@@ -24,16 +24,6 @@ const MAX_STREAM_COUNT: usize = 4;
 /// A chunk is `None` if it is damaged or the blob is gone.
 pub(super) type PendingChunks = BoxFuture<'static, Vec<Option<Bytes>>>;
 
-/// How often other steps on this node will read a blob.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reuse {
-    None,
-    /// The chunks are kept only if they come from the device. While the page cache has room for the
-    /// inputs, touching new memory costs more than a second read (journal/data-path.md).
-    Rare,
-    Frequent,
-}
-
 /// One sequential run through a blob.
 struct Stream {
     blob: Hash,
@@ -52,7 +42,8 @@ pub(super) struct ChunkRequest<'a> {
     pub blob: &'a Handle,
     pub offset: u64,
     pub length_hint: u64,
-    pub reuse: Reuse,
+    /// The chunks enter the memory cache.
+    pub is_kept: bool,
 }
 
 /// The most recently used stream is last.
@@ -88,7 +79,7 @@ impl ChunkReader {
     /// Makes the stream of `request` current, and requests chunks ahead of it. Returns those that
     /// the execution should await without its slot, and then pass to [`Self::finish_read`].
     pub fn start_read(&mut self, worker: &Worker, request: &ChunkRequest) -> Option<PendingChunks> {
-        let ChunkRequest { blob, offset, length_hint, reuse } = *request;
+        let ChunkRequest { blob, offset, length_hint, is_kept } = *request;
         let index = offset / CHUNK_BYTES;
         let position = self.0.iter().position(|stream| stream.blob == blob.hash);
         let previous = position.map(|position| self.0.remove(position));
@@ -101,7 +92,7 @@ impl ChunkReader {
             loaded: VecDeque::new(),
             pending: VecDeque::new(),
             requested_end: index,
-            is_kept: reuse == Reuse::Frequent,
+            is_kept,
         }));
         let stream = self.0.last_mut()?;
 
@@ -118,9 +109,7 @@ impl ChunkReader {
         {
             return None;
         }
-        let tier = worker.store.locate_chunk(&blob.hash, end - 1)?;
-        stream.is_kept |= tier == ChunkTier::Device && reuse == Reuse::Rare;
-        match tier {
+        match worker.store.locate_chunk(&blob.hash, end - 1)? {
             ChunkTier::Device if is_idle => {
                 stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT));
                 return Some(

@@ -2,14 +2,15 @@
 
 use super::Task;
 use super::Worker;
-use super::chunk_reader::{ChunkReader, ChunkRequest, Reuse};
+use super::chunk_reader::{ChunkReader, ChunkRequest};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
 use super::read_ahead::{ArgumentReadAhead, find_next_blob};
 use super::relocation::ReplayEstimate;
+use super::rereads::ReadPolicy;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-use hashfold_model::{Abort, Handle, Hash, Host, Kind, Object, Outcome, Tree, Value};
+use hashfold_model::{Abort, Handle, Hash, Host, Kind, Map, Object, Outcome, Tree, Value};
 use hashfold_store::{CHUNK_BYTES, is_large_blob};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -45,6 +46,7 @@ pub(super) struct NodeHost<'a> {
     reduction_start: Instant,
     streams: Vec<Stream>,
     chunks: ChunkReader,
+    read_policies: Map<Hash, ReadPolicy>,
     arguments: Option<ArgumentReadAhead>,
 }
 
@@ -54,8 +56,14 @@ pub(super) struct LocalHost<'a>(pub &'a Worker);
 impl Host for LocalHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
         // A disk error is treated as a missing copy, which another node replaces.
-        let bytes = self.0.store.read_blob(&blob.hash, offset, length_hint).ok().flatten();
-        bytes.ok_or(Abort::MissingObject(*blob))
+        let store = &self.0.store;
+        let slice_object =
+            |object: Object| object.bytes().slice(object.bytes().len().min(offset as usize)..);
+        let bytes = match is_large_blob(blob) {
+            true => store.read_blob(&blob.hash, offset, length_hint),
+            false => store.read_object(&blob.hash).map(|object| object.map(slice_object)),
+        };
+        bytes.ok().flatten().ok_or(Abort::MissingObject(*blob))
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
@@ -96,6 +104,7 @@ impl<'a> NodeHost<'a> {
             reduction_start: Instant::now(),
             streams: Vec::new(),
             chunks: ChunkReader::default(),
+            read_policies: Map::default(),
             // The simulation cannot block an execution.
             arguments: ArgumentReadAhead::new(task).filter(|_| !worker.tasks.is_simulated()),
         }
@@ -206,12 +215,12 @@ impl<'a> NodeHost<'a> {
     ) -> Result<Option<Bytes>, Abort> {
         // Selections that share a blob usually read different parts of it.
         let is_application = self.continuation.find_procedure().is_some();
-        let reuse = match self.task.reread_blobs.iter().find(|(hash, _)| *hash == blob.hash) {
-            Some((_, true)) if is_application => Reuse::Frequent,
-            Some((_, false)) if is_application => Reuse::Rare,
-            _ => Reuse::None,
+        let start_reading = || match is_application {
+            true => self.worker.start_reading(self.task, blob, offset / CHUNK_BYTES),
+            false => ReadPolicy::default(),
         };
-        let request = ChunkRequest { blob, offset, length_hint, reuse };
+        let is_kept = self.read_policies.entry(blob.hash).or_insert_with(start_reading).is_kept;
+        let request = ChunkRequest { blob, offset, length_hint, is_kept };
         let awaited = match self.chunks.start_read(self.worker, &request) {
             Some(pending) => (self.wait_for_data(blob, pending.map(Some)))
                 .inspect_err(|_| self.chunks = ChunkReader::default())?,

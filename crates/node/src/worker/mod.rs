@@ -19,6 +19,7 @@ mod precompilation;
 mod read_ahead;
 mod recording;
 mod relocation;
+mod rereads;
 mod running;
 mod runs;
 mod sharing;

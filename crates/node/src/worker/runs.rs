@@ -41,6 +41,7 @@ pub(crate) struct WorkerJob {
     /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
     /// awaits that leads to it would take exponential time.
     pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
+    pub(super) rereads: super::rereads::Rereads,
 }
 
 impl WorkerRun {

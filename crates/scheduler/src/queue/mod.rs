@@ -84,8 +84,8 @@ pub struct Task<D: QueueData> {
     /// The holders of each value.
     pub holders: SmallVec<[NodeList; 5]>,
     /// The arguments of several chunks that other steps will read on this node too, each with
-    /// whether it has many readers.
-    pub reread_blobs: Vec<(Hash, bool)>,
+    /// its unfinished readers here and whether it has many readers in the graph.
+    pub reread_blobs: Vec<(Hash, u32, bool)>,
     pub limits: Limits,
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,

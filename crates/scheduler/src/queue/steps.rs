@@ -438,7 +438,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 if location.handle.size > CHUNK_BYTES
                     && (slot.is_shared || slot.reference_count > 1)
                 {
-                    reread_blobs.push((location.handle.hash, slot.is_shared));
+                    reread_blobs.push((location.handle.hash, slot.reference_count, slot.is_shared));
                 }
                 values.push(Value::substitute(*edge, location.handle));
                 holders.push(NodeList::from_slice(&location.holders));

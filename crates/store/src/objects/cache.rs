@@ -1,5 +1,6 @@
 //! Bounded in-memory caches.
 
+use super::lifetimes::ENTRY_OVERHEAD_BYTES;
 use hashfold_model::Map;
 use parking_lot::RwLock;
 use std::collections::VecDeque;
@@ -93,8 +94,13 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
     }
 
     pub fn remove(&self, key: &K) {
-        if let Some(slot) = self.state.write().slots.get_mut(key) {
-            slot.value = None;
+        let state = &mut *self.state.write();
+        if let Some(slot) = state.slots.get_mut(key) {
+            // The remaining weight bounds the keys that wait in the queue.
+            let freed_weight = slot.weight.saturating_sub(ENTRY_OVERHEAD_BYTES);
+            (slot.value, slot.weight) = (None, slot.weight - freed_weight);
+            state.weight -= freed_weight;
+            self.weight.store(state.weight, Relaxed);
         }
     }
 

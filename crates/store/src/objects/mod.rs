@@ -16,6 +16,7 @@ mod lifetimes;
 mod maintenance;
 mod read;
 mod record;
+mod reservation;
 mod segments;
 mod spilling;
 mod write;
@@ -24,6 +25,7 @@ pub use blob_writer::BlobWriter;
 pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
 pub use read::ChunkTier;
+pub use reservation::CacheReservation;
 
 use crate::background::{Shutdown, ShutdownGuard};
 use crate::{Disk, Result};
@@ -41,6 +43,8 @@ use tokio::sync::{Notify, broadcast};
 use write::CommitRequest;
 
 const LOSS_CHANNEL_CAPACITY: usize = 256;
+/// Each of the two indexes caches its blocks in up to this fraction of the memory cache's size.
+const INDEX_CACHE_DIVISOR: u64 = 16;
 const CHUNK_LOCK_COUNT: usize = 1024;
 
 #[derive(Clone, Debug)]
@@ -125,6 +129,8 @@ struct Shared {
     chunk_locks: Box<[Mutex<()>]>,
     /// The total size of the download buffers.
     download_bytes: AtomicU64,
+    /// The total size of the blobs that have a [`CacheReservation`].
+    reserved_bytes: AtomicU64,
     lifetimes: Arc<Lifetimes>,
     spill_state: Mutex<spilling::SpillState>,
     spill_trigger: Arc<Notify>,
@@ -152,7 +158,9 @@ impl ObjectStore {
         let access_counter = Arc::new(AtomicU64::new(1));
         let open_segments = |suffix, is_durable, segment_bytes| {
             let name = format!("{}.{suffix}", options.name);
-            SegmentSet::open(&disk, name, is_durable, segment_bytes, access_counter.clone(), tasks)
+            let sizes =
+                (segment_bytes, (options.memory_cache_bytes / INDEX_CACHE_DIVISOR) as usize);
+            SegmentSet::open(&disk, name, is_durable, sizes, access_counter.clone(), tasks)
         };
         let cache_segment_bytes = options.segment_bytes.min(options.disk_cache_bytes / 8);
         let shared = Arc::new(Shared {
@@ -163,6 +171,7 @@ impl ObjectStore {
             recent_reads: RecentReads::new(),
             chunk_locks: (0..CHUNK_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             download_bytes: AtomicU64::new(0),
+            reserved_bytes: AtomicU64::new(0),
             lifetimes: Arc::default(),
             spill_state: Mutex::default(),
             spill_trigger: Arc::default(),
@@ -230,9 +239,13 @@ impl Shared {
         self.memory.set_capacity(self.options.memory_cache_bytes.saturating_sub(used_bytes));
     }
 
+    fn get_chunk_capacity(&self) -> u64 {
+        self.options.memory_cache_bytes / 4 * 3
+    }
+
     /// In a sequential read of a larger blob, the end would evict the start.
     fn fits_memory_cache(&self, blob: &Handle) -> bool {
-        blob.size <= self.options.memory_cache_bytes / 4 * 3
+        blob.size <= self.get_chunk_capacity()
     }
 
     fn keep_in_memory(&self, key: MemoryKey, value: MemoryValue) {

@@ -169,11 +169,13 @@ impl Shared {
 
     fn read_chunk(&self, hash: &Hash, index: u64, is_kept: bool) -> Result<Option<Bytes>> {
         // Counts as an access to a large blob's file also if the chunk is in memory.
-        self.blobs.find_version(hash);
+        let has_file = self.blobs.find_version(hash).is_some();
         if let Some(bytes) = self.find_chunk_in_memory(hash, index) {
             return Ok(Some(bytes));
         }
-        if let Some(object) = self.read_small_object(hash)? {
+        let object =
+            if has_file { self.find_in_memory(hash) } else { self.read_small_object(hash)? };
+        if let Some(object) = object {
             return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
         }
         self.use_blob(hash, |blob| {
@@ -263,8 +265,11 @@ impl Shared {
     pub(super) fn remove_from_memory(&self, handle: &Handle) {
         self.memory.remove(&(handle.hash, None));
         if is_large_blob(handle) {
-            (0..count_chunks(handle.size))
-                .for_each(|i| self.memory.remove(&(handle.hash, Some(i))));
+            self.remove_chunks_from_memory(handle);
         }
+    }
+
+    pub(super) fn remove_chunks_from_memory(&self, blob: &Handle) {
+        (0..count_chunks(blob.size)).for_each(|i| self.memory.remove(&(blob.hash, Some(i))));
     }
 }

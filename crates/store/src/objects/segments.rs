@@ -118,12 +118,16 @@ impl SegmentSet {
         disk: &Arc<dyn Disk>,
         name: String,
         is_durable: bool,
-        segment_bytes: u64,
+        (segment_bytes, block_cache_bytes): (u64, usize),
         access_counter: Arc<AtomicU64>,
         tasks: &Tasks,
     ) -> Result<Self> {
         let index_name = format!("{name}.index");
-        let options = TableOptions { memory_table_bytes: 8 << 20, tolerates_data_loss: true };
+        let options = TableOptions {
+            memory_table_bytes: 8 << 20,
+            block_cache_bytes,
+            tolerates_data_loss: true,
+        };
         let mut index = Table::open(disk.clone(), &index_name, options.clone(), tasks)?;
         let has_lost_data = index.has_lost_data();
         if has_lost_data {

@@ -5,6 +5,7 @@ use super::lifetimes::Unwritten;
 use super::{MemoryValue, ObjectStore, PinGuard, Retention, Shared};
 use crate::Result;
 use hashfold_model::Object;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -49,8 +50,14 @@ impl Shared {
     /// Above the first size of unwritten objects, a background task writes some. Above the second,
     /// an inserting thread does.
     fn get_spill_thresholds(&self) -> (u64, u64) {
-        let eighth = self.options.memory_cache_bytes / 8;
+        let eighth = (self.options.memory_cache_bytes - self.reserved_bytes.load(Relaxed)) / 8;
         (5 * eighth, 7 * eighth)
+    }
+
+    pub(super) fn request_spill_if_due(&self, unwritten_bytes: u64) {
+        if unwritten_bytes > self.get_spill_thresholds().0 {
+            self.spill_trigger.notify_one();
+        }
     }
 
     fn insert_object(&self, object: Object, adds_pin: bool) {
@@ -63,10 +70,8 @@ impl Shared {
             self.lifetimes.idle_trigger.notify_one();
         }
         self.resize_memory_cache(unwritten_bytes);
-        let (background_bytes, blocking_bytes) = self.get_spill_thresholds();
-        if unwritten_bytes > background_bytes {
-            self.spill_trigger.notify_one();
-        }
+        self.request_spill_if_due(unwritten_bytes);
+        let blocking_bytes = self.get_spill_thresholds().1;
         if unwritten_bytes <= blocking_bytes {
             return;
         }

@@ -6,6 +6,7 @@
 //!
 //! After a crash a prefix of the batches survives, each whole, including all that were synced.
 
+mod block_cache;
 mod cursor;
 mod entry;
 mod filter;
@@ -38,6 +39,8 @@ pub struct TableOptions {
     /// The size at which the memory table is flushed. Under sustained writes the table uses up to
     /// about six times this much memory.
     pub memory_table_bytes: usize,
+    /// Runs up to this total size keep the blocks that lookups read in memory.
+    pub block_cache_bytes: usize,
     /// If true, damaged entries read as absent or as an older value. If false, every read and
     /// update fails with [`Error::Corrupt`] once any damage is found, so a miss is never false.
     pub tolerates_data_loss: bool,
@@ -45,7 +48,7 @@ pub struct TableOptions {
 
 impl Default for TableOptions {
     fn default() -> Self {
-        Self { memory_table_bytes: 16 << 20, tolerates_data_loss: false }
+        Self { memory_table_bytes: 16 << 20, block_cache_bytes: 0, tolerates_data_loss: false }
     }
 }
 
@@ -78,6 +81,7 @@ struct Shared {
     log: Log,
     is_new: bool,
     state: RwLock<State>,
+    block_budget: block_cache::BlockBudget,
     /// Makes each batch atomic, and orders it equally in the log and the memory table.
     update_lock: Mutex<()>,
     /// An update waits here for scans of the memory table, which take milliseconds. Waiting for
@@ -261,8 +265,9 @@ impl Shared {
         let handle_damage = |run: &Run, block, error| self.handle_damage(run, block, error);
         buffers.resize_with(state.runs.len(), BlockBuffer::default);
         for (run, buffer) in state.runs.iter().zip(buffers) {
-            if let Some(offset) = run.find_entry(key, digest, buffer, &handle_damage)? {
-                return Ok(Entry::parse(&buffer.bytes[offset..]).and_then(|entry| entry.value));
+            let budget = &self.block_budget;
+            if let Some(entry) = run.find_entry((key, digest), buffer, budget, &handle_damage)? {
+                return Ok(entry.value);
             }
         }
         Ok(None)

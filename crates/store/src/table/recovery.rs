@@ -100,6 +100,7 @@ impl Shared {
             log,
             is_new: recovery.is_new && !has_lost_data,
             state: RwLock::new(State { active, frozen: None, runs, merging_flushes: Vec::new() }),
+            block_budget: Arc::new(options.block_cache_bytes.into()),
             update_lock: Mutex::default(),
             scan_lock: RwLock::default(),
             flush_lock: Mutex::default(),

@@ -4,6 +4,7 @@
 //! and the filter stay in memory, so a lookup reads one block. The file is renamed to its final
 //! name only after it is synced.
 
+use super::block_cache::{BlockBudget, BlockCache};
 use super::entry::{Entry, compute_digest, parse_entries};
 use super::filter::Filter;
 use crate::disk::{Disk, DiskFile, TemporaryFile, append_checksum, read_u64, strip_checksum};
@@ -12,7 +13,7 @@ use hashfold_model::Hash;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 const BLOCK_BYTES: usize = 4096;
 const WRITE_BYTES: usize = 1 << 20;
@@ -47,6 +48,8 @@ pub struct Run {
     /// The offset of each block, and the end of the last.
     offsets: Vec<u64>,
     filter: Filter,
+    /// Decided at the first lookup.
+    cache: OnceLock<Option<BlockCache>>,
     /// Blocks whose loss has been reported. A merge removes them.
     pub damaged_blocks: Mutex<BTreeSet<usize>>,
 }
@@ -78,8 +81,8 @@ impl Run {
         let offsets = index.chunks_exact(16).map(|item| read_u64(item, 8));
         let offsets = offsets.chain([index_offset]).collect();
         let filter = Filter(read_section(&*file, filter_offset..footer_offset)?);
-        let damaged_blocks = Mutex::default();
-        Ok(Self { flushes, entry_count, file, prefixes, offsets, filter, damaged_blocks })
+        let (cache, damaged_blocks) = Default::default();
+        Ok(Self { flushes, entry_count, file, prefixes, offsets, filter, cache, damaged_blocks })
     }
 
     pub fn block_count(&self) -> usize {
@@ -152,31 +155,33 @@ impl Run {
         Ok(low.saturating_sub(1))
     }
 
-    /// Makes `buffer` hold the key's block, and returns the offset of its entry there.
-    pub fn find_entry(
-        self: &Arc<Self>,
-        key: &Hash,
-        digest: u64,
-        buffer: &mut BlockBuffer,
+    pub fn find_entry<'a>(
+        self: &'a Arc<Self>,
+        (key, digest): (&Hash, u64),
+        buffer: &'a mut BlockBuffer,
+        budget: &BlockBudget,
         handle_damage: DamageHandler,
-    ) -> Result<Option<usize>> {
+    ) -> Result<Option<Entry<'a>>> {
         if self.prefixes.is_empty() || !self.filter.may_contain(digest) {
             return Ok(None);
         }
         let block = self.find_block(key, &mut Vec::new(), handle_damage)?;
+        let create_cache =
+            || BlockCache::new(budget, self.block_count(), self.get_size_bytes() as usize);
+        let cache = self.cache.get_or_init(create_cache).as_ref();
+        if let Some(cached) = cache.and_then(|cache| cache.find_block(block)) {
+            return Ok(cached.find_entry(&key.0));
+        }
         if !buffer.source.as_ref().is_some_and(|(run, i)| Arc::ptr_eq(run, self) && *i == block) {
             buffer.source = None;
             self.read_blocks(block..block + 1, &mut buffer.bytes, handle_damage)?;
             buffer.source = Some((self.clone(), block));
-        }
-        let mut offset = 0;
-        for entry in parse_entries(&buffer.bytes) {
-            if *entry.key == key.0 {
-                return Ok(Some(offset));
+            // A damaged block reads as empty.
+            if let Some(cache) = cache.filter(|_| !buffer.bytes.is_empty()) {
+                cache.insert_block(block, &buffer.bytes);
             }
-            offset += entry.get_encoded_length();
         }
-        Ok(None)
+        Ok(parse_entries(&buffer.bytes).find(|entry| *entry.key == key.0))
     }
 }
 
@@ -184,7 +189,7 @@ impl Run {
 #[derive(Default)]
 pub struct BlockBuffer {
     source: Option<(Arc<Run>, usize)>,
-    pub bytes: Vec<u8>,
+    bytes: Vec<u8>,
 }
 
 pub struct RunWriter {
@@ -215,6 +220,7 @@ impl RunWriter {
             prefixes: Vec::new(),
             offsets: vec![0],
             filter: Filter::new(max_entry_count),
+            cache: OnceLock::new(),
             damaged_blocks: Mutex::default(),
         };
         let (disk, buffer) = (disk.clone(), Vec::new());
