@@ -13,6 +13,19 @@ fn is_huge(size_bytes: usize) -> bool {
     size_bytes as u64 > HUGE_BUFFER_BYTES
 }
 
+/// Keeps mimalloc from creating an arena until `allow_arenas`, so that a node's resident heap is the
+/// oldest one. It must precede the first allocation.
+pub extern "C" fn defer_arenas() {
+    // SAFETY: the process has one thread.
+    unsafe { libmimalloc_sys::mi_option_enable(libmimalloc_sys::mi_option_disallow_arena_alloc) }
+}
+
+/// It must precede the start of a second thread.
+pub fn allow_arenas() {
+    // SAFETY: the process has one thread.
+    unsafe { libmimalloc_sys::mi_option_disable(libmimalloc_sys::mi_option_disallow_arena_alloc) }
+}
+
 /// Returns mimalloc's free memory to the kernel at once.
 pub fn release_freed_memory() {
     // SAFETY: the call has no preconditions.

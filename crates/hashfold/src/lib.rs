@@ -15,7 +15,7 @@ mod output;
 mod progress;
 mod replay_command;
 
-pub use allocator::Allocator;
+pub use allocator::{Allocator, defer_arenas};
 use arguments::{Arguments, Command};
 use clap::Parser;
 pub use exit_status::ExitStatus;
@@ -41,6 +41,9 @@ pub fn run_cli(arguments: impl IntoIterator<Item = OsString>) -> u8 {
 
 fn run_command(Arguments { mut global, command }: Arguments) -> anyhow::Result<ExitStatus> {
     global.apply_environment();
+    if !matches!(command, Command::Node(_)) {
+        allocator::allow_arenas();
+    }
     match command {
         Command::Demo => demo::run_demo(global.json),
         Command::Client(command) => client_commands::run_client_command(&global, command),

@@ -6,6 +6,8 @@ mod fault_injection;
 mod identity;
 mod listener;
 mod memory;
+#[cfg(target_os = "linux")]
+mod resident_heap;
 
 pub use configuration::{MAX_SLOT_COUNT, NodeArguments, get_core_count};
 pub use listener::bind_listener;
@@ -51,7 +53,13 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     let configuration = arguments.resolve()?;
     start_logging(configuration.log_format)?;
     raise_file_limit();
-    if configuration.slot_count <= 1 || configuration.memory.cache_bytes < 256 << 20 {
+    let is_small = configuration.memory.cache_bytes < 256 << 20;
+    #[cfg(target_os = "linux")]
+    if !is_small && let Err(error) = resident_heap::reserve_heap(configuration.memory.cache_bytes) {
+        tracing::warn!(%error, "cannot reserve the resident heap");
+    }
+    crate::allocator::allow_arenas();
+    if configuration.slot_count <= 1 || is_small {
         #[cfg(target_os = "linux")]
         disable_huge_pages();
     } else {
@@ -268,6 +276,8 @@ async fn serve(configuration: &Configuration) -> Result<()> {
         TlsOptions { index: *index, address, credentials, protocol_version: PROTOCOL_VERSION };
     let transport = start_transport(tls, peer_listener, &tasks)?;
     let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
+    #[cfg(target_os = "linux")]
+    resident_heap::start_populating(node.store().clone(), configuration.slot_count)?;
     tasks.spawn(log_readiness(node.clone()));
 
     let bucket_endpoints = configuration.bucket_endpoints.clone();
