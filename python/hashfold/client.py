@@ -249,7 +249,7 @@ class Client:
         label = self.default_label if label is None else label
         options = (execute_twice, budget, expire_after, label)
 
-        def send_graph() -> _native._Report:
+        def send_graph() -> tuple[str, dict[str, bytes]]:
             uploaded = self._upload_graph(graph)
             with self._create_progress_bars() as bars:
                 return self._connection.submit_graph(uploaded, waits_for_end, options, bars)

@@ -18,6 +18,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const PAGE_JOB_COUNT: usize = 10_000;
+/// A search is repeated while the members change.
+const MAX_SEARCH_COUNT: usize = 4;
 /// The recomputation continues, and the client's retry joins it.
 const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
@@ -222,26 +224,40 @@ impl Storage {
         lost_hashes.len() < lost_count
     }
 
+    /// An object is `NotFound` only if the search has reached every node that may have its record.
+    async fn locate_conclusively(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let (mut results, mut confirmed_version) = (Vec::new(), None);
+        for _ in 0..MAX_SEARCH_COUNT {
+            let view = self.get_view();
+            let is_exhaustive = confirmed_version == Some(view.version())
+                || self.maintenance.is_search_exhaustive();
+            results = self.locate_in_parts(Some(tenant), hashes).await;
+            if !results.contains(&Err(LocateError::NotFound))
+                || is_exhaustive && self.replication.is_view_current(&view).await
+            {
+                return results;
+            }
+            if !is_exhaustive && self.maintenance.confirm_record_handoff().await {
+                confirmed_version = Some(view.version());
+            } else if self.get_view().version() == view.version() {
+                break;
+            }
+        }
+        let hide_absence = |result: Result<_, _>| result.map_err(|_| LocateError::Unavailable);
+        results.into_iter().map(hide_absence).collect()
+    }
+
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.
     pub async fn locate_or_restore_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let (searched_view, mut is_exhaustive) =
-            (self.get_view(), self.maintenance.is_search_exhaustive());
-        let mut results = self.locate_in_parts(Some(tenant), hashes).await;
-        if !is_exhaustive && results.contains(&Err(LocateError::NotFound)) {
-            is_exhaustive = self.maintenance.confirm_record_handoff().await;
-            results = self.locate_in_parts(Some(tenant), hashes).await;
-        }
-        let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
-        let absences: Vec<_> = errors.filter(|error| **error == LocateError::NotFound).collect();
-        let is_conclusive = absences.is_empty()
-            || is_exhaustive && self.replication.is_view_current(&searched_view).await;
-        if !is_conclusive {
-            absences.into_iter().for_each(|error| *error = LocateError::Unavailable);
-        }
+        let mut results = self.locate_conclusively(tenant, hashes).await;
         if !self.may_have_lost_replicas() {
             return results;
         }

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use hashfold_control::{Command, Quotas};
 use hashfold_model::{Hash, JobId, Object, Tree, TreeEntry};
 use hashfold_node::{DeletionStatus, JobError, JobOptions, Node};
-use hashfold_replication::StoreError;
+use hashfold_replication::{LocateError, StoreError};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -382,4 +382,18 @@ async fn a_job_is_refused_if_the_tree_of_a_failed_upload_has_lost_an_entry() {
         matches!(&result, Err(JobError::UnknownObjects(hashes)) if *hashes == [entry]),
         "{result:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_absent_object_is_not_found_while_the_members_change() {
+    let cluster = Cluster::start(6).await;
+    let (node, hash) = (cluster.get_gateway(), Object::from_blob("absent").handle().hash);
+    let locate_object = async || node.storage.locate_or_restore_objects(TENANT, &[hash]).await;
+    let locate_repeatedly = async {
+        for _ in 0..50 {
+            assert_eq!(locate_object().await, [Err(LocateError::NotFound)]);
+        }
+    };
+    let draining = cluster.nodes[&1].control().propose(Command::Drain { node: 5 });
+    tokio::join!(draining, locate_repeatedly).0.unwrap();
 }
