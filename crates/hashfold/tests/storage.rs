@@ -38,7 +38,9 @@ fn deleting_a_directory_frees_its_space_and_keeps_the_input_of_a_result() {
     assert!(initial_disk_bytes > 0);
     let tree =
         get_text(&cluster.expect_success(&["put", "tree"]).get_last_record(), "hash").to_owned();
-    assert_eq!(get_stored_bytes(), initial_bytes + (20 << 20) + 200 * 100_000);
+    // Each of the trees' 203 entries has a hash, a size and a short name.
+    let tree_bytes = get_stored_bytes() - initial_bytes - (20 << 20) - 200 * 100_000;
+    assert!((203 * 32..203 * 64).contains(&tree_bytes), "{tree_bytes}");
 
     let large = hash_blob(workspace.read_file("tree/large"));
     let refusal = cluster.run_command(&["delete", &large]).expect_status(2).get_last_record();
