@@ -79,6 +79,9 @@ EXACT_OPERATIONS: dict[str, Callable[[Any], Any]] = {
     "any and all": lambda data: (data.tas > 320).any("time") ^ (data.tas > 260).all("time"),
 }
 ROUNDED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
+    "logarithms": lambda data: np.log1p(data.tas) + 3 * np.log2(data.tas) + 5 * np.cbrt(data.tas),
+    "exponentials": lambda data: np.expm1(data.tas / 99) + 3 * np.exp2(data.tas / 99),
+    "hyperbolic functions": lambda data: np.sinh(data.tas / 999) + 3 * np.cosh(data.tas / 999),
     "functions": lambda data: np.log(data.tas) + np.sqrt(data.tas) * np.exp(np.sin(data.tas)),
     "sum": lambda data: data.tas.sum("time"),
     "sum with a minimum count": lambda data: data.tas.sum("lat", min_count=5),

@@ -4,10 +4,14 @@ use crate::operators::holds_for_all;
 use anyhow::{Result, bail, ensure};
 use half::f16;
 use serde::Deserialize;
-use wide::f64x4;
+use wide::{f64x4, u64x2};
 
 /// An integer of this magnitude or more may already have been rounded.
 const MAX_EXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// Adding this to an integer of at most 32 bits leaves its two's complement in the low bits.
+const INTEGER_OFFSET: f64 = (3u64 << 51) as f64;
+const SIMD_LENGTH: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -52,9 +56,10 @@ impl ElementType {
 
     /// Fills `values` with consecutive little-endian elements from the start of `bytes`.
     pub fn decode_run(self, bytes: &[u8], values: &mut [f64]) {
-        let done_count =
-            if self == Self::Float32 { simd::promote_floats(bytes, values) } else { 0 };
-        let (bytes, values) = (&bytes[done_count * size_of::<f32>()..], &mut values[done_count..]);
+        if self == Self::Float32 && values.len() >= SIMD_LENGTH {
+            let singles = &bytes.as_chunks::<4>().0[..values.len()];
+            return map_overlapping_groups(singles, values, simd::promote_group);
+        }
         with_storage_type!(self, Storage => {
             let elements = &bytes.as_chunks().0[..values.len()];
             for (value, element) in values.iter_mut().zip(elements) {
@@ -99,16 +104,21 @@ impl ElementType {
     /// Converts like `numpy.ndarray.astype`. Integers truncate and wrap. NaN stays NaN, so that a
     /// missing value can still be masked, and never counts as a number.
     pub fn cast_values(self, sources: &[f64], values: &mut [f64]) -> Result<()> {
-        let done_count =
-            if self == Self::Float32 { simd::round_floats(sources, values) } else { 0 };
-        let pairs = values.iter_mut().zip(sources).skip(done_count);
+        if self == Self::Float32 && values.len() >= SIMD_LENGTH {
+            map_overlapping_groups(sources, values, simd::round_group);
+            return Ok(());
+        }
+        let pairs = values.iter_mut().zip(sources);
         match self {
             Self::Float64 => pairs.for_each(|(value, source)| *value = *source),
             Self::Float32 => pairs.for_each(|(value, source)| *value = f64::from(*source as f32)),
             Self::Float16 => pairs.for_each(|(value, source)| *value = round_to_half(*source)),
             Self::Bool => pairs.for_each(|(value, source)| *value = f64::from(*source != 0.0)),
-            _ if self.holds_all(sources) => {
-                pairs.for_each(|(value, source)| *value = source.trunc() + 0.0);
+            _ if sources.len() >= SIMD_LENGTH && self.holds_all(sources) => {
+                map_overlapping_groups(sources, values, |group| {
+                    let halves: [f64x4; 2] = bytemuck::cast(*group);
+                    bytemuck::cast([halves[0].trunc() + 0.0, halves[1].trunc() + 0.0])
+                });
             }
             _ => {
                 check_integers(sources.iter())?;
@@ -132,24 +142,20 @@ impl ElementType {
         holds_for_all(values, |group| group.simd_ge(least) & group.simd_le(greatest))
     }
 
-    pub fn encode_values(self, values: &[f64], bytes: &mut Vec<u8>) -> Result<()> {
+    /// Fills `bytes` with the little-endian elements.
+    pub fn encode_values(self, values: &[f64], bytes: &mut [u8]) -> Result<()> {
         const BLOCK_LENGTH: usize = 1024;
-        let start = bytes.len();
-        bytes.resize(start + values.len() * self.get_size(), 0);
-        let byte_blocks = bytes[start..].chunks_mut(BLOCK_LENGTH * self.get_size());
+        if self == Self::Float32 && values.len() >= SIMD_LENGTH {
+            map_overlapping_groups(values, bytes.as_chunks_mut().0, simd::demote_group);
+            return Ok(());
+        } else if self == Self::Float64 {
+            bytes.copy_from_slice(bytemuck::cast_slice(values));
+            return Ok(());
+        }
         let mut buffer = [0.0; BLOCK_LENGTH];
-        for (byte_block, block) in byte_blocks.zip(values.chunks(BLOCK_LENGTH)) {
-            if self == Self::Float32 {
-                let (groups, tail) = block.as_chunks::<8>();
-                let (byte_groups, tail_bytes) = byte_block.as_chunks_mut::<32>();
-                for (bytes, group) in byte_groups.iter_mut().zip(groups) {
-                    bytes.copy_from_slice(group.map(|x| (x as f32).to_le_bytes()).as_flattened());
-                }
-                for (bytes, value) in tail_bytes.as_chunks_mut().0.iter_mut().zip(tail) {
-                    *bytes = (*value as f32).to_le_bytes();
-                }
-                continue;
-            }
+        for (byte_block, block) in
+            bytes.chunks_mut(BLOCK_LENGTH * self.get_size()).zip(values.chunks(BLOCK_LENGTH))
+        {
             self.cast_values(block, &mut buffer[..block.len()])?;
             match self {
                 Self::Float16 => buffer[..block.len()]
@@ -162,8 +168,14 @@ impl ElementType {
                 ),
             }
             with_storage_type!(self, Storage => {
-                for (element, value) in byte_block.as_chunks_mut().0.iter_mut().zip(&buffer) {
-                    *element = (*value as Storage).to_le_bytes();
+                let pairs = byte_block.as_chunks_mut().0.iter_mut().zip(&buffer);
+                // A saturating conversion takes several branches.
+                if matches!(self, Self::Int64 | Self::Uint64 | Self::Float32) {
+                    pairs.for_each(|(element, value)| *element = (*value as Storage).to_le_bytes());
+                } else {
+                    pairs.for_each(|(element, value)| {
+                        *element = ((value + INTEGER_OFFSET).to_bits() as Storage).to_le_bytes();
+                    });
                 }
             });
         }
@@ -186,47 +198,93 @@ fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {
     Ok(())
 }
 
-/// `f32` conversions, which the compiler does not vectorize well. Each function handles whole groups
-/// from the start of `values`, and returns how many values that is.
+/// Covers the slices, which have one length of at least a group, without a scalar remainder.
+#[inline(always)]
+fn map_overlapping_groups<S, T>(
+    sources: &[S],
+    targets: &mut [T],
+    mut convert: impl FnMut(&[S; SIMD_LENGTH]) -> [T; SIMD_LENGTH],
+) {
+    for (target, source) in targets.as_chunks_mut().0.iter_mut().zip(sources.as_chunks().0) {
+        *target = convert(source);
+    }
+    if let Some((target, source)) = targets.last_chunk_mut().zip(sources.last_chunk()) {
+        *target = convert(source);
+    }
+}
+
+/// Rounds `values` to `singles`, and returns whether that preserves every bit.
+pub fn narrow_floats(values: &[f64], singles: &mut [f32]) -> bool {
+    if values.len() < SIMD_LENGTH {
+        singles.iter_mut().zip(values).for_each(|(single, value)| *single = *value as f32);
+        return singles
+            .iter()
+            .zip(values)
+            .all(|(single, value)| f64::from(*single).to_bits() == value.to_bits());
+    }
+    let mut differences = u64x2::ZERO;
+    map_overlapping_groups(values, bytemuck::cast_slice_mut(singles), |group| {
+        let singles = simd::demote_group(group);
+        let [old, new]: [[u64x2; 4]; 2] = bytemuck::cast([*group, simd::promote_group(&singles)]);
+        differences |=
+            (old[0] ^ new[0]) | (old[1] ^ new[1]) | (old[2] ^ new[2]) | (old[3] ^ new[3]);
+        singles
+    });
+    differences.to_array() == [0; 2]
+}
+
+/// Conversions between `f64` and little-endian `f32`, which the compiler does not vectorize well.
 #[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
 mod simd {
-    use crate::operators::GROUP_LENGTH;
+    use super::SIMD_LENGTH;
+    use bytemuck::cast;
     use std::arch::wasm32::*;
 
-    fn store_pair(pair: &mut [f64; 2], floats: v128) {
+    #[inline(always)]
+    fn store_pair(floats: v128) -> [f64; 2] {
         let doubles = f64x2_promote_low_f32x4(floats);
-        *pair = [f64x2_extract_lane::<0>(doubles), f64x2_extract_lane::<1>(doubles)];
+        [f64x2_extract_lane::<0>(doubles), f64x2_extract_lane::<1>(doubles)]
     }
 
-    pub fn promote_floats(bytes: &[u8], values: &mut [f64]) -> usize {
-        let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
-        let sources = &bytes.as_chunks::<{ 4 * GROUP_LENGTH }>().0[..groups.len()];
-        for (group, source) in groups.iter_mut().zip(sources) {
-            for (pair, word) in group.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
-                store_pair(pair, u64x2(u64::from_le_bytes(*word), 0));
-            }
-        }
-        groups.len() * GROUP_LENGTH
+    #[inline(always)]
+    fn demote_pairs(group: &[f64; SIMD_LENGTH]) -> [v128; 4] {
+        std::array::from_fn(|pair| {
+            f32x4_demote_f64x2_zero(f64x2(group[2 * pair], group[2 * pair + 1]))
+        })
     }
 
-    pub fn round_floats(sources: &[f64], values: &mut [f64]) -> usize {
-        let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
-        for (group, source) in groups.iter_mut().zip(sources.as_chunks::<GROUP_LENGTH>().0) {
-            for (pair, &[x, y]) in group.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0) {
-                store_pair(pair, f32x4_demote_f64x2_zero(f64x2(x, y)));
-            }
-        }
-        groups.len() * GROUP_LENGTH
+    #[inline(always)]
+    pub fn promote_group(group: &[[u8; 4]; SIMD_LENGTH]) -> [f64; SIMD_LENGTH] {
+        let words: [u64; 4] = cast(*group);
+        cast::<[[f64; 2]; 4], _>(std::array::from_fn(|pair| store_pair(u64x2(words[pair], 0))))
+    }
+
+    #[inline(always)]
+    pub fn round_group(group: &[f64; SIMD_LENGTH]) -> [f64; SIMD_LENGTH] {
+        let [a, b, c, d] = demote_pairs(group);
+        cast([store_pair(a), store_pair(b), store_pair(c), store_pair(d)])
+    }
+
+    #[inline(always)]
+    pub fn demote_group(group: &[f64; SIMD_LENGTH]) -> [[u8; 4]; SIMD_LENGTH] {
+        let [a, b, c, d] = demote_pairs(group);
+        cast([u64x2_shuffle::<0, 2>(a, b), u64x2_shuffle::<0, 2>(c, d)])
     }
 }
 
 #[cfg(not(all(target_arch = "wasm32", target_feature = "simd128")))]
 mod simd {
-    pub fn promote_floats(_bytes: &[u8], _values: &mut [f64]) -> usize {
-        0
+    use super::SIMD_LENGTH;
+
+    pub fn promote_group(group: &[[u8; 4]; SIMD_LENGTH]) -> [f64; SIMD_LENGTH] {
+        group.map(|bytes| f32::from_le_bytes(bytes).into())
     }
 
-    pub fn round_floats(_sources: &[f64], _values: &mut [f64]) -> usize {
-        0
+    pub fn round_group(group: &[f64; SIMD_LENGTH]) -> [f64; SIMD_LENGTH] {
+        promote_group(&demote_group(group))
+    }
+
+    pub fn demote_group(group: &[f64; SIMD_LENGTH]) -> [[u8; 4]; SIMD_LENGTH] {
+        group.map(|value| (value as f32).to_le_bytes())
     }
 }

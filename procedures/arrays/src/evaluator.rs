@@ -1,11 +1,14 @@
 //! Evaluates an expression one short row at a time, so that its intermediates stay in the cache.
 
-use crate::operators::GROUP_LENGTH;
+use crate::chunks::RecentChunks;
+use crate::operators::{GROUP_LENGTH, holds_for_all};
 use crate::program::{Expression, Instruction, Output, Register};
 use crate::reader::{Reader, Row};
 use crate::reducers::{Accumulator, Destination};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
+use std::io::Write;
+use wide::f64x4;
 
 const MAX_ROW_LENGTH: usize = 512;
 /// A shorter row costs more in interpretation than a longer one loses by not being contiguous.
@@ -25,15 +28,18 @@ struct Slot<'a> {
 struct Evaluator<'a> {
     instructions: &'a [Instruction],
     slots: Vec<Slot<'a>>,
+    recent_chunks: RecentChunks<'a>,
     row_number: u64,
     /// Registers whose schedules are to run, each with the index to resume at. Recursion would
     /// overflow the stack on a long chain of instructions.
     pending_schedules: Vec<(Register, usize)>,
 }
 
+/// Results of the first output may already be written to `stream`.
 pub fn evaluate_expression(
     mut expression: Expression,
     outputs: &[Output],
+    stream: &mut dyn Write,
 ) -> Result<Vec<Accumulator>> {
     // A last axis of length 1 gives a zero-dimensional expression its row.
     expression.shape.push(1);
@@ -42,21 +48,30 @@ pub fn evaluate_expression(
         compute_strides(shape, |axis| !reduced_axes.contains(&axis));
     let (sample_strides, sample_count) =
         compute_strides(shape, |axis| reduced_axes.contains(&axis));
+    let (outer_axes, row_axis) = choose_loop_order(&expression);
+    // A step of one of these outermost loops completes a segment of consecutive results.
+    let kept_axes =
+        (0..shape.len()).filter(|axis| shape[*axis] > 1 && !reduced_axes.contains(axis));
+    let segment_axes: Vec<usize> = kept_axes
+        .zip(&outer_axes)
+        .map_while(|(kept, &outer)| (kept == outer).then_some(kept))
+        .collect();
+    let segment_length =
+        segment_axes.last().map_or(result_count, |&axis| result_strides[axis].min(result_count));
     let create_accumulator =
-        |output: &Output| Accumulator::new(&output.reducer, result_count, sample_count);
+        |output| Accumulator::new(output, result_count, segment_length, sample_count);
     let mut accumulators: Vec<Accumulator> = outputs.iter().map(create_accumulator).collect();
     if shape.contains(&0) {
         return Ok(accumulators);
     }
 
-    let mut evaluator = Evaluator::new(instructions)?;
-    let (outer_axes, row_axis) = choose_loop_order(&expression);
+    let mut evaluator = Evaluator::new(instructions, row_axis)?;
     let mut position = vec![0; shape.len()];
     loop {
         for start in (0..shape[row_axis]).step_by(MAX_ROW_LENGTH) {
             position[row_axis] = start;
             let length = MAX_ROW_LENGTH.min(shape[row_axis] - start);
-            let row = Row { position: &position, axis: row_axis, length };
+            let row = Row { position: &position, length };
             let [destination, sample] =
                 [&result_strides, &sample_strides].map(|strides| Destination {
                     start: position.iter().zip(strides).map(|(index, stride)| index * stride).sum(),
@@ -65,11 +80,7 @@ pub fn evaluate_expression(
             evaluator.row_number += 1;
             for (accumulator, &register) in accumulators.iter_mut().zip(results) {
                 evaluator.compute_register(register, &row)?;
-                accumulator.add_row(
-                    destination,
-                    sample,
-                    &evaluator.slots[register].values[..length],
-                );
+                accumulator.add_row(destination, sample, &evaluator.slots[register].values, length);
             }
         }
         let Some(level) = outer_axes.iter().rposition(|&axis| position[axis] + 1 < shape[axis])
@@ -78,9 +89,15 @@ pub fn evaluate_expression(
         };
         position[outer_axes[level]] += 1;
         outer_axes[level + 1..].iter().for_each(|&axis| position[axis] = 0);
+        if level < segment_axes.len() {
+            let mut stream = Some(&mut *stream);
+            for accumulator in &mut accumulators {
+                accumulator.finish_segment(stream.take().map(|stream| stream as _))?;
+            }
+        }
         if level == 0 {
             let readers = evaluator.slots.iter_mut().filter_map(|slot| slot.reader.as_mut());
-            readers.for_each(Reader::evict_unused_chunks);
+            readers.for_each(|reader| reader.chunks.evict_unused_chunks());
         }
     }
 }
@@ -141,11 +158,11 @@ fn list_dependencies(instructions: &[Instruction], root: Register) -> Vec<Regist
 }
 
 impl<'a> Evaluator<'a> {
-    fn new(instructions: &'a [Instruction]) -> Result<Self> {
+    fn new(instructions: &'a [Instruction], row_axis: usize) -> Result<Self> {
         let create_slot = |instruction: &'a Instruction| {
             let (initial_value, reader) = match instruction {
                 Instruction::Scalar(number) => (number.0, None),
-                Instruction::Read(array) => (0.0, Some(Reader::new(array)?)),
+                Instruction::Read(array) => (0.0, Some(Reader::new(array, row_axis)?)),
                 _ => (0.0, None),
             };
             Ok(Slot {
@@ -157,7 +174,13 @@ impl<'a> Evaluator<'a> {
             })
         };
         let slots = instructions.iter().map(create_slot).collect::<Result<_>>()?;
-        Ok(Self { instructions, slots, row_number: 0, pending_schedules: Vec::new() })
+        Ok(Self {
+            instructions,
+            slots,
+            recent_chunks: RecentChunks::default(),
+            row_number: 0,
+            pending_schedules: Vec::new(),
+        })
     }
 
     fn compute_register(&mut self, register: Register, row: &Row<'_>) -> Result<()> {
@@ -198,7 +221,7 @@ impl<'a> Evaluator<'a> {
             Instruction::Scalar(_) => {}
             Instruction::Read(_) => {
                 let reader = self.slots[register].reader.as_mut().expect("`new` made a reader");
-                reader.read_row(row, values)?;
+                reader.read_row(row, &mut buffer, &mut self.recent_chunks)?;
             }
             Instruction::Cast(element_type, operand) => {
                 element_type.cast_values(&self.slots[*operand].values[..row.length], values)?;
@@ -226,8 +249,21 @@ impl<'a> Evaluator<'a> {
                         (slot.values, slot.chosen_count) = (buffer, start);
                         return Ok(Some(choice));
                     }
-                    let end = start
-                        + selections.iter().take_while(|x| **x == selections[0]).count().max(1);
+                    let is_uniform = start == 0
+                        && holds_for_all(selections, |group| {
+                            group.simd_eq(f64x4::splat(selections[0]))
+                        });
+                    let end = match is_uniform {
+                        true => row.length,
+                        false => {
+                            start
+                                + selections
+                                    .iter()
+                                    .take_while(|x| **x == selections[0])
+                                    .count()
+                                    .max(1)
+                        }
+                    };
                     values[start..end].copy_from_slice(&self.slots[choice].values[start..end]);
                     start = end;
                 }

@@ -64,6 +64,19 @@ impl ExactSums {
 
     /// Adds `terms[i]` to sum `start + i`.
     pub fn add_elementwise(&mut self, start: usize, terms: &[f64]) {
+        // Sums of `f32` terms rarely round, so the low parts are seldom needed.
+        let mut done_count = 0;
+        let highs = self.highs[start..].as_chunks_mut::<{ 2 * LANE_COUNT }>().0;
+        for (high, group) in highs.iter_mut().zip(terms.as_chunks::<{ 2 * LANE_COUNT }>().0) {
+            let [[a, b], [c, d]]: [[f64x4; 2]; 2] = bytemuck::cast([*high, *group]);
+            let (first, second) = (add_with_error(a, c), add_with_error(b, d));
+            if !(first.1.simd_eq(f64x4::ZERO) & second.1.simd_eq(f64x4::ZERO)).all() {
+                break;
+            }
+            *high = bytemuck::cast([first.0, second.0]);
+            done_count += group.len();
+        }
+        let (start, terms) = (start + done_count, &terms[done_count..]);
         let (groups, tail) = terms.as_chunks::<LANE_COUNT>();
         for (group, index) in groups.iter().zip((start..).step_by(LANE_COUNT)) {
             let [highs, lows] = [&mut self.highs, &mut self.lows]

@@ -1,8 +1,9 @@
 //! Functions of a *line*: all samples of one result, in order. They have no partial form.
 
 use crate::exact_sum::{RunningSum, are_sums_exact};
+use crate::operators::holds_for_all;
 use crate::program::Number;
-use crate::quantiles::{append_quantiles, append_weighted_quantiles};
+use crate::quantiles::{Scratch, append_quantiles, append_weighted_quantiles};
 use serde::Deserialize;
 use std::collections::VecDeque;
 
@@ -20,8 +21,6 @@ pub enum LineFunction {
         probabilities: Vec<Number>,
         skips_nan: bool,
     },
-    /// The first value that is not NaN.
-    First,
     CumulativeSum,
     /// Rounds after each factor, as NumPy does.
     Product {
@@ -74,26 +73,58 @@ impl Arithmetic {
 /// Appends `update(previous result, value)` for each value.
 fn append_scan(line: &[f64], start: f64, results: &mut Vec<f64>, update: impl Fn(f64, f64) -> f64) {
     let mut state = start;
-    results.extend(line.iter().map(|&value| {
+    results.extend(line.iter().map(move |&value| {
         state = update(state, value);
         state
     }));
 }
 
 impl LineFunction {
-    /// May overwrite `line`.
-    pub fn append_results(&self, line: &mut [f64], results: &mut Vec<f64>) {
+    /// May overwrite `lines`.
+    pub fn append_results(
+        &self,
+        lines: &mut [f64],
+        line_length: usize,
+        results: &mut Vec<f64>,
+        scratch: &mut Scratch,
+    ) {
+        let term_count = match *self {
+            Self::CumulativeSum => Some(line_length),
+            Self::Window { length, statistic: Statistic::Sum, skips_nan } => {
+                if skips_nan && !holds_for_all(lines, |group| group.simd_eq(group)) {
+                    lines
+                        .iter_mut()
+                        .for_each(|value| *value = if value.is_nan() { 0.0 } else { *value });
+                }
+                Some(length)
+            }
+            _ => None,
+        };
+        let is_exact =
+            |values: &[f64]| term_count.is_some_and(|count| are_sums_exact(values, count));
+        let are_all_exact = is_exact(lines);
+        for line in lines.chunks(line_length) {
+            self.append_line_results(line, are_all_exact || is_exact(line), results, scratch);
+        }
+    }
+
+    /// With `is_exact`, plain additions of the values do not round.
+    #[inline(always)]
+    fn append_line_results(
+        &self,
+        line: &[f64],
+        is_exact: bool,
+        results: &mut Vec<f64>,
+        scratch: &mut Scratch,
+    ) {
         match *self {
             Self::Quantiles { ref probabilities, alpha, beta } => {
-                append_quantiles(line, probabilities, [alpha.0, beta.0], results);
+                append_quantiles(line, probabilities, [alpha.0, beta.0], results, scratch);
             }
             Self::WeightedQuantiles { ref probabilities, skips_nan } => {
                 append_weighted_quantiles(line.as_chunks().0, probabilities, skips_nan, results);
             }
-            Self::First => {
-                results.push(line.iter().copied().find(|x| !x.is_nan()).unwrap_or(f64::NAN));
-            }
-            Self::CumulativeSum if are_sums_exact(line, line.len()) => {
+            Self::CumulativeSum if is_exact => {
                 append_scan(line, 0.0, results, |sum, term| sum + term);
             }
             Self::CumulativeSum => {
@@ -123,7 +154,7 @@ impl LineFunction {
             Self::InterpolateGaps => append_interpolation(line.as_chunks().0, results),
             Self::RunLengths => append_scan(line, 0.0, results, |run, value| value * (run + 1.0)),
             Self::Window { length, statistic, skips_nan } => match statistic {
-                Statistic::Sum => append_window_sums(line, length, skips_nan, results),
+                Statistic::Sum => append_window_sums(line, length, is_exact, results),
                 Statistic::Minimum => append_window_extrema(line, length, 1.0, skips_nan, results),
                 Statistic::Maximum => append_window_extrema(line, length, -1.0, skips_nan, results),
             },
@@ -157,14 +188,11 @@ fn append_interpolation(points: &[[f64; 2]], results: &mut Vec<f64>) {
 }
 
 /// Exact arithmetic lets a term leave the sum without a trace.
-fn append_window_sums(line: &mut [f64], length: usize, skips_nan: bool, results: &mut Vec<f64>) {
-    if skips_nan {
-        line.iter_mut().filter(|value| value.is_nan()).for_each(|value| *value = 0.0);
-    }
+fn append_window_sums(line: &[f64], length: usize, is_exact: bool, results: &mut Vec<f64>) {
     let (head, tail) = line.split_at(length - 1);
-    if are_sums_exact(line, length) {
+    if is_exact {
         let mut sum = head.iter().fold(0.0, |sum, term| sum + term);
-        return results.extend(tail.iter().zip(&*line).map(|(newest, oldest)| {
+        return results.extend(tail.iter().zip(line).map(move |(newest, oldest)| {
             let result = sum + newest;
             sum = result - oldest;
             result
@@ -172,7 +200,7 @@ fn append_window_sums(line: &mut [f64], length: usize, skips_nan: bool, results:
     }
     let mut sum = RunningSum::default();
     head.iter().for_each(|term| sum.add_term(*term));
-    results.extend(tail.iter().zip(&*line).map(|(newest, oldest)| {
+    results.extend(tail.iter().zip(line).map(|(newest, oldest)| {
         sum.add_term(*newest);
         let result = sum.round_sum();
         sum.remove_term(*oldest);

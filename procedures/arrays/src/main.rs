@@ -9,7 +9,9 @@
 //! The module's hash is part of every computation hash, so any change here, or in a dependency,
 //! needs a new `KERNELS_HASH` in `python/hashfold/arrays/kernels.py`.
 
+mod addressing;
 mod blosc;
+mod chunks;
 mod codecs;
 mod element;
 mod evaluator;
@@ -18,17 +20,24 @@ mod lines;
 mod operators;
 mod packaging;
 mod partial;
+mod positions;
 mod program;
 mod quantiles;
 mod reader;
 mod reducers;
 mod sample_buffer;
+mod sample_writer;
 
 use anyhow::{Context, Result, bail, ensure};
 use program::{Program, Task};
 use reducers::Accumulator;
-use std::io::Write;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::process::ExitCode;
+
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -55,11 +64,17 @@ fn run_program(text: &str) -> Result<()> {
         serde_json::from_str(text).context("the program is invalid")?;
     ensure!(version == program::VERSION, "program version {version} is not {}", program::VERSION);
 
+    // `Stdout` would search all bytes for line ends.
+    // SAFETY: standard output stays open, and is never closed through this file.
+    let file = ManuallyDrop::new(unsafe { File::from_raw_fd(std::io::stdout().as_raw_fd()) });
+    let mut stdout = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, &*file);
     let accumulators = match task {
-        Task::Evaluate(expression) => evaluator::evaluate_expression(expression, &outputs)?,
+        Task::Evaluate(expression) => {
+            evaluator::evaluate_expression(expression, &outputs, &mut stdout)?
+        }
         Task::Merge { length, input_count } => {
             let mut accumulators: Vec<_> =
-                outputs.iter().map(|output| Accumulator::new(&output.reducer, length, 0)).collect();
+                outputs.iter().map(|output| Accumulator::new(output, length, length, 0)).collect();
             for input in 0..input_count {
                 let bytes = std::fs::read(format!("/in/{input}"))?;
                 let mut partial = partial::Decoder(&bytes);
@@ -69,7 +84,6 @@ fn run_program(text: &str) -> Result<()> {
         }
     };
 
-    let mut stdout = std::io::stdout().lock();
     for (accumulator, output) in accumulators.into_iter().zip(&outputs) {
         if is_final {
             accumulator.write_results(output.dtype, &mut stdout)?;

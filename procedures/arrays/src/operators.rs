@@ -16,11 +16,15 @@ pub enum Operator {
     Arcsin,
     Arctan,
     Arctan2,
+    Cbrt,
     Ceil,
     Cos,
+    Cosh,
     Divide,
     Equal,
     Exp,
+    Exp2,
+    Expm1,
     Floor,
     FloorDivide,
     Fmax,
@@ -35,6 +39,8 @@ pub enum Operator {
     LessEqual,
     Log,
     Log10,
+    Log1p,
+    Log2,
     LogicalAnd,
     LogicalNot,
     LogicalOr,
@@ -51,6 +57,7 @@ pub enum Operator {
     Rint,
     Sign,
     Sin,
+    Sinh,
     Sqrt,
     Subtract,
     Tan,
@@ -65,11 +72,38 @@ pub const GROUP_LENGTH: usize = 16;
 /// Whether the lane mask that `predicate` returns is set for all `values`.
 #[inline(always)]
 pub fn holds_for_all(values: &[f64], predicate: impl Fn(f64x4) -> f64x4) -> bool {
-    let (groups, tail) = values.as_chunks::<4>();
-    let groups = groups.iter().map(|group| f64x4::from_array(*group));
-    let all_lanes = f64x4::ZERO.simd_eq(f64x4::ZERO);
-    groups.fold(all_lanes, |mask, group| mask & predicate(group)).all()
-        && tail.iter().all(|value| predicate(f64x4::splat(*value)).all())
+    let Some(last_group) = values.last_chunk::<GROUP_LENGTH>() else {
+        return values.iter().all(|value| predicate(f64x4::splat(*value)).all());
+    };
+    let test_group = |group: &[f64; GROUP_LENGTH]| {
+        let [a, b, c, d]: [f64x4; 4] = bytemuck::cast(*group);
+        (predicate(a) & predicate(b)) & (predicate(c) & predicate(d))
+    };
+    values
+        .as_chunks()
+        .0
+        .iter()
+        .fold(test_group(last_group), |mask, group| mask & test_group(group))
+        .all()
+}
+
+/// For functions that the compiler does not vectorize. The rows consist of whole groups.
+#[inline(always)]
+pub fn map_vectors<const N: usize>(
+    values: &mut [f64],
+    operands: [&[f64]; N],
+    function: impl Fn([f64x4; N]) -> f64x4,
+) {
+    let groups = values.as_chunks_mut::<GROUP_LENGTH>().0;
+    let operands = operands.map(|operand| &operand.as_chunks::<GROUP_LENGTH>().0[..groups.len()]);
+    for (index, group) in groups.iter_mut().enumerate() {
+        for (quad_index, quad) in group.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+            let load_quad = |operand: usize| {
+                f64x4::from_array(operands[operand][index].as_chunks().0[quad_index])
+            };
+            *quad = function(std::array::from_fn(load_quad)).to_array();
+        }
+    }
 }
 
 #[inline(always)]
@@ -98,8 +132,17 @@ fn map_binary(values: &mut [f64], operands: [&[f64]; 2], function: impl Fn(f64, 
 }
 
 #[inline(always)]
-fn encode_boolean(condition: bool) -> f64 {
-    f64::from_bits(1f64.to_bits() & -i64::from(condition) as u64)
+fn map_predicate<const N: usize>(
+    values: &mut [f64],
+    operands: [&[f64]; N],
+    predicate: impl Fn([f64x4; N]) -> f64x4,
+) {
+    map_vectors(values, operands, |vectors| predicate(vectors) & f64x4::ONE);
+}
+
+#[inline(always)]
+fn is_true(values: f64x4) -> f64x4 {
+    values.simd_ne(f64x4::ZERO)
 }
 
 /// Python's `divmod`: the quotient is rounded down, and the remainder has the divisor's sign.
@@ -128,16 +171,9 @@ fn compute_product_error(left: f64, right: f64) -> f64 {
     (a * c - left * right) + a * d + b * c + b * d
 }
 
+#[inline(never)]
 fn apply_where(operands: [&[f64]; 3], values: &mut [f64]) {
-    let [conditions, left, right] = operands.map(|row| row.as_chunks::<GROUP_LENGTH>().0);
-    let groups = values.as_chunks_mut::<GROUP_LENGTH>().0.iter_mut();
-    for (((group, conditions), left), right) in groups.zip(conditions).zip(left).zip(right) {
-        for (index, quad) in group.as_chunks_mut::<4>().0.iter_mut().enumerate() {
-            let [condition, x, y] = [conditions, left, right]
-                .map(|operand| f64x4::from_array(operand.as_chunks().0[index]));
-            *quad = condition.simd_eq(f64x4::ZERO).select(y, x).to_array();
-        }
-    }
+    map_vectors(values, operands, |[condition, x, y]| condition.simd_eq(f64x4::ZERO).select(y, x));
 }
 
 impl Operator {
@@ -161,20 +197,31 @@ impl Operator {
             Self::Arccos => map_unary(values, operand, f64::acos),
             Self::Arcsin => map_unary(values, operand, f64::asin),
             Self::Arctan => map_unary(values, operand, f64::atan),
+            Self::Cbrt => map_unary(values, operand, f64::cbrt),
             Self::Ceil => map_unary(values, operand, f64::ceil),
             Self::Cos => map_unary(values, operand, f64::cos),
+            Self::Cosh => map_unary(values, operand, f64::cosh),
             Self::Exp => map_unary(values, operand, f64::exp),
+            Self::Exp2 => map_unary(values, operand, f64::exp2),
+            Self::Expm1 => map_unary(values, operand, f64::exp_m1),
             Self::Floor => map_unary(values, operand, f64::floor),
-            Self::Isfinite => map_unary(values, operand, |x| encode_boolean(x.is_finite())),
-            Self::Isinf => map_unary(values, operand, |x| encode_boolean(x.is_infinite())),
-            Self::Isnan => map_unary(values, operand, |x| encode_boolean(x.is_nan())),
+            Self::Isfinite => {
+                map_predicate(values, [operand], |[x]| x.abs().simd_lt(f64x4::splat(f64::INFINITY)))
+            }
+            Self::Isinf => {
+                map_predicate(values, [operand], |[x]| x.abs().simd_eq(f64x4::splat(f64::INFINITY)))
+            }
+            Self::Isnan => map_predicate(values, [operand], |[x]| x.is_nan()),
             Self::Log => map_unary(values, operand, f64::ln),
             Self::Log10 => map_unary(values, operand, f64::log10),
-            Self::LogicalNot => map_unary(values, operand, |x| encode_boolean(x == 0.0)),
+            Self::Log1p => map_unary(values, operand, f64::ln_1p),
+            Self::Log2 => map_unary(values, operand, f64::log2),
+            Self::LogicalNot => map_predicate(values, [operand], |[x]| x.simd_eq(f64x4::ZERO)),
             Self::Negative => map_unary(values, operand, |x| -x),
             Self::Rint => map_unary(values, operand, f64::round_ties_even),
             Self::Sign => map_unary(values, operand, |x| if x == 0.0 { 0.0 } else { x.signum() }),
             Self::Sin => map_unary(values, operand, f64::sin),
+            Self::Sinh => map_unary(values, operand, f64::sinh),
             Self::Sqrt => map_unary(values, operand, f64::sqrt),
             Self::Tan => map_unary(values, operand, f64::tan),
             Self::Tanh => map_unary(values, operand, f64::tanh),
@@ -186,15 +233,10 @@ impl Operator {
 
     #[inline(never)]
     fn apply_binary(self, operands: [&[f64]; 2], values: &mut [f64]) -> Result<()> {
-        macro_rules! map_predicate {
-            (|$x:ident, $y:ident| $condition:expr) => {
-                map_binary(values, operands, |$x, $y| encode_boolean($condition))
-            };
-        }
         match self {
-            Self::Add => map_binary(values, operands, |x, y| x + y),
+            Self::Add => map_vectors(values, operands, |[x, y]| x + y),
             Self::Arctan2 => map_binary(values, operands, f64::atan2),
-            Self::Divide => map_binary(values, operands, |x, y| x / y),
+            Self::Divide => map_vectors(values, operands, |[x, y]| x / y),
             Self::FloorDivide => map_binary(values, operands, |x, y| divide_with_remainder(x, y).0),
             Self::Fmax => {
                 map_binary(values, operands, |x, y| if x >= y || y.is_nan() { x } else { y })
@@ -209,20 +251,20 @@ impl Operator {
             Self::Minimum => {
                 map_binary(values, operands, |x, y| if x <= y || x.is_nan() { x } else { y })
             }
-            Self::Multiply => map_binary(values, operands, |x, y| x * y),
+            Self::Multiply => map_vectors(values, operands, |[x, y]| x * y),
             Self::MultiplyError => map_binary(values, operands, compute_product_error),
             Self::Power => map_binary(values, operands, f64::powf),
             Self::Remainder => map_binary(values, operands, |x, y| divide_with_remainder(x, y).1),
-            Self::Subtract => map_binary(values, operands, |x, y| x - y),
-            Self::Equal => map_predicate!(|x, y| x == y),
-            Self::Greater => map_predicate!(|x, y| x > y),
-            Self::GreaterEqual => map_predicate!(|x, y| x >= y),
-            Self::Less => map_predicate!(|x, y| x < y),
-            Self::LessEqual => map_predicate!(|x, y| x <= y),
-            Self::LogicalAnd => map_predicate!(|x, y| (x != 0.0) & (y != 0.0)),
-            Self::LogicalOr => map_predicate!(|x, y| (x != 0.0) | (y != 0.0)),
-            Self::LogicalXor => map_predicate!(|x, y| (x != 0.0) ^ (y != 0.0)),
-            Self::NotEqual => map_predicate!(|x, y| x != y),
+            Self::Subtract => map_vectors(values, operands, |[x, y]| x - y),
+            Self::Equal => map_predicate(values, operands, |[x, y]| x.simd_eq(y)),
+            Self::Greater => map_predicate(values, operands, |[x, y]| x.simd_gt(y)),
+            Self::GreaterEqual => map_predicate(values, operands, |[x, y]| x.simd_ge(y)),
+            Self::Less => map_predicate(values, operands, |[x, y]| x.simd_lt(y)),
+            Self::LessEqual => map_predicate(values, operands, |[x, y]| x.simd_le(y)),
+            Self::LogicalAnd => map_predicate(values, operands, |[x, y]| is_true(x) & is_true(y)),
+            Self::LogicalOr => map_predicate(values, operands, |[x, y]| is_true(x) | is_true(y)),
+            Self::LogicalXor => map_predicate(values, operands, |[x, y]| is_true(x) ^ is_true(y)),
+            Self::NotEqual => map_predicate(values, operands, |[x, y]| x.simd_ne(y)),
             _ => bail!("{self:?} does not take two operands"),
         }
         Ok(())

@@ -23,15 +23,18 @@ pub fn encode_bytes(contents: &[u8], bytes: &mut Vec<u8>) {
 /// An empty `plane` stands for zeros.
 pub fn encode_plane(plane: &[f64], bytes: &mut Vec<u8>) {
     let first = plane.first().copied().unwrap_or(0.0);
-    let (tag, element_type, values) = if plane.iter().all(|value| *value == first) {
-        (UNIFORM_TAG, ElementType::Float64, &[first][..])
-    } else if plane.iter().all(|&value| f64::from(value as f32) == value || value.is_nan()) {
-        (FLOAT32_TAG, ElementType::Float32, plane)
-    } else {
-        (FLOAT64_TAG, ElementType::Float64, plane)
-    };
+    let (tag, element_type, values) =
+        if plane.iter().all(|value| value.to_bits() == first.to_bits()) {
+            (UNIFORM_TAG, ElementType::Float64, &[first][..])
+        } else if plane.iter().all(|&value| f64::from(value as f32) == value || value.is_nan()) {
+            (FLOAT32_TAG, ElementType::Float32, plane)
+        } else {
+            (FLOAT64_TAG, ElementType::Float64, plane)
+        };
     bytes.push(tag);
-    element_type.encode_values(values, bytes).expect("only integer types can fail");
+    let start = bytes.len();
+    bytes.resize(start + values.len() * element_type.get_size(), 0);
+    element_type.encode_values(values, &mut bytes[start..]).expect("only integer types can fail");
 }
 
 pub struct Decoder<'a>(pub &'a [u8]);

@@ -69,6 +69,11 @@ pub enum Reducer {
     /// This and the following skip NaN, and give NaN if there is no other value.
     Minimum,
     Maximum,
+    /// This and the following reduce one axis, whose blocks are merged in order.
+    First,
+    /// The index of the first minimum.
+    Argmin,
+    Argmax,
     /// Adds a last axis for the function's results.
     Lines(LineFunction),
 }
@@ -128,7 +133,7 @@ pub struct Axis {
 }
 
 /// Written as a JSON array, since a step may read thousands.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub struct Chunk {
     pub input: usize,
     pub offset: u64,

@@ -2,6 +2,18 @@
 
 use crate::program::Number;
 
+/// At most this many values are sorted, which is faster than selecting among them.
+const MAX_SORTED_LENGTH: usize = 24;
+/// For more weighted quantiles of one line, sorting once is faster than selecting for each.
+const MAX_SELECTED_QUANTILE_COUNT: usize = 4;
+
+/// Allocations that the lines share.
+#[derive(Default)]
+pub struct Scratch {
+    keys: Vec<i64>,
+    ranks: Vec<usize>,
+}
+
 /// An integer that orders like `value`, with one zero. Integers compare faster than floats.
 fn encode_key(value: f64) -> i64 {
     flip_negative((value + 0.0).to_bits() as i64)
@@ -23,14 +35,27 @@ fn select_ranks(keys: &mut [i64], first_rank: usize, ranks: &[usize]) {
     select_ranks(upper_keys, rank + 1, upper_ranks);
 }
 
+/// Takes quadratic time, but has no branch that the data could make unpredictable.
+fn sort_without_branches(keys: &mut [i64]) {
+    for length in 1..keys.len() {
+        let (sorted_keys, rest) = keys.split_at_mut(length);
+        rest[0] = sorted_keys.iter_mut().fold(rest[0], |carried, key| {
+            let greater = carried.max(*key);
+            *key = carried.min(*key);
+            greater
+        });
+    }
+}
+
 /// NumPy's continuous methods, of which `linear` has `alpha = beta = 1`.
 pub fn append_quantiles(
     line: &[f64],
     probabilities: &[Number],
     [alpha, beta]: [f64; 2],
     results: &mut Vec<f64>,
+    Scratch { keys, ranks }: &mut Scratch,
 ) {
-    let mut keys = Vec::with_capacity(line.len());
+    keys.clear();
     keys.extend(line.iter().filter(|value| !value.is_nan()).map(|value| encode_key(*value)));
     let Some(last_rank) = keys.len().checked_sub(1) else {
         return results.extend(probabilities.iter().map(|_| f64::NAN));
@@ -45,10 +70,15 @@ pub fn append_quantiles(
         let position = position.clamp(0.0, last_rank as f64);
         ([position as usize, last_rank.min(position as usize + 1)], position - position.floor())
     });
-    let mut ranks: Vec<usize> = neighbors.clone().flat_map(|(ranks, _)| ranks).collect();
-    ranks.sort_unstable();
-    ranks.dedup();
-    select_ranks(&mut keys, 0, &ranks);
+    if keys.len() <= MAX_SORTED_LENGTH {
+        sort_without_branches(keys);
+    } else {
+        ranks.clear();
+        ranks.extend(neighbors.clone().flat_map(|(ranks, _)| ranks));
+        ranks.sort_unstable();
+        ranks.dedup();
+        select_ranks(keys, 0, ranks);
+    }
     results.extend(neighbors.map(|(ranks, fraction)| {
         interpolate_neighbors(ranks.map(|rank| decode_key(keys[rank])), fraction)
     }));
@@ -79,21 +109,54 @@ pub fn append_weighted_quantiles(
     if samples.is_empty() || !skips_nan && line.iter().any(|[value, _]| value.is_nan()) {
         return results.extend(probabilities.iter().map(|_| f64::NAN));
     }
-    samples.sort_unstable_by_key(|(key, _)| *key);
-    let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
+    // Negative weights leave no part of the line irrelevant.
+    let is_sorted = probabilities.len() > MAX_SELECTED_QUANTILE_COUNT
+        || samples.iter().any(|(_, weight)| *weight < 0.0);
+    if is_sorted {
+        samples.sort_unstable_by_key(|(key, _)| *key);
+    }
+    let total = sum_weights(&samples);
     let size = total * total / samples.iter().map(|(_, weight)| weight * weight).sum::<f64>();
     results.extend(probabilities.iter().map(|Number(probability)| {
         // The quantile is the mean of the sorted values over one effective sample from `start`.
         let start = (size - 1.0).max(0.0) * probability;
-        let (mut cumulative_weight, mut covered, mut quantile) = (0.0, 0.0, 0.0);
-        for &(key, weight) in &samples {
-            cumulative_weight += weight;
-            let end = (cumulative_weight / total * size - start).clamp(0.0, 1.0);
-            if end != covered {
-                quantile += decode_key(key) * (end - covered);
-                covered = end;
-            }
-        }
-        quantile
+        let compute_share = |weight: f64| (weight / total * size - start).clamp(0.0, 1.0);
+        integrate_samples(&mut samples, [0.0, total], is_sorted, &compute_share)
     }));
+}
+
+fn sum_weights(samples: &[(i64, f64)]) -> f64 {
+    samples.iter().map(|(_, weight)| weight).sum()
+}
+
+/// Sums each value times the change of `compute_share` over its weight. The samples lie between the
+/// cumulative weights `start` and `end`. Only those for which the share changes are sorted.
+fn integrate_samples(
+    samples: &mut [(i64, f64)],
+    [start, end]: [f64; 2],
+    is_sorted: bool,
+    compute_share: &impl Fn(f64) -> f64,
+) -> f64 {
+    if !is_sorted {
+        if compute_share(start) == compute_share(end) {
+            return 0.0;
+        } else if samples.len() > MAX_SORTED_LENGTH {
+            samples.select_nth_unstable_by_key(samples.len() / 2, |(key, _)| *key);
+            let (lower, upper) = samples.split_at_mut(samples.len() / 2);
+            let middle = end.min(start + sum_weights(lower));
+            return integrate_samples(lower, [start, middle], false, compute_share)
+                + integrate_samples(upper, [middle, end], false, compute_share);
+        }
+        samples.sort_unstable_by_key(|(key, _)| *key);
+    }
+    let (mut cumulative_weight, mut covered, mut sum) = (start, compute_share(start), 0.0);
+    for (index, &(key, weight)) in samples.iter().enumerate() {
+        cumulative_weight += weight;
+        let share = compute_share(if index + 1 == samples.len() { end } else { cumulative_weight });
+        if share != covered {
+            sum += decode_key(key) * (share - covered);
+            covered = share;
+        }
+    }
+    sum
 }

@@ -2,10 +2,11 @@
 
 use crate::element::ElementType;
 use crate::exact_sum::ExactSums;
-use crate::lines::LineFunction;
+use crate::operators::{GROUP_LENGTH, holds_for_all, map_vectors};
 use crate::partial::{Decoder, encode_plane};
-use crate::program::Reducer;
-use crate::sample_buffer::SampleBuffer;
+use crate::positions::Positions;
+use crate::program::{Output, Reducer};
+use crate::sample_writer::SampleWriter;
 use anyhow::{Result, bail};
 use std::io::Write;
 
@@ -28,14 +29,20 @@ impl Destination {
         let update = |(element, value): (&mut f64, &f64)| *element = combine(*element, *value);
         match self.stride {
             0 => state[0] = row.iter().copied().fold(state[0], combine),
-            1 => state.iter_mut().zip(row).for_each(update),
+            1 => {
+                let (groups, tail) = row.as_chunks::<GROUP_LENGTH>();
+                let (state_groups, state_tail) = state[..row.len()].as_chunks_mut::<GROUP_LENGTH>();
+                for (elements, group) in state_groups.iter_mut().zip(groups) {
+                    *elements = std::array::from_fn(|lane| combine(elements[lane], group[lane]));
+                }
+                state_tail.iter_mut().zip(tail).for_each(update);
+            }
             stride => state.iter_mut().step_by(stride).zip(row).for_each(update),
         }
     }
 }
 
 pub enum Accumulator {
-    Copy(SampleBuffer),
     Sum {
         sums: ExactSums,
         /// Present for a mean.
@@ -49,10 +56,12 @@ pub enum Accumulator {
         minima: Vec<f64>,
         sign: f64,
     },
-    /// Holds all samples of each result.
-    Lines {
-        samples: SampleBuffer,
-        function: LineFunction,
+    First(Vec<f64>),
+    Position(Positions),
+    Samples {
+        writer: Box<SampleWriter>,
+        /// The results of finished segments that could not be written yet.
+        deferred_bytes: Vec<u8>,
     },
 }
 
@@ -61,11 +70,21 @@ fn select_minimum(minimum: f64, value: f64) -> f64 {
     if value < minimum || minimum.is_nan() { value + 0.0 } else { minimum }
 }
 
+fn select_first(first: f64, value: f64) -> f64 {
+    if first.is_nan() { value } else { first }
+}
+
 impl Accumulator {
-    /// Each of the `length` results will receive `sample_count` values in rows.
-    pub fn new(reducer: &Reducer, length: usize, sample_count: usize) -> Self {
+    /// Each of the `length` results will receive `sample_count` values in rows, and
+    /// [`Self::finish_segment`] is called between each `segment_length` results and the next.
+    pub fn new(output: &Output, length: usize, segment_length: usize, sample_count: usize) -> Self {
+        let Output { reducer, dtype } = output;
+        let collect_samples = |function| Self::Samples {
+            writer: Box::new(SampleWriter::new(function, *dtype, segment_length, sample_count)),
+            deferred_bytes: Vec::new(),
+        };
         match reducer {
-            Reducer::Copy => Self::Copy(SampleBuffer::new(length, 1)),
+            Reducer::Copy => collect_samples(None),
             Reducer::Sum { .. } | Reducer::SumError | Reducer::Mean { .. } => Self::Sum {
                 sums: ExactSums::new(length),
                 counts: matches!(reducer, Reducer::Mean { .. }).then(|| vec![0.0; length]),
@@ -78,36 +97,51 @@ impl Accumulator {
             },
             Reducer::Minimum => Self::Extremum { minima: vec![f64::NAN; length], sign: 1.0 },
             Reducer::Maximum => Self::Extremum { minima: vec![f64::NAN; length], sign: -1.0 },
-            Reducer::Lines(function) => Self::Lines {
-                samples: SampleBuffer::new(length * sample_count, sample_count),
-                function: function.clone(),
-            },
+            Reducer::Lines(function) => collect_samples(Some(function.clone())),
+            Reducer::First => Self::First(vec![f64::NAN; length]),
+            Reducer::Argmin => Self::Position(Positions::new(1.0, length, sample_count)),
+            Reducer::Argmax => Self::Position(Positions::new(-1.0, length, sample_count)),
         }
     }
 
     /// `destination` locates the row among the results, and `sample` among a result's samples.
+    /// It has `length` values, and `buffer` pads them to whole groups.
     #[inline(never)]
-    pub fn add_row(&mut self, destination: Destination, sample: Destination, row: &[f64]) {
+    pub fn add_row(
+        &mut self,
+        destination: Destination,
+        sample: Destination,
+        buffer: &[f64],
+        length: usize,
+    ) {
+        let row = &buffer[..length];
         match self {
-            Self::Copy(values) => values.add_row(destination, row),
             Self::Sum { sums, counts, skips_nan, terms, .. } => {
-                let skips_nan = *skips_nan;
-                let is_skipped = |value: f64| skips_nan & value.is_nan();
+                let has_skipped_values =
+                    *skips_nan && !holds_for_all(row, |group| group.simd_eq(group));
                 if let Some(counts) = counts {
-                    if destination.stride == 0 {
-                        let skipped_count = row.iter().filter(|value| is_skipped(**value)).count();
-                        counts[destination.start] += (row.len() - skipped_count) as f64;
-                    } else {
-                        let count_value =
-                            |count, value| count + if is_skipped(value) { 0.0 } else { 1.0 };
-                        destination.update_elements(counts, row, count_value);
+                    let is_counted = |value: f64| !(has_skipped_values & value.is_nan());
+                    match destination {
+                        Destination { start, stride: 0 } if !has_skipped_values => {
+                            counts[start] += length as f64
+                        }
+                        Destination { start, stride: 0 } => {
+                            counts[start] +=
+                                row.iter().filter(|value| is_counted(**value)).count() as f64;
+                        }
+                        _ if !has_skipped_values => {
+                            destination.update_elements(counts, row, |count, _| count + 1.0)
+                        }
+                        _ => destination.update_elements(counts, row, |count, value| {
+                            count + if is_counted(value) { 1.0 } else { 0.0 }
+                        }),
                     }
                 }
-                if skips_nan {
-                    terms.clear();
-                    terms.extend(row.iter().map(|&value| if value.is_nan() { 0.0 } else { value }));
+                if has_skipped_values {
+                    terms.resize(length.next_multiple_of(GROUP_LENGTH), 0.0);
+                    map_vectors(terms, [buffer], |[value]| value & value.simd_eq(value));
                 }
-                let terms = if skips_nan { terms } else { row };
+                let terms = if has_skipped_values { &terms[..length] } else { row };
                 match destination {
                     Destination { start, stride: 0 } => sums.add_all(start, terms),
                     Destination { start, stride: 1 } => sums.add_elementwise(start, terms),
@@ -122,11 +156,19 @@ impl Accumulator {
                 let combine = |minimum, value| select_minimum(minimum, sign * value);
                 destination.update_elements(minima, row, combine);
             }
-            Self::Lines { samples, .. } => {
-                let start = destination.start * samples.line_length + sample.start;
-                let stride = destination.stride * samples.line_length + sample.stride;
-                samples.add_row(Destination { start, stride }, row);
+            Self::First(values) => destination.update_elements(values, row, select_first),
+            Self::Position(positions) => positions.add_row(destination, sample, row),
+            Self::Samples { writer, .. } => writer.add_row(destination, sample, row),
+        }
+    }
+
+    /// `output` is given if no earlier output remains to be written.
+    pub fn finish_segment(&mut self, output: Option<&mut dyn Write>) -> Result<()> {
+        match self {
+            Self::Samples { writer, deferred_bytes } => {
+                writer.write_segment(output.unwrap_or(deferred_bytes))
             }
+            _ => Ok(()),
         }
     }
 
@@ -137,7 +179,9 @@ impl Accumulator {
                 counts.iter().for_each(|counts| encode_plane(counts, bytes));
             }
             Self::Extremum { minima, .. } => encode_plane(minima, bytes),
-            Self::Copy(_) | Self::Lines { .. } => bail!("this reducer has no partial form"),
+            Self::First(values) => encode_plane(values, bytes),
+            Self::Position(positions) => positions.encode_partial(bytes),
+            Self::Samples { .. } => bail!("this reducer has no partial form"),
         }
         Ok(())
     }
@@ -158,19 +202,14 @@ impl Accumulator {
                 counts.iter_mut().try_for_each(|counts| merge_plane(partial, counts, |x, y| x + y))
             }
             Self::Extremum { minima, .. } => merge_plane(partial, minima, select_minimum),
-            Self::Copy(_) | Self::Lines { .. } => bail!("this reducer has no partial form"),
+            Self::First(values) => merge_plane(partial, values, select_first),
+            Self::Position(positions) => positions.merge_partial(partial),
+            Self::Samples { .. } => bail!("this reducer has no partial form"),
         }
     }
 
     pub fn write_results(self, dtype: ElementType, output: &mut impl Write) -> Result<()> {
-        let mut bytes = Vec::new();
-        let mut write_values = |values: &[f64]| {
-            bytes.clear();
-            dtype.encode_values(values, &mut bytes)?;
-            Ok(output.write_all(&bytes)?)
-        };
         let results = match self {
-            Self::Copy(values) => return values.visit_batches(|batch| write_values(batch)),
             Self::Sum { sums, returns_error: true, .. } => sums.compute_errors(),
             Self::Sum { sums, counts, .. } => {
                 let mut results = sums.round_sums();
@@ -181,17 +220,17 @@ impl Accumulator {
             Self::Extremum { minima, sign } => {
                 minima.into_iter().map(|value| sign * value + 0.0).collect()
             }
-            Self::Lines { samples, function } => {
-                let (line_length, mut results) = (samples.line_length, Vec::new());
-                return samples.visit_batches(|batch| {
-                    results.clear();
-                    for line in batch.chunks_mut(line_length) {
-                        function.append_results(line, &mut results);
-                    }
-                    write_values(&results)
-                });
+            Self::First(values) => {
+                values.into_iter().map(|value| select_first(value, f64::NAN)).collect()
+            }
+            Self::Position(positions) => positions.into_indexes(),
+            Self::Samples { mut writer, deferred_bytes } => {
+                output.write_all(&deferred_bytes)?;
+                return writer.write_segment(output);
             }
         };
-        write_values(&results)
+        let mut bytes = vec![0; results.len() * dtype.get_size()];
+        dtype.encode_values(&results, &mut bytes)?;
+        Ok(output.write_all(&bytes)?)
     }
 }

@@ -18,7 +18,7 @@ from hashfold.arrays.array import (
     register_function,
 )
 from hashfold.arrays.expressions import Elementwise, Expression
-from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.kernels import has_ordered_reducers, is_first_revision
 from hashfold.arrays.rechunking import align_operands
 from hashfold.errors import UnsupportedOperationError
 
@@ -31,6 +31,7 @@ EXACT_OPERATORS = """ceil equal floor fmax fmin greater greater_equal isfinite i
     trunc""".split()  # noqa: SIM905
 ROUNDED_OPERATORS = """absolute add arccos arcsin arctan arctan2 cos divide exp floor_divide hypot
     log log10 multiply negative power remainder sin sqrt subtract tan tanh""".split()  # noqa: SIM905
+FOURTH_REVISION_OPERATORS = ["cbrt", "cosh", "exp2", "expm1", "log1p", "log2", "sinh"]
 
 
 def is_weak_scalar(value: Any) -> bool:
@@ -52,6 +53,8 @@ def check_exactness(operation: str, operands: Sequence[Expression], allowed_coun
 
 
 def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
+    if ufunc.__name__ in FOURTH_REVISION_OPERATORS and not has_ordered_reducers():
+        refuse_operation(f"numpy.{ufunc.__name__}", "The pinned kernels predate it. ")
     *dtypes, result_dtype = ufunc.resolve_dtypes((*map(get_operand_type, operands), None))
     if result_dtype.kind == "b":
         # NumPy compares integers with a Python integer of any size.
@@ -84,7 +87,7 @@ def square_elements(array: LazyArray) -> LazyArray:
     return apply_ufunc(np.multiply, array, array)
 
 
-for _name in EXACT_OPERATORS + ROUNDED_OPERATORS:
+for _name in EXACT_OPERATORS + ROUNDED_OPERATORS + FOURTH_REVISION_OPERATORS:
     IMPLEMENTATIONS[getattr(np, _name)] = functools.partial(apply_ufunc, getattr(np, _name))
 
 IMPLEMENTATIONS.update(

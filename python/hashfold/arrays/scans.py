@@ -9,10 +9,23 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
-from hashfold.arrays.array import IMPLEMENTATIONS, LazyArray, refuse_operation, register_function
+from hashfold.arrays.array import (
+    IMPLEMENTATIONS,
+    LazyArray,
+    convert_to_lazy,
+    refuse_operation,
+    register_function,
+)
 from hashfold.arrays.functions import FLOAT64, check_exactness, choose_elements, create_filled
+from hashfold.arrays.kernels import has_ordered_reducers
 from hashfold.arrays.lines import reduce_lines, scan_lines, select_function
-from hashfold.arrays.reductions import Axes, compute_extremum, register_reduction
+from hashfold.arrays.reductions import (
+    Axes,
+    compute_any,
+    compute_extremum,
+    reduce_axes,
+    register_reduction,
+)
 from hashfold.arrays.views import orient_key
 
 
@@ -80,6 +93,14 @@ def compute_product(
 
 def locate_extremum(reducer: str, array: LazyArray, axes: Axes, skips_nan: bool) -> LazyArray:
     """The first index of the extremum. A step fails if `skips_nan` leaves no sample."""
+    if has_ordered_reducers() and len(axes) == 1 and array.size > 0:
+        name = "argmin" if reducer == "minimum" else "argmax"
+        positions = reduce_axes(array, axes, name, FLOAT64)
+        if array.dtype.kind == "f" and not skips_nan:
+            is_nan: Any = np.isnan(array)
+            nan_positions = reduce_axes(is_nan, axes, "argmax", FLOAT64)
+            positions = choose_elements(compute_any(is_nan, axes, False), nan_positions, positions)
+        return positions.astype(np.int64)
     shape = [length if axis in axes else 1 for axis, length in enumerate(array.shape)]
     indexes = np.arange(math.prod(shape), dtype=FLOAT64).reshape(shape)
     extremum = compute_extremum(reducer, array, axes, skips_nan)
@@ -112,9 +133,10 @@ def look_up_labels(labels: Any, indexes: LazyArray) -> LazyArray:
 
 def find_first(array: LazyArray, axis: int) -> LazyArray:
     """The first value along `axis` that is not NaN."""
-    return reduce_lines(array, [axis % array.ndim], select_function("first"), 1, array.dtype)[
-        ..., 0
-    ]
+    axes = (axis % array.ndim,)
+    if has_ordered_reducers():
+        return convert_to_lazy(np.squeeze(reduce_axes(array, axes, "first", array.dtype), axes))
+    return reduce_lines(array, axes, select_function("first"), 1, array.dtype)[..., 0]
 
 
 def fill_forward(array: LazyArray, limit: int | None, axis: int) -> LazyArray:
