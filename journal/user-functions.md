@@ -36,3 +36,14 @@ Each step has about 21,900 page faults, which is the whole image of 90 MB: the n
 module that imports a memory, and instrumentation gives every module an imported control memory. So the target of 20 ms is missed.
 Removing that import for large modules should remove the copy. An image with NumPy alone would be smaller, but every SciPy or xarray
 step would then pay for its imports. Neither was built.
+
+## Copy-on-write
+
+| option | verdict |
+| --- | --- |
+| The module defines a shared control memory | Not built. |
+| The fuel limit in an imported global | Not built. The compiler may hoist its load out of a loop, which would break cancellation. |
+| The module defines an unshared control memory, reads it atomically, and exports it | Chosen, for pooled modules only. The function bodies stay the same bytes, so fuel and validity cannot change. |
+
+The export cannot have a fixed name, since reserving one would invalidate modules that were valid. It is the first export instead. The limiter
+skips that memory, so the recorded usage is the same too. In one run of release builds, a NumPy step went from 88 ms to between 5 and 7 ms.

@@ -7,6 +7,7 @@ import functools
 import os
 import sys
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import hashfold
@@ -105,7 +106,7 @@ OPERATIONS: dict[str, Callable[[Any], Any]] = {
             dask_gufunc_kwargs={"output_sizes": {"rank": 3}},
         ),
     ),
-    "chain": lambda array: apply_function(np.cbrt, apply_function(np.cbrt, array).mean()),
+    "chain": lambda array: apply_function(np.arcsinh, apply_function(np.arcsinh, array).mean()),
     "blocks": lambda array: array.map_blocks(lambda block: block * block.lat),
     "blocks to a dataset": lambda array: xr.map_blocks(
         summarize_block, array, [array.lat * 2], {"name": "peak"}
@@ -171,6 +172,20 @@ def test_failed_function_names_its_cause(arrays: Arrays, function: Any, message:
 
 
 @needs_runtime
+def test_blocks_have_the_dates_of_a_model_calendar(tmp_path: Path) -> None:
+    def add_days(block: xr.DataArray) -> xr.DataArray:
+        days = [date.year * 1000 + date.month * 30 + date.day for date in block.time.values]
+        return block - block.min("time") + xr.DataArray(np.array(days, "f4"), dims="time")
+
+    eager = create_dataset(70, calendar="360_day").fillna(280)
+    eager.to_netcdf(tmp_path / "tas.nc")
+    lazy = hashfold.open_dataset(tmp_path / "tas.nc", chunks={"lat": 4}).tas
+    xr.testing.assert_equal(lazy.map_blocks(add_days, template=lazy).compute(), add_days(eager.tas))
+    with pytest.raises(hashfold.StepFailedError, match="ModelDate"):
+        lazy.map_blocks(lambda block: block.differentiate("time"), template=lazy).compute()
+
+
+@needs_runtime
 def test_block_with_other_labels_than_the_template_fails(arrays: Arrays) -> None:
     with pytest.raises(hashfold.StepFailedError, match="coordinate 'lon' differs"):
         arrays[0].map_blocks(lambda block: block.isel(lon=slice(None, None, -1))).compute()
@@ -186,7 +201,7 @@ def test_missing_runtime_names_the_command(
 ) -> None:
     monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
     with pytest.raises(hashfold.HashfoldError, match="python -m hashfold install-runtime"):
-        hashfold.build_graph(apply_function(np.cbrt, arrays[0]))
+        hashfold.build_graph(apply_function(np.arcsinh, arrays[0]))
 
 
 def test_module_reads_and_writes_raw_blocks(arrays: Arrays) -> None:

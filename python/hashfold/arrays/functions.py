@@ -52,8 +52,13 @@ def check_exactness(operation: str, operands: Sequence[Expression], allowed_coun
         )
 
 
+def is_lazy_ufunc(ufunc: np.ufunc) -> bool:
+    is_in_kernels = ufunc.__name__ not in FOURTH_REVISION_OPERATORS or has_ordered_reducers()
+    return ufunc in IMPLEMENTATIONS and is_in_kernels
+
+
 def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
-    if ufunc.__name__ in FOURTH_REVISION_OPERATORS and not has_ordered_reducers():
+    if not is_lazy_ufunc(ufunc):
         refuse_operation(f"numpy.{ufunc.__name__}", "The pinned kernels predate it. ")
     *dtypes, result_dtype = ufunc.resolve_dtypes((*map(get_operand_type, operands), None))
     if result_dtype.kind == "b":

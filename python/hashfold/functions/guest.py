@@ -1,11 +1,15 @@
 """Functions that run in the sandbox, captured like a user's. Any edit changes users' hashes."""
 
+import dataclasses
 import json
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
+
+# Of the fields of a date from its month to its microsecond.
+DATE_FIELD_BASES = (13, 32, 24, 60, 60, 1_000_000)
 
 
 def run_invocation(function: Callable[..., Sequence[Any]]) -> None:
@@ -36,6 +40,29 @@ def call_gufunc(
         arguments.insert(index, scalar)
     results = function(*arguments)
     return [results] if output_count == 1 else results
+
+
+def call_with_dates(function: Callable[..., Any], calendars: dict[int, str], *arrays: Any) -> Any:
+    """Decodes the arrays at the keys of `calendars`, which `mapping.encode_dates` wrote.
+
+    The runtime lacks cftime. Numbers or text in its place would silently change the units of a
+    derivative or the meaning of a slice, whereas arithmetic on these objects raises an error.
+    """
+    fields = ["year", "month", "day", "hour", "minute", "second", "microsecond", "calendar"]
+    date_type = dataclasses.make_dataclass("ModelDate", fields, frozen=True, order=True)
+
+    def decode_date(number: int, calendar: str) -> Any:
+        values = []
+        for base in reversed(DATE_FIELD_BASES):
+            number, value = divmod(number, base)
+            values.append(value)
+        return date_type(number, *reversed(values), calendar)
+
+    arguments = list(arrays)
+    for index, calendar in calendars.items():
+        dates = [decode_date(number, calendar) for number in arrays[index].ravel().tolist()]
+        arguments[index] = np.array(dates, object).reshape(arrays[index].shape)
+    return function(*arguments)
 
 
 def call_with_objects(

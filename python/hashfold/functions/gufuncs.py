@@ -14,9 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hashfold.arrays import blocks, rechunking
-from hashfold.arrays.array import IMPLEMENTATIONS, LazyArray, refuse_operation
+from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
 from hashfold.arrays.expressions import Expression
+from hashfold.arrays.functions import is_lazy_ufunc
 from hashfold.arrays.kernels import has_line_functions
 from hashfold.arrays.substitutes import find_substitute
 from hashfold.errors import InvalidInputError
@@ -128,7 +129,7 @@ def apply_gufunc(
     bound = functools.partial(function)
     if substitute := find_substitute(bound.func, len(input_dims[0])):
         return substitute(*bound.args, *arguments, **bound.keywords)
-    if isinstance(function, np.ufunc) and function in IMPLEMENTATIONS and output_dtypes is None:
+    if isinstance(function, np.ufunc) and is_lazy_ufunc(function) and output_dtypes is None:
         return function(*arguments)
 
     is_module = isinstance(bound.func, WasmFunction)

@@ -4,8 +4,10 @@ import functools
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
+import cftime
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
@@ -28,6 +30,24 @@ def get_data_variables(item: Any) -> Variables:
     return (
         {None: item.variable} if isinstance(item, xr.DataArray) else dict(item.data_vars.variables)
     )
+
+
+def encode_dates(dates: NDArray[Any]) -> NDArray[np.int64]:
+    def encode_date(date: Any) -> int:
+        number = int(date.year)
+        values = (date.month, date.day, date.hour, date.minute, date.second, date.microsecond)
+        for base, value in zip(guest.DATE_FIELD_BASES, values, strict=True):
+            number = number * base + value
+        return number
+
+    return np.array(list(map(encode_date, dates.flat)), np.int64).reshape(dates.shape)
+
+
+def find_calendar(values: NDArray[Any]) -> str | None:
+    """`None` unless all values are dates of one model calendar."""
+    items = values.flat if values.dtype.kind == "O" else ()
+    calendars = {item.calendar if isinstance(item, cftime.datetime) else None for item in items}
+    return calendars.pop() if len(calendars) == 1 else None
 
 
 def find_grid(objects: Sequence[Any]) -> Grid:
@@ -126,10 +146,16 @@ def map_blocks(
         return Layout(array.dtype, boundaries, axes)
 
     inputs: list[tuple[Any, Layout]] = []
+    calendars: dict[int, str] = {}
 
     def add_input(variable: xr.Variable, cuts: Grid = grid) -> None:
-        data = variable._data
-        operand = data.expression if isinstance(data, LazyArray) else copy_operand(variable.values)
+        operand: Any
+        if isinstance(variable._data, LazyArray):
+            operand = variable._data.expression
+        elif not is_module and (calendar := find_calendar(variable.values)):
+            calendars[len(inputs)], operand = calendar, encode_dates(variable.values)
+        else:
+            operand = copy_operand(variable.values)
         inputs.append((operand, create_layout(variable.dims, operand, cuts)))
 
     def add_argument(item: Any) -> tuple[str, Any]:
@@ -158,6 +184,8 @@ def map_blocks(
         adapter = functools.partial(
             guest.call_with_objects, function, encoded_arguments, outputs, labeled_dims
         )
+        if calendars:
+            adapter = functools.partial(guest.call_with_dates, adapter, calendars)
         procedure = PythonFunction(adapter, get_function_name(func))
     layouts = [create_layout(item.dims, item, result_grid) for item in variables.values()]
     call = Call(procedure, len(grid_dims), inputs, layouts)
