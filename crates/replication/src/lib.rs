@@ -11,6 +11,7 @@ mod placement;
 mod quorum;
 mod records;
 mod repair;
+mod slow_nodes;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -86,6 +87,7 @@ impl Replication {
         records::register_handlers(&state);
         objects::register_handlers(&state);
         transfer::register_handlers(&state);
+        slow_nodes::register_handlers(&state);
         records::start_announcements(&state);
         repair::start_tasks(&state);
         Ok(Self { state })

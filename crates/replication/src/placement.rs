@@ -3,6 +3,7 @@
 //! Routing combines the control log's view with the transport's failure detector, so it never waits
 //! for a node to be marked down.
 
+use crate::slow_nodes::WriteLatencies;
 use hashfold_model::{
     ClusterView, Map, Member, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT,
 };
@@ -18,7 +19,7 @@ const MIN_VIEW_LIFETIME: Duration = Duration::from_secs(5);
 /// How long the holders of a replaced view are still consulted.
 pub const PREVIOUS_VIEW_RETENTION: Duration = Duration::from_secs(600);
 const MAX_PREVIOUS_VIEW_COUNT: usize = 3;
-/// How long a node is avoided after it was slow or could not store a batch.
+/// The longest time for which a node is avoided after it was slow.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 /// If more nodes seem slow, this node is the slow one, and avoiding them all would make every choice
 /// of a substitute walk the whole ring.
@@ -61,6 +62,7 @@ pub struct PlacementHistory {
     pub stalled_nodes: AvoidedNodes,
     /// Holders that did not acknowledge a recent write, whose reply therefore lacked their records.
     pub bypassed_nodes: AvoidedNodes,
+    pub write_latencies: WriteLatencies,
     /// When this node last wrote a step record that none of its first three voters acknowledged.
     pub stray_write_at: Option<Instant>,
 }
@@ -74,6 +76,7 @@ impl PlacementHistory {
             avoided_nodes: AvoidedNodes::default(),
             stalled_nodes: AvoidedNodes::default(),
             bypassed_nodes: AvoidedNodes::default(),
+            write_latencies: WriteLatencies::default(),
             stray_write_at: None,
         }
     }

@@ -24,6 +24,8 @@ const MAX_ATTEMPTS_PER_ITEM: usize = 24;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node is slow when it has not answered for this long after the others have.
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// It must also be this many times slower than the mean of this node's writes.
+const SLOWNESS_FACTOR: u32 = 4;
 /// How often a waiting write looks for a node that does not answer pings either.
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_HEDGED_NODE_COUNT: usize = 8;
@@ -33,6 +35,24 @@ const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 /// The time that a healthy but loaded node may need to receive or read `size_bytes`.
 pub fn compute_transfer_allowance(size_bytes: u64) -> Duration {
     Duration::from_millis(size_bytes / (MIN_BYTES_PER_SECOND / 1000))
+}
+
+/// Whether a write that began at `started_at` should pass over `node`. `overdue_duration` is the
+/// time since its hedge delay ended.
+fn is_slow_node(
+    state: &State,
+    node: NodeIndex,
+    started_at: Instant,
+    overdue_duration: Option<Duration>,
+) -> bool {
+    let misses_pings = state.transport.is_overdue(node);
+    let latencies = &state.placement_history.lock().write_latencies;
+    // A node that works through a queue of this node's writes gets more time.
+    let is_late = overdue_duration.is_some_and(|duration| {
+        duration > SLOWNESS_FACTOR * MIN_HEDGE_DELAY
+            || !latencies.is_progressing(node, MIN_HEDGE_DELAY)
+    });
+    (is_late || misses_pings) && started_at.elapsed() > SLOWNESS_FACTOR * latencies.get_mean()
 }
 
 struct Item {
@@ -104,7 +124,7 @@ impl QuorumWrite {
     /// those indexes that the node rejected, or `None` if the node failed.
     pub async fn run<F: Future<Output = Option<Vec<u32>>>>(
         mut self,
-        state: &State,
+        state: &Arc<State>,
         send: impl Fn(NodeIndex, Arc<[u32]>) -> F,
     ) -> Acknowledgements {
         let send = &send;
@@ -123,8 +143,12 @@ impl QuorumWrite {
                 messages.insert(id, message);
                 replies.push(async move {
                     let Ok(_permit) = window.acquire().await else { return (id, None) };
+                    let sent_at = Instant::now();
                     let reply = send(node, indexes).await;
-                    if reply.is_none() {
+                    if reply.is_some() {
+                        let latencies = &mut state.placement_history.lock().write_latencies;
+                        latencies.record_acknowledgement(node, sent_at.elapsed());
+                    } else {
                         window.close();
                     }
                     (id, reply)
@@ -142,17 +166,23 @@ impl QuorumWrite {
             });
             let reply = match hedge_time {
                 Some(time) => {
-                    let deadline = time.min(Instant::now() + OVERDUE_CHECK_INTERVAL);
+                    let deadline = Instant::now() + OVERDUE_CHECK_INTERVAL;
+                    let deadline =
+                        if time > Instant::now() { time.min(deadline) } else { deadline };
                     tokio::time::timeout_at(deadline, replies.next()).await.ok().flatten()
                 }
                 None => replies.next().await,
             };
             let can_retry = acknowledged_at.unwrap_or(started_at).elapsed() < PROGRESS_TIMEOUT;
             let Some((id, rejected_offsets)) = reply else {
-                let is_due = hedge_time.is_some_and(|time| Instant::now() >= time);
+                let overdue_duration =
+                    hedge_time.and_then(|time| Instant::now().checked_duration_since(time));
                 let awaited = messages.values().filter(|message| !message.is_hedged);
                 let mut slow_nodes: Set<_> = awaited.map(|message| message.node).collect();
-                slow_nodes.retain(|node| is_due || state.transport.is_overdue(*node));
+                slow_nodes.retain(|node| is_slow_node(state, *node, started_at, overdue_duration));
+                if overdue_duration.is_some() && !slow_nodes.is_empty() {
+                    hedged_at = Instant::now();
+                }
                 // Hedging against many nodes would multiply the load of a writer that is itself slow.
                 if slow_nodes.len() > MIN_HEDGED_NODE_COUNT.max(windows.len() / 8) {
                     slow_nodes.clear();
@@ -161,12 +191,9 @@ impl QuorumWrite {
                     slow_nodes.contains(&message.node) && !message.is_hedged
                 };
                 for message in messages.values_mut().filter(is_slow) {
-                    state.avoid_node(message.node);
+                    state.avoid_slow_node(message.node);
                     self.finish_message(message, None, true);
                     message.is_hedged = true;
-                }
-                if is_due {
-                    hedged_at = Instant::now();
                 }
                 continue;
             };
