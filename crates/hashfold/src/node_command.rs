@@ -124,6 +124,17 @@ fn delay_memory_purging() {
     }
 }
 
+/// Other nodes wait for this one's messages, which must not wait for its executions.
+fn lower_thread_priority() {
+    const NICE_VALUE: i32 = 5;
+    // Elsewhere, threads have no priority of their own.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(NICE_VALUE)
+    {
+        tracing::debug!(%error, "cannot lower the priority of an execution thread");
+    }
+}
+
 /// Transparent huge pages double the memory of an idle node, which a small node cannot afford.
 #[cfg(target_os = "linux")]
 fn disable_huge_pages() {
@@ -222,6 +233,7 @@ fn create_node_options(
             .unwrap_or(defaults.prefetch_budget_bytes),
         step_memory_bytes: configuration.memory.step_bytes,
         release_freed_memory: crate::allocator::release_freed_memory,
+        initialize_execution_thread: lower_thread_priority,
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
         clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,

@@ -19,6 +19,8 @@ pub struct NodeOptions {
     pub step_memory_bytes: u64,
     /// Makes the global allocator return its free memory to the kernel.
     pub release_freed_memory: fn(),
+    /// Called by each execution thread as it starts.
+    pub initialize_execution_thread: fn(),
     /// The wall time after which a step's first execution is aborted and retried, at the default
     /// fuel limit. Each retry gets longer, so no value can fail a job.
     pub execution_timeout: Duration,
@@ -27,9 +29,9 @@ pub struct NodeOptions {
     /// The share of executions that is repeated on another node, in idle slots.
     pub check_rate: f64,
     pub placement: PlacementPolicy,
-    /// In a larger cluster, a coordinator lets a neighbor write each batch that has several records
-    /// for each of this many peers. That saves messages and adds a hop.
-    pub max_record_peer_count: usize,
+    /// A coordinator lets a neighbor write a batch of this many records. That saves its own time, and
+    /// adds a hop.
+    pub min_delegated_record_count: usize,
     pub execution_stack_bytes: usize,
     /// The pause between two sweeps for objects that nothing needs. A write that takes longer than
     /// this from its copies to its record may have to be repeated.
@@ -52,11 +54,12 @@ impl NodeOptions {
             prefetch_budget_bytes: 256 << 20,
             step_memory_bytes: 16 << 30,
             release_freed_memory: || {},
+            initialize_execution_thread: || {},
             execution_timeout: Duration::from_secs(3600),
             relocation_threshold_bytes: 1 << 20,
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
-            max_record_peer_count: 64,
+            min_delegated_record_count: 256,
             execution_stack_bytes: 64 << 20,
             sweep_interval: Duration::from_secs(3600),
             clock_origin_ms: 0,

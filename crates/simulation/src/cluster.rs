@@ -197,7 +197,7 @@ impl Cluster {
             // Shorter than many pauses and partitions, so that sweeps race with unfinished writes.
             sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
             // Not drawn, so that every seed keeps its other settings.
-            max_record_peer_count: if index.is_multiple_of(2) { 0 } else { 64 },
+            min_delegated_record_count: if index.is_multiple_of(2) { 0 } else { 256 },
             clock_origin_ms: CLOCK_ORIGIN_MS
                 + elapsed_ms
                 + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,

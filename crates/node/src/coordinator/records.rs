@@ -1,7 +1,7 @@
 //! Writes the records of settled steps under their computation hashes (I7), and the job's claims.
 //!
-//! Every batch goes to nearly every node, three times over. In a large cluster the coordinator
-//! therefore sends each batch once, to a neighbor in the grid, which writes it.
+//! Every batch goes to nearly every node, three times over. The coordinator therefore sends each large
+//! batch once, to a neighbor, which writes it.
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
@@ -15,7 +15,6 @@ use tokio::time::Instant;
 /// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
 const BATCH_SIZE: usize = 8192;
 const DELEGATED_BATCH_SIZE: usize = 2048;
-const MIN_RECORDS_PER_PEER: usize = 4;
 const MIN_EARLY_BATCH_SIZE: usize = 16;
 const BATCH_DELAY: Duration = Duration::from_millis(500);
 /// Allows for a write that must replace a slow replica.
@@ -82,10 +81,10 @@ impl Coordinator {
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
     /// further hop costs more than the messages that it saves.
     fn list_delegates(&self, record_count: usize) -> Vec<NodeIndex> {
-        let (view, peer_count) = (self.get_view(), self.options.max_record_peer_count);
-        if view.members().len() <= peer_count || record_count < MIN_RECORDS_PER_PEER * peer_count {
+        if record_count < self.options.min_delegated_record_count {
             return Vec::new();
         }
+        let view = self.get_view();
         let mut nodes = self.transport.list_grid_neighbors();
         if nodes.is_empty() {
             nodes.extend(view.members().iter().map(|member| member.index));
@@ -129,7 +128,7 @@ impl RunDriver {
             || count >= BATCH_SIZE
             || now >= queue.last_write + BATCH_DELAY
             || assigned_count == 0
-            || is_near_end && self.coordinator.transport.has_relays();
+            || is_near_end;
         if count == 0 || !is_due {
             return;
         }

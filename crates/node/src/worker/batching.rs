@@ -1,26 +1,44 @@
 //! Decides when finished steps are recorded and reported. No other step waits for that.
 //!
-//! Every batch contacts most nodes, so workers write at intervals that grow with the cluster, and at
-//! the same instants of their clocks, which lets replicas share syncs and relays share packets.
-//! Clocks that disagree only cost packets. A worker's last steps of a run are written at once.
+//! A batch costs a message and a sync on most nodes, whatever its size. So it grows for as long as steps
+//! keep finishing, up to `MAX_DELAY`. Toward the end of a run batches shrink, and the last one is written
+//! at once. Workers write at the same instants of their clocks, which lets replicas share syncs and
+//! relays share packets. Clocks that disagree only cost packets.
 
 use super::Worker;
 use super::recording::CompletedStep;
 use super::{State, WorkerRun};
 use hashfold_transport::run_with_deferral;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 
 const INTERVAL_MS_PER_NODE: u64 = 2;
 const INTERVAL_BOUNDS_MS: (u64, u64) = (25, 400);
+const MAX_DELAY_MS: u64 = 800;
+const MAX_BATCH_STEP_COUNT: usize = 8192;
+/// The end of a run is near when a batch has this many steps for each step that is left.
+const NEAR_END_FACTOR: usize = 8;
+const MIN_NEAR_END_STEP_COUNT: usize = 256;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
 /// Relays delay a deferred batch by up to 300 ms, which must not delay the end of its run.
 const MIN_WORK_FOR_DEFERRAL: Duration = Duration::from_millis(500);
 
 impl State {
+    pub(super) fn add_to_batch(&mut self, step: CompletedStep) {
+        let (pending_count, batch_count) =
+            (self.queue.count_pending_steps(step.ticket.run), self.completed.len() + 1);
+        let near_end_count = (NEAR_END_FACTOR * pending_count).max(MIN_NEAR_END_STEP_COUNT);
+        let is_awaited =
+            pending_count == 0 || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
+        self.wakes_recorder |= is_awaited && !self.is_batch_awaited || batch_count == 1;
+        self.is_batch_awaited |= is_awaited;
+        self.may_batch_grow = !step.may_stop_run && (self.may_batch_grow || batch_count == 1);
+        self.completed.push(step);
+    }
+
     fn is_batch_deferrable(&self) -> bool {
         self.completed.chunk_by(|a, b| a.ticket.run == b.ticket.run).all(|steps| {
-            self.queue.estimate_remaining_time(steps[0].ticket.run) >= Some(MIN_WORK_FOR_DEFERRAL)
+            self.queue.estimate_remaining_time(steps[0].ticket.run) >= MIN_WORK_FOR_DEFERRAL
         })
     }
 }
@@ -59,14 +77,27 @@ impl Worker {
         let node_count = self.view.borrow().members().len() as u64;
         let (min_ms, max_ms) = INTERVAL_BOUNDS_MS;
         let interval_ms = (INTERVAL_MS_PER_NODE * node_count).clamp(min_ms, max_ms);
-        let delay = Duration::from_millis(interval_ms - self.read_clock_ms() % interval_ms);
-        let wait_until_awaited = async {
-            while !self.state.lock().is_batch_awaited {
-                self.completed_available.notified().await;
+        let period_ms = MAX_DELAY_MS / interval_ms * interval_ms;
+        let mut previous_count = 0;
+        loop {
+            let now_ms = self.read_clock_ms();
+            let delay_ms = interval_ms - now_ms % interval_ms;
+            let wait_until_awaited = async {
+                while !self.state.lock().is_batch_awaited {
+                    self.completed_available.notified().await;
+                }
+            };
+            if timeout(Duration::from_millis(delay_ms), wait_until_awaited).await.is_ok() {
+                return false;
             }
-        };
-        tokio::time::timeout(delay, wait_until_awaited).await.is_err()
-            && self.state.lock().is_batch_deferrable()
+            let state = self.state.lock();
+            let count = state.completed.len();
+            let is_growing = std::mem::replace(&mut previous_count, count) < count;
+            if !is_growing || !state.may_batch_grow || (now_ms + delay_ms).is_multiple_of(period_ms)
+            {
+                return state.is_batch_deferrable();
+            }
+        }
     }
 
     /// Moves the steps of each provisional run to a batch of their own, whose wait delays no other job.

@@ -80,6 +80,8 @@ struct State {
     completed: Vec<CompletedStep>,
     /// A run may be waiting for the report of a completed step.
     is_batch_awaited: bool,
+    /// No completed step may stop its run.
+    may_batch_grow: bool,
     wakes_recorder: bool,
     /// The task that polls the queue as time passes is awake.
     is_timer_set: bool,
@@ -92,6 +94,8 @@ struct State {
     thread_count: usize,
     /// Threads that watch `step_signal` instead of waiting for `step_available`.
     polling_count: u32,
+    /// Positive while polling has paid off.
+    polling_credit: i32,
     is_closed: bool,
     execution_count: u64,
     executing_time: Duration,
@@ -168,6 +172,7 @@ impl Worker {
                 queue: Queue::new(queue_options, options.seed),
                 completed: Vec::new(),
                 is_batch_awaited: false,
+                may_batch_grow: true,
                 wakes_recorder: false,
                 is_timer_set: false,
                 jobs: Map::default(),
@@ -176,6 +181,7 @@ impl Worker {
                 max_running_count: options.count_running_threads(),
                 thread_count: 0,
                 polling_count: 0,
+                polling_credit: 0,
                 is_closed: false,
                 execution_count: 0,
                 executing_time: Duration::ZERO,

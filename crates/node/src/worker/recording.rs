@@ -33,6 +33,8 @@ pub(super) struct CompletedStep {
     duration_us: u64,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
+    /// It has failed, or spends a budget.
+    pub may_stop_run: bool,
     mode: ExecutionMode,
     /// The tenant that the value will be returned to.
     recipient: Option<TenantId>,
@@ -110,6 +112,7 @@ impl CompletedStep {
             binding: task.binding,
             duration_us: 0,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
+            may_stop_run: outcome.get_value().is_none() || context.budget.is_some(),
             mode: task.mode,
             recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
@@ -246,9 +249,7 @@ impl State {
         {
             finished.holders.extend(readers);
         }
-        self.is_batch_awaited |= self.queue.estimate_remaining_time(ticket.run).is_none();
-        self.wakes_recorder |= self.is_batch_awaited || self.completed.is_empty();
-        self.completed.push(completed);
+        self.add_to_batch(completed);
     }
 }
 

@@ -11,6 +11,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const POLLING_TIME: Duration = Duration::from_micros(500);
+/// Threads poll whenever they may if two thirds of their polls find a step, and otherwise rarely.
+const POLLING_REWARD: i32 = 4;
+const POLLING_PENALTY: i32 = 8;
+const MAX_POLLING_CREDIT: i32 = 64;
 /// Virtual time that one unit of fuel takes in the simulation.
 const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
 
@@ -21,6 +25,16 @@ impl Drop for CloseGuard {
     fn drop(&mut self) {
         self.0.state.lock().is_closed = true;
         self.0.step_available.notify_all();
+    }
+}
+
+impl State {
+    fn take_polling_turn(&mut self) -> bool {
+        if self.polling_count >= self.count_free_slots() || !self.queue.expects_short_step() {
+            return false;
+        }
+        self.polling_credit += i32::from(self.polling_credit <= 0);
+        self.polling_credit > 0
     }
 }
 
@@ -85,6 +99,8 @@ impl Worker {
         self.advance_clock(state);
         let (interruption, history) = state.executions.remove(group);
         attempt.continuation.history = history;
+        let (step, duration_us) = (task.ticket.step, attempt.executing.as_micros() as u64);
+        tracing::trace!(target: "execution", step, duration_us);
         if history.memory_bytes > 0 {
             self.memory_available.notify_all();
         }
@@ -94,6 +110,7 @@ impl Worker {
     /// The thread that finishes a step sends its value and starts the next one, so that an edge of
     /// the graph wakes no other thread of this node.
     fn run_execution_thread(self) {
+        (self.options.initialize_execution_thread)();
         let mut state = self.state.lock();
         let mut has_polled = false;
         while !state.is_closed {
@@ -108,17 +125,13 @@ impl Worker {
                 has_polled = false;
             } else if !effects.is_empty() {
                 MutexGuard::unlocked(&mut state, || self.perform_effects(effects));
-            } else if !has_polled && self.may_poll(&state) {
+            } else if !has_polled && state.take_polling_turn() {
                 has_polled = !self.poll_for_step(&mut state);
             } else {
                 self.step_available.wait(&mut state);
                 self.advance_clock(&mut state);
             }
         }
-    }
-
-    fn may_poll(&self, state: &State) -> bool {
-        state.polling_count < state.count_free_slots() && state.queue.expects_short_step()
     }
 
     /// Waits briefly without sleeping, since waking a thread takes as long as a short step.
@@ -135,7 +148,10 @@ impl Worker {
         });
         state.polling_count -= 1;
         self.advance_clock(state);
-        signal.load(Ordering::Relaxed) != initial_count
+        let has_step = signal.load(Ordering::Relaxed) != initial_count;
+        let change = if has_step { POLLING_REWARD } else { -POLLING_PENALTY };
+        state.polling_credit = MAX_POLLING_CREDIT.min(state.polling_credit + change);
+        has_step
     }
 
     async fn run_simulated_slot(self) {

@@ -388,11 +388,16 @@ impl<D: QueueData> Queue<D> {
         accounts.filter(|account| !account.is_background).map(|account| account.tenant)
     }
 
-    /// How long the run's ready steps here will take. `None` if it has no step here that can run
-    /// without its coordinator, so that the run may be waiting for this worker's reports.
-    pub fn estimate_remaining_time(&self, id: RunId) -> Option<Duration> {
-        let run = self.runs.get(&id).filter(|run| run.status.pending_count > 0)?;
-        Some(run.step_time * run.status.queued_count / self.shared.options.slot_count.max(1))
+    /// The run's steps that can finish here without its coordinator. With none, the run may be
+    /// waiting for this worker's reports.
+    pub fn count_pending_steps(&self, id: RunId) -> usize {
+        self.runs.get(&id).map_or(0, |run| run.status.pending_count as usize)
+    }
+
+    /// How long the run's ready steps here will take.
+    pub fn estimate_remaining_time(&self, id: RunId) -> Duration {
+        let Some(run) = self.runs.get(&id) else { return Duration::ZERO };
+        run.step_time * run.status.queued_count / self.shared.options.slot_count.max(1)
     }
 
     /// Whether a short step may become runnable at any moment.
