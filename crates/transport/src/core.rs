@@ -149,6 +149,10 @@ impl Core {
         state.liveness.is_overdue(node, Timeouts::for_cluster(state.grid.get_node_count()))
     }
 
+    pub fn bypass_relays(&self, node: NodeIndex) {
+        self.state.lock().grid.bypass_relays(node);
+    }
+
     pub fn get_grid_width(&self) -> Option<NodeIndex> {
         self.state.lock().grid.get_width()
     }

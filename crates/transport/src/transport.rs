@@ -130,6 +130,11 @@ impl Transport {
         self.core.get_grid_width()
     }
 
+    /// Sends the small messages of the next 30 s straight to `node`, which needs a connection.
+    pub fn bypass_relays(&self, node: NodeIndex) {
+        self.core.bypass_relays(node);
+    }
+
     pub fn has_relays(&self) -> bool {
         self.get_grid_width().is_some()
     }

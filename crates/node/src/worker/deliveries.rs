@@ -23,8 +23,12 @@ const CREDIT_BYTES: u64 = 8 << 20;
 /// A message that completes this many bytes is acknowledged, which returns their credit.
 const ACKNOWLEDGED_BYTES: u64 = 256 << 10;
 
+/// This many messages for one node pay for a connection to it, which saves each of them a hop.
+const DIRECT_MESSAGE_COUNT: u64 = 16;
+
 #[derive(Default)]
 struct Credit {
+    message_count: u64,
     used_bytes: u64,
     /// The part of `used_bytes` that no call in flight will return.
     unrequested_bytes: u64,
@@ -96,9 +100,15 @@ impl Worker {
 
     fn send_delivery(&self, to: NodeIndex, message: Deliver) {
         let mut credits = self.credits.0.lock();
-        let credit = credits.get_mut(&to).filter(|c| c.unrequested_bytes >= ACKNOWLEDGED_BYTES);
-        let returned_bytes = credit.map(|credit| std::mem::take(&mut credit.unrequested_bytes));
+        let credit = credits.entry(to).or_default();
+        credit.message_count += 1;
+        let is_frequent = credit.message_count.is_multiple_of(DIRECT_MESSAGE_COUNT);
+        let returned_bytes = (credit.unrequested_bytes >= ACKNOWLEDGED_BYTES)
+            .then(|| std::mem::take(&mut credit.unrequested_bytes));
         drop(credits);
+        if is_frequent {
+            self.transport.bypass_relays(to);
+        }
         let Some(returned_bytes) = returned_bytes else { return self.transport.send(to, message) };
         let worker = self.clone();
         self.tasks.spawn(async move {

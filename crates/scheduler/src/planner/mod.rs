@@ -3,6 +3,7 @@
 //! A plan rests on guesses of times and sizes, so it only has to be a good start: workers correct it
 //! by handing steps over (`queue/handover.rs`). No result depends on it.
 
+mod chains;
 mod estimates;
 mod placement;
 mod ranking;

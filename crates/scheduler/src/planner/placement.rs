@@ -1,9 +1,10 @@
-//! Chooses a node for each step, one level of the graph at a time.
+//! Chooses a node for each chain, one level of the graph at a time. Below, a chain's head stands for it.
 //!
 //! The steps of a level can run together, so each worker gets a quota of every level. First the steps
 //! that fit go to the worker where they move the fewest bytes. Each remaining step then goes where it
 //! finishes earliest, or fills the quotas in turn, which keeps neighbours in serial order together.
 
+use super::chains::Chains;
 use super::estimates::{Estimates, iterate_data_inputs};
 use super::{PlacementPolicy, Planner, PlanningState};
 use crate::ValueId;
@@ -47,6 +48,7 @@ impl SparseTotals {
 struct Placement<'a, S> {
     planner: &'a Planner<'a, S>,
     estimates: &'a Estimates,
+    chains: &'a Chains,
     slot_count: u64,
     /// The worker of each step.
     step_workers: Vec<u32>,
@@ -66,10 +68,11 @@ pub(super) fn place_steps<S: PlanningState>(
     estimates: &Estimates,
     steps: &[StepIndex],
 ) -> Vec<NodeIndex> {
-    let workers = planner.workers;
+    let (workers, chains) = (planner.workers, &Chains::new(planner, estimates, steps));
     let mut placement = Placement {
         planner,
         estimates,
+        chains,
         slot_count: workers.iter().map(|worker| u64::from(worker.slot_count)).sum::<u64>().max(1),
         step_workers: vec![UNPLACED; planner.graph.step_count()],
         receivers: Map::default(),
@@ -78,10 +81,12 @@ pub(super) fn place_steps<S: PlanningState>(
         savings: SparseTotals::new(workers.len()),
         cursor: workers.partition_point(|worker| worker.node < planner.first_node) % workers.len(),
     };
-    let (selections, mut others): (Vec<StepIndex>, Vec<StepIndex>) =
-        steps.iter().partition(|step| estimates.get(**step).source.is_some());
-    others.sort_by_key(|step| estimates.get(*step).level);
-    for level in others.chunk_by(|a, b| estimates.get(*a).level == estimates.get(*b).level) {
+    let (selections, mut others): (Vec<StepIndex>, Vec<StepIndex>) = steps
+        .iter()
+        .filter(|step| chains.is_head(**step))
+        .partition(|step| estimates.get(**step).source.is_some());
+    others.sort_by_key(|step| chains.get_level(*step));
+    for level in others.chunk_by(|a, b| chains.get_level(*a) == chains.get_level(*b)) {
         placement.place_level(level);
     }
     selections.iter().rev().for_each(|step| placement.place_selection(*step));
@@ -121,7 +126,7 @@ impl<S: PlanningState> Placement<'_, S> {
     }
 
     fn place_level(&mut self, steps: &[StepIndex]) {
-        let total_ns: u64 = steps.iter().map(|step| self.estimates.get(*step).cost_ns).sum();
+        let total_ns: u64 = steps.iter().map(|step| self.chains.get_cost_ns(*step)).sum();
         self.quota_per_slot = total_ns / self.slot_count;
         self.loads.clear();
         let mut remaining = Vec::new();
@@ -185,7 +190,7 @@ impl<S: PlanningState> Placement<'_, S> {
 
     /// How much later than the rest of its level `step` would finish on `worker`.
     fn predict_wait_ns(&self, step: StepIndex, worker: usize) -> u64 {
-        let (cost_ns, slot_count) = (self.estimates.get(step).cost_ns, self.get_slot_count(worker));
+        let (cost_ns, slot_count) = (self.chains.get_cost_ns(step), self.get_slot_count(worker));
         let quota_ns = self.quota_per_slot.max(cost_ns) * slot_count;
         match (self.loads.totals[worker] + cost_ns / 2).checked_sub(quota_ns) {
             Some(excess_ns @ 1..) => cost_ns / 2 + excess_ns / slot_count,
@@ -195,8 +200,7 @@ impl<S: PlanningState> Placement<'_, S> {
 
     /// Moves the cursor to the next worker with room for `step`, raising the quotas if none has.
     fn advance_cursor(&mut self, step: StepIndex) -> usize {
-        let (cost_ns, worker_count) =
-            (self.estimates.get(step).cost_ns, self.planner.workers.len());
+        let (cost_ns, worker_count) = (self.chains.get_cost_ns(step), self.planner.workers.len());
         loop {
             let has_room = |worker: &usize| {
                 let load_ns = self.loads.totals[*worker];
@@ -222,8 +226,10 @@ impl<S: PlanningState> Placement<'_, S> {
 
     fn assign_step(&mut self, step: StepIndex, worker: usize) {
         let Planner { graph, topology, workers, .. } = *self.planner;
-        self.step_workers[step as usize] = worker as u32;
-        self.loads.add(worker, self.estimates.get(step).cost_ns);
+        for member in self.chains.iterate_steps(step) {
+            self.step_workers[member as usize] = worker as u32;
+        }
+        self.loads.add(worker, self.chains.get_cost_ns(step));
         let attracting_counts = 2..(BROADCAST_CONSUMERS_PER_WORKER * workers.len()) as u32;
         for (_, value) in iterate_data_inputs(graph, step) {
             if attracting_counts.contains(&topology.count_consumers(value))

@@ -185,3 +185,35 @@ fn a_selection_runs_at_its_source_directly_after_it() {
     assert_eq!([source, selection, consumer].map(|step| choices.get_node(step)), [1, 1, 2]);
     assert_eq!(choices.get_rank(selection), choices.get_rank(source));
 }
+
+#[test]
+fn chains_of_uneven_inputs_are_balanced_without_being_split() {
+    let mut scenario = Scenario::default();
+    let add_chain = |index: u32| {
+        // Nodes with large inputs get few chains, whose later steps are as short as any others.
+        let size = if index % 4 < 2 { 8 * MEGABYTE } else { MEGABYTE / 8 };
+        let input = scenario.add_input(size, &[index % 4]);
+        let mut steps = vec![scenario.add_step(&[input])];
+        for stage in 1..10 {
+            let first_input = if stage == 5 { stage - 3 } else { stage - 1 };
+            steps.push(scenario.add_consumer(&steps[first_input..]));
+        }
+        steps
+    };
+    let chains: Vec<Vec<StepIndex>> = (0..80).map(add_chain).collect();
+    let choices = scenario.plan(4, 1);
+    for steps in &chains {
+        assert!(choices.count_by_node(steps, 4).contains(&10), "steps {steps:?} are split");
+    }
+    let is_large = |(index, _): &(usize, _)| index % 4 < 2;
+    let large: Vec<_> = chains.iter().enumerate().filter(is_large).map(|(_, s)| s[0]).collect();
+    assert!(choices.count_by_node(&large, 4).iter().all(|count| (4..=14).contains(count)));
+}
+
+#[test]
+fn consumers_that_can_run_together_form_no_chain() {
+    let mut scenario = Scenario::default();
+    let source = scenario.add_step(&[]);
+    let consumers: Vec<_> = (0..4).map(|_| scenario.add_consumer(&[source])).collect();
+    assert_eq!(scenario.plan(4, 1).count_by_node(&consumers, 4), [1; 4]);
+}
