@@ -10,7 +10,7 @@ use hashfold_scheduler::{Planner, PlanningState, Topology, ValueId, WorkerCapaci
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-/// A home takes this much, or a quarter more than its share. The inputs of a wider step spread.
+/// A home takes this much, or a quarter more than its share. Its further inputs form runs of that weight.
 const MIN_HOME_WEIGHT: u64 = 16 << 20;
 /// More runs balance the load better. Fewer runs keep more of a reduction on one node.
 const RUNS_PER_NODE: u64 = 16;
@@ -82,9 +82,8 @@ pub fn plan_homes(
 fn split_runs<'a>(
     objects: &[LocalObject],
     mut indexes: &'a [usize],
-    node_weight: u64,
+    (run_weight, node_weight): (u64, u64),
 ) -> Vec<(&'a [usize], u64)> {
-    let run_weight = MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE);
     let mut runs: Vec<(usize, u64)> = Vec::new();
     let is_same_step = |first: &usize, second: &usize| {
         objects[*first].consumer.is_some() && objects[*first].consumer == objects[*second].consumer
@@ -124,14 +123,18 @@ pub fn plan_positions(
     let home_weight = MIN_HOME_WEIGHT.max(node_weight + node_weight / 4);
 
     let mut residents: BTreeMap<NodeIndex, (Vec<usize>, u64)> = BTreeMap::new();
-    let mut others = Vec::new();
+    let (mut others, mut overflows) = (Vec::new(), BTreeMap::<NodeIndex, Vec<usize>>::new());
     for (index, object) in objects.iter().enumerate() {
-        match homes.get(&object.handle.hash).map(|home| residents.entry(*home).or_default()) {
-            Some((indexes, weight)) if *weight < home_weight => {
-                indexes.push(index);
-                *weight += get_weight(object);
-            }
-            _ => others.push(index),
+        let Some(home) = homes.get(&object.handle.hash) else {
+            others.push(index);
+            continue;
+        };
+        let (indexes, weight) = residents.entry(*home).or_default();
+        if *weight < home_weight {
+            indexes.push(index);
+            *weight += get_weight(object);
+        } else {
+            overflows.entry(*home).or_default().push(index);
         }
     }
     let mut replica_loads: Map<NodeIndex, u64> = Map::default();
@@ -150,12 +153,16 @@ pub fn plan_positions(
         }
         indexes.iter().for_each(|index| positions[*index] = position);
     };
+    let run_weights = (MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE), node_weight);
     for (node, (indexes, _)) in &residents {
-        split_runs(objects, indexes, node_weight).into_iter().for_each(|run| place_run(*node, run));
+        split_runs(objects, indexes, run_weights).into_iter().for_each(|run| place_run(*node, run));
     }
     let get_load = |node| residents.get(node).map_or(0, |(_, weight)| *weight);
     let mut loads: BinaryHeap<_> = nodes.iter().map(get_load).zip(0..).map(Reverse).collect();
-    for run in split_runs(objects, &others, node_weight) {
+    let overflow_weights = (MIN_HOME_WEIGHT.max(node_weight / RUNS_PER_NODE), node_weight);
+    let overflow_runs =
+        overflows.values().flat_map(|indexes| split_runs(objects, indexes, overflow_weights));
+    for run in overflow_runs.chain(split_runs(objects, &others, run_weights)) {
         let Reverse((load, rank)): &mut Reverse<(u64, usize)> =
             &mut loads.peek_mut().expect("there is a node");
         *load += run.1;
@@ -220,6 +227,15 @@ mod tests {
         let positions =
             plan_positions(&create_objects(2000, 64 << 20, 2000), &Map::default(), &view);
         assert!(count_replicas(&positions, &view).iter().all(|count| (40..80).contains(count)));
+    }
+
+    #[test]
+    fn inputs_beyond_the_share_of_their_home_stay_in_long_runs() {
+        let (view, objects) = (create_view(100), create_objects(1000, 156 << 10, 1));
+        let homes = objects.iter().map(|object| (object.handle.hash, 7)).collect();
+        let positions = plan_positions(&objects, &homes, &view);
+        let holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
+        assert_eq!(holders.chunk_by(|first, second| first == second).count(), 10);
     }
 
     /// Each of eight chains reads a new input at each of 50 steps, and the inputs arrive by level.

@@ -14,6 +14,7 @@ mod messages;
 mod planner;
 mod progress;
 mod queue;
+mod shipped_operation;
 mod topology;
 
 pub use bill::{Bill, ProcedureTotals};
@@ -31,4 +32,5 @@ pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,
     QueueOptions, Task, Ticket,
 };
+pub use shipped_operation::ShippedOperation;
 pub use topology::{Topology, mark_ancestors};

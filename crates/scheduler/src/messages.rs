@@ -1,6 +1,6 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
-use crate::{BlockStatements, Charge, Spending, Ticket};
+use crate::{BlockStatements, Charge, ShippedOperation, Spending, Ticket};
 use bytes::Bytes;
 use hashfold_model::{
     CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Hash, JobId, Limits, Location, Map, NodeIndex,
@@ -8,7 +8,6 @@ use hashfold_model::{
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId {
@@ -222,7 +221,7 @@ pub struct Route {
 pub struct Assignment {
     /// Steps to drop unless they have started. Applied before `steps`.
     pub revoked: Vec<StepIndex>,
-    pub operations: Vec<Arc<Operation>>,
+    pub operations: Vec<ShippedOperation>,
     pub limits: Vec<Limits>,
     pub values: Vec<KnownValue>,
     /// The computation hashes of the targets of lazy edges.
@@ -243,14 +242,15 @@ impl Assignment {
     pub(crate) fn add_step(
         &mut self,
         step: AssignedStep,
-        operation: &Arc<Operation>,
+        operation: ShippedOperation,
         limits: Limits,
     ) {
+        let entry =
+            self.operation_indexes.entry(std::ptr::from_ref::<Operation>(&operation).addr());
         let add_operation = || {
-            self.operations.push(operation.clone());
+            self.operations.push(operation);
             self.operations.len() as u32 - 1
         };
-        let entry = self.operation_indexes.entry(Arc::as_ptr(operation).addr());
         let operation = *entry.or_insert_with(add_operation);
         if self.limits.last() != Some(&limits) {
             self.limits.push(limits);

@@ -9,7 +9,7 @@ use crate::worker::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
 use hashfold_store::PinGuard;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::Instant};
 
 const MINIMUM_TICK: Duration = Duration::from_millis(10);
@@ -18,6 +18,8 @@ const MAXIMUM_TICK: Duration = Duration::from_millis(100);
 const MIN_REPLANNING_INTERVAL: Duration = Duration::from_millis(3);
 /// The longest time between two ticks, or two plans, that their own duration causes.
 const MAXIMUM_PAUSE: Duration = Duration::from_millis(500);
+/// Bounds the time for which reports delay an assignment.
+const REPORTED_STEPS_PER_TURN: usize = 1024;
 /// A tick visits every worker.
 const TICK_PER_WORKER: Duration = Duration::from_micros(30);
 /// A job may have thousands of nested runs that each wait for a few steps.
@@ -61,6 +63,8 @@ pub(crate) struct RunDriver {
     pub(super) id: RunId,
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
+    /// They wait while workers are sent their next steps.
+    reports: VecDeque<Event>,
     start_time: Instant,
     next_tick: Instant,
     next_replanning: Instant,
@@ -96,6 +100,7 @@ impl RunDriver {
             id,
             sender,
             receiver,
+            reports: VecDeque::new(),
             start_time: now,
             next_tick: now + MINIMUM_TICK,
             next_replanning: now,
@@ -125,8 +130,12 @@ impl RunDriver {
             let now = Instant::now();
             self.progress.set_time(now - self.start_time);
             for event in events.drain(..) {
-                self.handle_event(event, now);
+                match event {
+                    Event::Report(..) => self.reports.push_back(event),
+                    _ => self.handle_event(event, now),
+                }
             }
+            self.handle_reports(REPORTED_STEPS_PER_TURN, now);
             if now >= self.next_tick {
                 self.tick(now);
             }
@@ -146,8 +155,25 @@ impl RunDriver {
                 }
                 continue;
             }
-            let receiving = self.receiver.recv_many(&mut events, usize::MAX);
-            tokio::time::timeout_at(self.next_tick, receiving).await.ok();
+            if self.reports.is_empty() {
+                let receiving = self.receiver.recv_many(&mut events, usize::MAX);
+                tokio::time::timeout_at(self.next_tick, receiving).await.ok();
+            } else {
+                tokio::task::yield_now().await;
+                events.extend(std::iter::from_fn(|| self.receiver.try_recv().ok()));
+            }
+        }
+    }
+
+    /// Handles the oldest reports, until they have had `step_count` steps.
+    fn handle_reports(&mut self, mut step_count: usize, now: Instant) {
+        while step_count > 0
+            && let Some(event) = self.reports.pop_front()
+        {
+            if let Event::Report(_, report) = &event {
+                step_count = step_count.saturating_sub(report.steps.len());
+            }
+            self.handle_event(event, now);
         }
     }
 
@@ -164,6 +190,7 @@ impl RunDriver {
     /// Waits until every settled outcome is acknowledged under its computation hash (I4), and the
     /// ledger has claimed it.
     pub async fn flush_records(&mut self) {
+        self.handle_reports(usize::MAX, Instant::now());
         self.post_charges();
         self.renew_statements();
         self.progress.withdraw_incomplete_blocks();
@@ -261,7 +288,9 @@ impl RunDriver {
         let has_failed_call = std::mem::take(&mut self.has_failed_call);
         self.update_workers(has_failed_call);
         self.apply_faults();
-        self.progress.probe_workers();
+        if self.reports.is_empty() {
+            self.progress.probe_workers();
+        }
         self.progress.release_delayed_steps();
         self.release_borrowed_values();
         self.record_lost_holders();

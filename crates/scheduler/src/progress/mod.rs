@@ -34,7 +34,7 @@ use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId};
 use attempts::Attempts;
 pub use checks::CheckPurpose;
 use checks::Checks;
-use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Operation, Outcome, StepIndex};
+use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
 pub use hits::RecordSummary;
 use objects::StoredObjects;
 use outputs::Outputs;
@@ -82,8 +82,6 @@ pub struct Progress {
     survey: Survey,
     dispatcher: Dispatcher,
 
-    /// The graph's operations that have been shipped. Assignments share them.
-    operations: Vec<Option<Arc<Operation>>>,
     needs_replanning: bool,
     plan_count: u32,
     new_records: Vec<ComputationRecord>,
@@ -112,7 +110,6 @@ impl Progress {
             attempts: Attempts::default(),
             checks: Checks::default(),
             survey: Survey::default(),
-            operations: vec![None; graph.operations().len()],
             dispatcher: Dispatcher::new(graph.step_count(), context.depth > 0),
             spending: Spending::default(),
             ledger: Ledger::default(),

@@ -4,10 +4,10 @@ use super::{CheckPurpose, Progress};
 use crate::dispatch::Outbox;
 use crate::planner::PlanningState;
 use crate::{
-    AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route, ValueId, WorkerStatus,
+    AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route, ShippedOperation, ValueId,
+    WorkerStatus,
 };
 use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
-use std::sync::Arc;
 
 impl Progress {
     /// Forwards the value of `step` to the consumers that its producer may not have told. Unless
@@ -80,8 +80,8 @@ impl Progress {
             }
             builder.add_inputs(self, step);
             let (assigned, limits) = (self.describe_step(step), self.get_limits(step));
-            let operation = self.operations[self.graph.get_operation_index(step) as usize]
-                .get_or_insert_with(|| Arc::new(self.graph.get_operation(step).clone()));
+            let operation =
+                ShippedOperation::InGraph(self.graph.clone(), self.graph.get_operation_index(step));
             builder.assignment.add_step(assigned, operation, limits);
         }
         Some((node, builder.assignment))

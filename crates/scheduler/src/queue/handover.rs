@@ -7,7 +7,7 @@ use super::fetching::Locality;
 use super::steps::{QueuedStep, Stage};
 use super::values::{SlotIndex, ValueSlot};
 use super::{Queue, QueueData, Run, RunEditor, Ticket};
-use crate::{Assignment, RunContext, RunId, StepRequest, StepResult};
+use crate::{Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult};
 use hashfold_model::{CHUNK_BYTES, Edge, NodeIndex, Selector, Set, StepIndex};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::{cmp::Reverse, time::Duration};
@@ -280,7 +280,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 }
             }
             self.push_report(step, assigned.binding, StepResult::HandedOver(receiver.node));
-            assignment.add_step(assigned, &operation, limits);
+            assignment.add_step(assigned, ShippedOperation::Owned(operation), limits);
         }
         assignment.steps.reverse();
         Some(Departure { run: self.id, context, attachment, assignment, holds })

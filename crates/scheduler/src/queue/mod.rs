@@ -16,8 +16,8 @@ mod tests;
 mod values;
 
 use crate::{
-    Assignment, Binding, ExecutionMode, KnownValue, RunContext, RunId, StepReport, StepRequest,
-    WorkerStatus,
+    Assignment, Binding, ExecutionMode, KnownValue, RunContext, RunId, ShippedOperation,
+    StepReport, StepRequest, WorkerStatus,
 };
 use balancing::Balancer;
 use fairness::{Account, FairQueue};
@@ -302,6 +302,7 @@ impl<D: QueueData> Queue<D> {
         create_attachment: impl FnOnce() -> D::Run,
     ) {
         let Assignment { revoked, operations, limits, values, lazy_thunks, steps, .. } = assignment;
+        let operations: Vec<_> = operations.into_iter().map(ShippedOperation::into_owned).collect();
         let run = self.open_run(id);
         run.header.get_or_insert_with(|| (context.clone(), create_attachment()));
         run.is_confirmed |= !assignment.is_provisional;

@@ -53,7 +53,11 @@ fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignm
             requires_bytes: false,
             mode: ExecutionMode::First,
         };
-        assignment.add_step(assigned, &operation, Limits::default());
+        assignment.add_step(
+            assigned,
+            ShippedOperation::Owned(operation.clone()),
+            Limits::default(),
+        );
     }
     assignment
 }
