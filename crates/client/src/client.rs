@@ -1,11 +1,12 @@
 //! The client's handle and options.
 
 use crate::api::{JobStatus, binary};
+use crate::base_cache::{BaseCache, find_default_directory};
 use crate::connection::{Connection, Request};
 use crate::{ClientError, Result};
 use hyper::Method;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -16,11 +17,19 @@ pub struct ClientOptions {
     pub ca_certificate_pem: Option<String>,
     /// How long a request is retried after its first failure.
     pub retry_timeout: Duration,
+    /// Keeps the last large graphs, so that the next ones are sent as their changes.
+    pub cache_directory: Option<PathBuf>,
 }
 
 impl ClientOptions {
     pub fn new(endpoints: Vec<String>, token: String) -> Self {
-        Self { endpoints, token, ca_certificate_pem: None, retry_timeout: Duration::from_secs(30) }
+        Self {
+            endpoints,
+            token,
+            ca_certificate_pem: None,
+            retry_timeout: Duration::from_secs(30),
+            cache_directory: find_default_directory(),
+        }
     }
 }
 
@@ -49,6 +58,7 @@ type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
 #[derive(Clone)]
 pub struct Client {
     pub(crate) connection: Arc<Connection>,
+    pub(crate) base_cache: Option<BaseCache>,
     progress_callback: Option<ProgressCallback>,
     /// The longest time for which a node holds a request for an unfinished job.
     pub(crate) poll_timeout: Duration,
@@ -60,8 +70,10 @@ impl Client {
     /// Makes no request.
     pub fn new(options: ClientOptions) -> Result<Self> {
         let connection = Arc::new(Connection::new(&options)?);
+        let base_cache = options.cache_directory.map(|path| BaseCache::new(path, &options.token));
         Ok(Self {
             connection,
+            base_cache,
             progress_callback: None,
             sends_inputs: false,
             poll_timeout: Duration::from_secs(30),

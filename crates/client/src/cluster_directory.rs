@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.json   the nodes and their ports
 //! credentials/   ca.pem, ca-key.pem, admin-token
+//! graph-cache/   the last large graphs that clients submitted
 //! node-N/        a node's data directory
 //! logs/ run/     each node's log, and its process ID in a file that is locked while it runs
 //! ```
@@ -116,7 +117,9 @@ impl ClusterDirectory {
     /// The endpoints of all nodes, and the admin token.
     pub fn get_client_options(&self) -> io::Result<ClientOptions> {
         let token = self.get_credentials().read_file(CredentialsDirectory::ADMIN_TOKEN)?;
-        Ok(ClientOptions::new(self.nodes.iter().map(LocalNode::get_endpoint).collect(), token))
+        let endpoints = self.nodes.iter().map(LocalNode::get_endpoint).collect();
+        let cache_directory = Some(self.path.join("graph-cache"));
+        Ok(ClientOptions { cache_directory, ..ClientOptions::new(endpoints, token) })
     }
 
     pub fn get_credentials(&self) -> CredentialsDirectory {

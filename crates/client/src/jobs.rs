@@ -3,22 +3,17 @@
 use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
 use crate::api::{
     Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobQuery, JobReport, JobState,
-    JobStatus, JobUsage, Milestone, Timeline, validate_label,
+    JobStatus, JobUsage, Milestone, Timeline,
 };
-use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
-use crate::{Client, ClientError, Progress, Result};
+use crate::connection::Request;
+use crate::{Client, Progress, Result};
 use bytes::Bytes;
 use hashfold_model::{Graph, Hash, JobId, Kind};
 use hyper::Method;
 use std::time::Duration;
 
-/// A new job's ID. The client chooses it, so that a retried submission is one job.
-fn create_job_id() -> JobId {
-    JobId(rand::random())
-}
-
 impl Milestone {
-    fn format_query(self, timeout: Duration) -> String {
+    pub(crate) fn format_query(self, timeout: Duration) -> String {
         let name = match self {
             Self::Accepted => "accepted",
             Self::Finished => "finished",
@@ -37,18 +32,19 @@ impl Milestone {
 impl Client {
     /// Submits `graph`, whose objects must be stored, and waits until it is finished.
     pub async fn run_graph(&self, graph: &Graph, options: &JobOptions) -> Result<JobReport> {
-        self.start_job(graph, options, Milestone::Finished).await
+        self.create_submission(options, Milestone::Finished)?.send_graph(graph, None).await
     }
 
     /// Submits `graph`, whose objects must be stored, and waits until it is accepted.
     pub async fn submit_graph(&self, graph: &Graph, options: &JobOptions) -> Result<JobStatus> {
-        Ok(self.start_job(graph, options, Milestone::Accepted).await?.status)
+        let submission = self.create_submission(options, Milestone::Accepted)?;
+        Ok(submission.send_graph(graph, None).await?.status)
     }
 
     /// Waits until `job` is finished.
     pub async fn wait_for_report(&self, job: JobId) -> Result<JobReport> {
         let request = self.create_report_request(job, Milestone::Finished);
-        self.poll_job(request, Milestone::Finished).await
+        self.poll_job(self.call(&request).await?, Milestone::Finished).await
     }
 
     /// Like [`Self::get_blob`], but without a request if `report` includes the bytes.
@@ -59,48 +55,22 @@ impl Client {
         }
     }
 
-    async fn start_job(
-        &self,
-        graph: &Graph,
-        options: &JobOptions,
-        milestone: Milestone,
-    ) -> Result<JobReport> {
-        let JobOptions { execute_twice, budget, expire_after, label } = options;
-        label.as_deref().map(validate_label).transpose().map_err(ClientError::InvalidInput)?;
-        let (job, body) = (create_job_id(), Bytes::from(graph.encode()));
-        // A large graph is awaited by a second request, which detects a silent node sooner and is
-        // cheap to repeat.
-        let timeout =
-            if body.len() > MAX_SMALL_BODY_BYTES { Duration::ZERO } else { self.poll_timeout };
-        let wait = milestone.format_query(timeout);
-        let budget = budget.map_or_else(String::new, |budget| format!("&budget={budget}"));
-        let expiry = expire_after.map_or_else(String::new, |duration| {
-            format!("&expire_after_ms={}", u64::try_from(duration.as_millis()).unwrap_or(u64::MAX))
-        });
-        let label = label.as_ref().map_or_else(String::new, |label| {
-            format!("&{}", serde_urlencoded::to_string([("label", label)]).expect("it is a string"))
-        });
-        let path = format!(
-            "/v1/jobs?job={job}&{wait}&execute_twice={execute_twice}{budget}{expiry}{label}"
-        );
-        self.poll_job(Request::new_binary(Method::POST, path, body), milestone).await
-    }
-
     fn create_report_request(&self, job: JobId, milestone: Milestone) -> Request {
         let path = format!("/v1/jobs/{job}/report?{}", milestone.format_query(self.poll_timeout));
         Request::new_binary(Method::GET, path, Bytes::new())
     }
 
-    /// Sends `request`, then long-polls the job that it names.
-    async fn poll_job(&self, mut request: Request, milestone: Milestone) -> Result<JobReport> {
-        loop {
-            let report: JobReport = self.call(&request).await?;
-            if milestone.is_reached(report.status.state) {
-                return Ok(report);
-            }
+    /// Long-polls the job of `report` until it reaches `milestone`.
+    pub(crate) async fn poll_job(
+        &self,
+        mut report: JobReport,
+        milestone: Milestone,
+    ) -> Result<JobReport> {
+        while !milestone.is_reached(report.status.state) {
             self.report_progress(Progress::Job(&report.status));
-            request = self.create_report_request(report.status.job, milestone);
+            report = self.call(&self.create_report_request(report.status.job, milestone)).await?;
         }
+        Ok(report)
     }
 
     pub async fn get_job_status(&self, job: JobId) -> Result<JobStatus> {

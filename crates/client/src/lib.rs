@@ -3,6 +3,7 @@
 mod administration;
 pub mod api;
 mod audit;
+mod base_cache;
 mod buckets;
 mod client;
 mod cluster_directory;
@@ -17,6 +18,7 @@ mod local_object;
 mod placement;
 mod staging;
 mod storage;
+mod submission;
 mod upload;
 
 pub use administration::validate_tenant_name;
@@ -31,4 +33,5 @@ pub use error::{ClientError, Result};
 pub use large_download::LargeBlob;
 pub use local_object::{HashedPath, LocalObject, Source, hash_paths};
 pub use staging::validate_output_names;
+pub use submission::{SourceFile, Submission};
 pub use upload::resolve_files;

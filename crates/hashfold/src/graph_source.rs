@@ -2,6 +2,7 @@
 
 use crate::{ExitStatus, output::Output};
 use anyhow::{Context, anyhow, ensure};
+use bytes::Bytes;
 use hashfold_client::api::ErrorCode;
 use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file};
 use hashfold_client::{ClientError, hash_paths, resolve_files};
@@ -14,7 +15,7 @@ pub struct GraphSource {
     path: PathBuf,
     /// The base of relative paths in `file` lines.
     pub directory: PathBuf,
-    bytes: Vec<u8>,
+    pub bytes: Bytes,
 }
 
 impl GraphSource {
@@ -25,7 +26,7 @@ impl GraphSource {
             read_graph_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let has_directory = path.is_file() && !path.starts_with("/dev/fd") && path != "/dev/stdin";
         let directory = path.parent().filter(|_| has_directory).unwrap_or(Path::new(""));
-        Ok(Self { path: path.into(), directory: directory.into(), bytes })
+        Ok(Self { path: path.into(), directory: directory.into(), bytes: bytes.into() })
     }
 
     pub fn parse(&self) -> anyhow::Result<GraphFile<'_>> {

@@ -1,6 +1,8 @@
 //! Jobs on a healthy cluster: answers, memoization, failed steps and the job commands.
 
 mod common;
+#[path = "jobs/next_night.rs"]
+mod next_night;
 
 use common::graph::GraphText;
 use common::oracle::check_outputs;

@@ -4,10 +4,12 @@ use crate::graph_size::measure_tables;
 use crate::{Argument, EncodingError, Hash, Limits, Operation, SEMANTICS_VERSION, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 /// Format 2 starts with the semantics version of its steps. Format 1 implies semantics version 1.
 const FORMAT_VERSION: u8 = 2;
+/// The two versions.
+const HEADER_BYTES: usize = 2;
 /// Steps share operations, so a short description could otherwise demand hours of hashing.
 const MAX_EXPANDED_BYTES: u64 = 16 << 30;
 /// Decoded tables may take this many times the size of the encoding. Steps with many arguments of
@@ -40,7 +42,7 @@ pub struct Step {
 
 /// The unvalidated contents of a [`Graph`], for a producer that builds the tables in bulk and
 /// merges identical entries itself.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphTables {
     pub objects: Vec<Hash>,
     pub literals: Vec<Bytes>,
@@ -55,12 +57,18 @@ pub struct GraphTables {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graph {
     pub(crate) objects: Vec<Hash>,
-    pub(crate) literals: Vec<Bytes>,
-    pub(crate) operations: Vec<Operation>,
-    pub(crate) limits: Vec<Limits>,
-    pub(crate) steps: Vec<Step>,
-    pub(crate) edges: Vec<Edge>,
-    pub(crate) labels: Vec<Label>,
+    pub(crate) template: Arc<Template>,
+}
+
+/// Everything but the hashes of the objects. Graphs that differ only in those share it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Template {
+    pub literals: Vec<Bytes>,
+    pub operations: Vec<Operation>,
+    pub limits: Vec<Limits>,
+    pub steps: Vec<Step>,
+    pub edges: Vec<Edge>,
+    pub labels: Vec<Label>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -83,14 +91,24 @@ pub enum GraphError {
 
 impl Graph {
     pub fn from_tables(tables: GraphTables) -> Result<Self, GraphError> {
-        let GraphTables { objects, literals, operations, limits, steps, edges, labels } = tables;
-        let graph = Self { objects, literals, operations, limits, steps, edges, labels };
+        let graph = Self::from_valid_tables(tables);
         graph.validate()?;
         Ok(graph)
     }
 
+    pub(crate) fn from_valid_tables(tables: GraphTables) -> Self {
+        let GraphTables { objects, literals, operations, limits, steps, edges, labels } = tables;
+        let template = Template { literals, operations, limits, steps, edges, labels };
+        Self { objects, template: Arc::new(template) }
+    }
+
+    /// Whether the graphs are known to differ at most in the hashes of their objects.
+    pub fn shares_template(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.template, &other.template)
+    }
+
     pub fn step_count(&self) -> usize {
-        self.steps.len()
+        self.template.steps.len()
     }
 
     /// The objects that edges name, literals included.
@@ -100,15 +118,15 @@ impl Graph {
 
     /// Blobs that the description itself contains.
     pub fn literals(&self) -> &[Bytes] {
-        &self.literals
+        &self.template.literals
     }
 
     pub fn operations(&self) -> &[Operation] {
-        &self.operations
+        &self.template.operations
     }
 
     pub fn labels(&self) -> &[Label] {
-        &self.labels
+        &self.template.labels
     }
 
     /// The same steps, with `outputs` as the only outputs. Each is the output of one label.
@@ -118,33 +136,35 @@ impl Graph {
     pub fn with_outputs(mut self, outputs: &[StepIndex]) -> Self {
         assert!(outputs.iter().all(|step| (*step as usize) < self.step_count()));
         let mut unlabelled: BTreeSet<StepIndex> = outputs.iter().copied().collect();
-        for label in &mut self.labels {
+        let labels = &mut Arc::make_mut(&mut self.template).labels;
+        for label in labels.iter_mut() {
             label.is_output = unlabelled.remove(&label.step);
         }
         let create_label = |step| Label { name: String::new(), step, is_output: true };
-        self.labels.extend(unlabelled.into_iter().map(create_label));
+        labels.extend(unlabelled.into_iter().map(create_label));
         self
     }
 
     #[inline]
     pub fn get_operation_index(&self, step: StepIndex) -> u32 {
-        self.steps[step as usize].operation
+        self.template.steps[step as usize].operation
     }
 
     #[inline]
     pub fn get_operation(&self, step: StepIndex) -> &Operation {
-        &self.operations[self.get_operation_index(step) as usize]
+        &self.template.operations[self.get_operation_index(step) as usize]
     }
 
     #[inline]
     pub fn get_limits(&self, step: StepIndex) -> Limits {
-        self.limits[self.steps[step as usize].limits as usize]
+        self.template.limits[self.template.steps[step as usize].limits as usize]
     }
 
     #[inline]
     pub fn get_edges(&self, step: StepIndex) -> &[Edge] {
-        let start = step.checked_sub(1).map_or(0, |index| self.steps[index as usize].edge_end);
-        &self.edges[start as usize..self.steps[step as usize].edge_end as usize]
+        let start =
+            step.checked_sub(1).map_or(0, |index| self.template.steps[index as usize].edge_end);
+        &self.template.edges[start as usize..self.template.steps[step as usize].edge_end as usize]
     }
 
     /// The steps whose values `step` needs. A step is repeated if it is passed twice.
@@ -155,24 +175,13 @@ impl Graph {
 
     /// `hashes` holds the computation hashes of at least the steps before `step`.
     pub fn get_thunk(&self, step: StepIndex, hashes: &[Hash]) -> Thunk {
-        let arguments = self.resolve_edges(self.get_edges(step), hashes).collect();
+        let arguments = resolve_edges(self.get_edges(step), &self.objects, hashes).collect();
         Thunk { operation: self.get_operation(step).clone(), arguments }
-    }
-
-    pub(crate) fn resolve_edges<'a>(
-        &'a self,
-        edges: &'a [Edge],
-        hashes: &'a [Hash],
-    ) -> impl ExactSizeIterator<Item = Argument> + 'a {
-        edges.iter().map(move |edge| {
-            let table = if edge.is_thunk() { hashes } else { &self.objects };
-            edge.with_target(table[edge.get_target() as usize])
-        })
     }
 
     /// The computation hash of every step.
     pub fn compute_hashes(&self) -> Vec<Hash> {
-        self.complete_hashes(std::iter::repeat_n(None, self.steps.len()))
+        self.complete_hashes(std::iter::repeat_n(None, self.template.steps.len()))
     }
 
     /// Hashes the steps in `range` that name no step outside it, directly or indirectly. In depth-first
@@ -202,10 +211,10 @@ impl Graph {
 
     /// Fills in the hashes that `partial`, which has an item for each step, lacks.
     pub fn complete_hashes(&self, partial: impl Iterator<Item = Option<Hash>>) -> Vec<Hash> {
-        let mut hashes = Vec::with_capacity(self.steps.len());
+        let mut hashes = Vec::with_capacity(self.template.steps.len());
         let mut buffer = Vec::new();
         for (step, known) in (0..).zip(partial) {
-            let arguments = self.resolve_edges(self.get_edges(step), &hashes);
+            let arguments = resolve_edges(self.get_edges(step), &self.objects, &hashes);
             let hash = known
                 .unwrap_or_else(|| self.get_operation(step).compute_hash(arguments, &mut buffer));
             hashes.push(hash);
@@ -229,32 +238,33 @@ impl Graph {
         if semantics_version != SEMANTICS_VERSION {
             return Err(GraphError::UnknownSemantics(semantics_version));
         }
-        let (size, (min_limit, max_limit)) = (measure_tables(bytes)?, DECODING_LIMIT_BYTES);
-        let limit = (MAX_DECODING_FACTOR * bytes.len() as u64).clamp(min_limit, max_limit);
-        if size > limit {
-            return Err(GraphError::TooLargeDecoded { size, limit });
-        }
+        check_decoded_size(bytes)?;
         let graph: Self = wire::decode(bytes)?;
         graph.validate()?;
         Ok(graph)
     }
 
+    /// Fails if [`Self::decode`] would refuse the result of [`Self::encode`] for its size.
+    pub fn check_encoding(bytes: &[u8]) -> Result<(), GraphError> {
+        check_decoded_size(&bytes[HEADER_BYTES..])
+    }
+
     fn validate(&self) -> Result<(), GraphError> {
         let mut buffer = Vec::new();
-        let mut operation_sizes = Vec::with_capacity(self.operations.len());
-        for operation in &self.operations {
+        let mut operation_sizes = Vec::with_capacity(self.template.operations.len());
+        for operation in &self.template.operations {
             operation.validate_fields()?;
             buffer.clear();
             operation.encode_into(&mut buffer);
             operation_sizes.push(buffer.len() as u64);
         }
         let (mut edge_start, mut expanded_bytes) = (0, 0);
-        for (index, step) in self.steps.iter().enumerate() {
-            let edges = self.edges.get(edge_start..step.edge_end as usize);
+        for (index, step) in self.template.steps.iter().enumerate() {
+            let edges = self.template.edges.get(edge_start..step.edge_end as usize);
             let (Some(edges), Some(operation), Some(_)) = (
                 edges,
-                self.operations.get(step.operation as usize),
-                self.limits.get(step.limits as usize),
+                self.template.operations.get(step.operation as usize),
+                self.template.limits.get(step.limits as usize),
             ) else {
                 return Err(GraphError::IndexOutOfRange);
             };
@@ -266,7 +276,8 @@ impl Graph {
             edge_start = step.edge_end as usize;
             expanded_bytes += operation_sizes[step.operation as usize];
         }
-        if self.labels.iter().any(|label| label.step as usize >= self.steps.len()) {
+        if self.template.labels.iter().any(|label| label.step as usize >= self.template.steps.len())
+        {
             return Err(GraphError::IndexOutOfRange);
         }
         if expanded_bytes > MAX_EXPANDED_BYTES {
@@ -274,4 +285,22 @@ impl Graph {
         }
         Ok(())
     }
+}
+
+/// `bytes` start with the tables of a graph.
+pub(crate) fn check_decoded_size(bytes: &[u8]) -> Result<(), GraphError> {
+    let (size, (min_limit, max_limit)) = (measure_tables(bytes)?, DECODING_LIMIT_BYTES);
+    let limit = (MAX_DECODING_FACTOR * bytes.len() as u64).clamp(min_limit, max_limit);
+    if size > limit { Err(GraphError::TooLargeDecoded { size, limit }) } else { Ok(()) }
+}
+
+pub(crate) fn resolve_edges<'a>(
+    edges: &'a [Edge],
+    objects: &'a [Hash],
+    hashes: &'a [Hash],
+) -> impl ExactSizeIterator<Item = Argument> + 'a {
+    edges.iter().map(move |edge| {
+        let table = if edge.is_thunk() { hashes } else { objects };
+        edge.with_target(table[edge.get_target() as usize])
+    })
 }

@@ -10,6 +10,7 @@ mod coverage;
 mod execution;
 mod graph;
 mod graph_builder;
+mod graph_delta;
 mod graph_size;
 mod hash;
 mod identifiers;
@@ -35,6 +36,7 @@ pub use execution::{
 };
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
+pub use graph_delta::{GraphDelta, MIN_BASE_STEP_COUNT, StepOrigins};
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
 pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};

@@ -32,6 +32,8 @@ pub struct NodeOptions {
     /// A coordinator lets a neighbor write a batch of this many records. That saves its own time, and
     /// adds a hop.
     pub min_delegated_record_count: usize,
+    /// The coordinator of a job with this many steps keeps it in memory, as a base for the next one.
+    pub min_base_step_count: usize,
     pub execution_stack_bytes: usize,
     /// The pause between two sweeps for objects that nothing needs. A write that takes longer than
     /// this from its copies to its record may have to be repeated.
@@ -60,6 +62,7 @@ impl NodeOptions {
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
             min_delegated_record_count: 256,
+            min_base_step_count: hashfold_model::MIN_BASE_STEP_COUNT,
             execution_stack_bytes: 64 << 20,
             sweep_interval: Duration::from_secs(3600),
             clock_origin_ms: 0,

@@ -1,6 +1,6 @@
 //! The calls between coordinators and workers.
 
-use crate::jobs::{JobError, LiveStatus, Timeline};
+use crate::jobs::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
@@ -118,6 +118,16 @@ pub struct Persist {
     pub values: Vec<Location>,
 }
 define_rpc!(Persist, 404, Vec<Persistence>);
+
+/// To the coordinator of the base. The reply is that of `Jobs::submit_changes`.
+#[derive(Serialize, Deserialize)]
+pub struct SubmitChanges {
+    pub tenant: TenantId,
+    pub job: JobId,
+    pub changes: GraphChanges,
+    pub options: JobOptions,
+}
+define_rpc!(SubmitChanges, 490, Result<(), JobError>, Lane::Bulk);
 
 #[derive(Serialize, Deserialize)]
 pub struct GetLiveStatus {

@@ -25,8 +25,8 @@ pub use messages::{
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
-    CheckPurpose, ComputationRecord, LOST_OBJECT_SUFFIX, Lender, Progress, RecordSummary,
-    StepError, StepResolution, ValueRequests,
+    CheckPurpose, ComputationRecord, Inheritance, LOST_OBJECT_SUFFIX, Lender, Manifest, Progress,
+    RecordSummary, StepError, StepResolution, ValueRequests,
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,

@@ -99,16 +99,18 @@ fn main() -> ExitCode {
         totals.virtual_time += report.virtual_time;
         totals.packet_count += report.packet_count;
         totals.reported_job_count += report.reported_job_count;
+        totals.incremental_job_count += report.incremental_job_count;
         totals.returned_result_count += report.returned_result_count;
         totals.reported_fault_count += report.reported_fault_count;
     });
     println!(
-        "{failure_count} of {} seeds failed: {:.0?} of virtual time, {} packets, {} jobs, {} results, \
+        "{failure_count} of {} seeds failed: {:.0?} of virtual time, {} packets, {} jobs, {} from a base, {} results, \
          {} determinism faults, {} checked reads, {} exact bills",
         arguments.count,
         totals.virtual_time,
         totals.packet_count,
         totals.reported_job_count,
+        totals.incremental_job_count,
         totals.returned_result_count,
         totals.reported_fault_count,
         totals.checked_read_count,

@@ -23,6 +23,8 @@ pub struct Report {
     /// Equal for equal runs.
     pub trace_digest: u64,
     pub reported_job_count: usize,
+    /// The jobs that started from their difference to an earlier one.
+    pub incremental_job_count: usize,
     pub returned_result_count: usize,
     pub reported_fault_count: usize,
     /// The reads that had to find their object, or had to miss it.
@@ -83,6 +85,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         packet_count,
         trace_digest,
         reported_job_count: checker.list_jobs().iter().filter(|job| job.is_reported).count(),
+        incremental_job_count: checker.list_jobs().iter().filter(|job| job.has_base).count(),
         returned_result_count: checker.list_returned_results().len(),
         reported_fault_count: checker.count_reported_faults(),
         checked_read_count: checker.count_checked_reads(),

@@ -27,6 +27,7 @@ fn promises_hold_under_random_faults() {
     assert_no_violation(&reports);
     let sum = |count: fn(&Report) -> usize| reports.iter().map(count).sum::<usize>();
     assert!(sum(|report| report.reported_job_count) > 1000);
+    assert!(sum(|report| report.incremental_job_count) > 100);
     assert!(sum(|report| report.returned_result_count) > 5000);
     assert!(sum(|report| report.reported_fault_count) > 0);
     assert!(sum(|report| report.checked_read_count) > 10_000);

@@ -5,7 +5,7 @@
 
 use super::block::Definition;
 use super::parallel::{BLOCK_LENGTH, find_first_occurrences, map_indexes};
-use super::{GraphFile, GraphFileError, LineIndex, Retention};
+use super::{DataLine, GraphFile, GraphFileError, LineIndex, Retention};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -18,7 +18,15 @@ const UNASSIGNED: u32 = u32::MAX;
 
 impl GraphFile<'_> {
     /// Every `file` line must have been resolved.
-    pub fn into_graph(mut self, retention: Retention) -> Result<Graph, GraphFileError> {
+    pub fn into_graph(self, retention: Retention) -> Result<Graph, GraphFileError> {
+        Ok(self.into_graph_with_lines(retention)?.0)
+    }
+
+    /// Like [`Self::into_graph`], with the lines that are no step.
+    pub fn into_graph_with_lines(
+        mut self,
+        retention: Retention,
+    ) -> Result<(Graph, Vec<DataLine>), GraphFileError> {
         if let Some(file) = self.list_files().first() {
             return Err(self.create_error(file.line, r#"a "file" line must be uploaded first"#));
         }
@@ -38,15 +46,21 @@ impl GraphFile<'_> {
                 limits.as_deref().copied().unwrap_or_default(),
             );
         }
-        let step_lines: Vec<_> =
-            (0..self.line_count()).filter(|line| self.is_step(*line)).collect();
+        let (step_lines, data_lines): (Vec<_>, Vec<_>) =
+            (0..self.line_count()).partition(|line| self.is_step(*line));
         merger.tables.labels = map_indexes(step_lines.len(), |index| {
             let line = step_lines[index];
             let is_output = retention == Retention::All || self.is_output[line];
             let name = self.get_line(line).name.as_ref().to_owned();
             Label { name, step: table_indexes[line], is_output }
         });
-        Graph::from_tables(merger.tables).map_err(|error| GraphFileError::File(error.to_string()))
+        let describe_line = |line: usize| DataLine {
+            offset: self.source.line_offsets[line],
+            object: Some(table_indexes[line]).filter(|index| *index != UNASSIGNED),
+        };
+        let graph = Graph::from_tables(merger.tables);
+        let graph = graph.map_err(|error| GraphFileError::File(error.to_string()))?;
+        Ok((graph, data_lines.into_iter().map(describe_line).collect()))
     }
 
     /// Returns the distinct operations, and for each block the index of each of its operations.

@@ -5,12 +5,15 @@
 
 mod block;
 mod build;
+mod layout;
 mod order;
 mod parallel;
 mod syntax;
 
 use block::{Block, BlockParser, Definition, Line, LineSummary};
 use hashfold_model::{Argument, Hash};
+pub use layout::DataLine;
+pub(crate) use layout::FileLayout;
 use parallel::{BLOCK_LENGTH, KeyIndex, map_blocks};
 use rayon::prelude::*;
 use std::io::{self, Read, Write};
@@ -31,7 +34,17 @@ pub enum GraphFileError {
 }
 
 /// Which steps a job returns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize, utoipa::ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    serde::Serialize,
+    serde::Deserialize,
+    utoipa::ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Retention {
     /// The steps marked `output`, or else those that nothing consumes.

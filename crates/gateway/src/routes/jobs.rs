@@ -16,7 +16,7 @@ use hashfold_client::api::{
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
 use hashfold_control::JobTotals;
 use hashfold_model::{JobId, Set, TenantId};
-use hashfold_node::{self as node, JobError, JobOptions};
+use hashfold_node::{self as node, GraphChanges, JobError, JobOptions};
 use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -263,6 +263,10 @@ struct SubmissionParameters {
     expire_after_ms: Option<u64>,
     /// A name of up to 200 bytes by which the job is found.
     label: Option<String>,
+    /// For clients of this release: the binary body is the graph's difference from this job's.
+    /// After `not_found`, send the whole graph.
+    #[param(value_type = Option<String>)]
+    base: Option<JobId>,
 }
 
 /// Submit a graph
@@ -288,6 +292,7 @@ async fn submit_job(
         budget,
         expire_after_ms,
         label,
+        base,
     } = parameters;
     label.as_deref().map(validate_label).transpose().map_err(ApiError::from_invalid_input)?;
     let job = job.unwrap_or_else(|| JobId(rand::random()));
@@ -305,14 +310,28 @@ async fn submit_job(
     if requires_acceptance || execute_twice {
         caller.require_submitter()?;
     }
+    if base.is_some() && !formats.is_request_binary {
+        return Err(ApiError::from_invalid_input("the parameter `base` needs a binary body"));
+    }
+    if base.is_some() && !caller.can_submit() {
+        return Err(ApiError::new(ErrorCode::NotFound, "an auditor's graph has no base"));
+    }
     let submission = gateway.read_submission(caller.tenant, body, formats, retain).await?;
     let description = submission.description.clone();
     if !caller.can_submit() {
         let report = gateway.answer_graph(caller.tenant, description).await?;
         return Ok(create_report_response(formats, &report));
     }
-    if let Err(error) = gateway.node.jobs.submit_job(caller.tenant, job, description, options).await
-    {
+    let (jobs, max_description_bytes) = (&gateway.node.jobs, gateway.options.max_graph_bytes);
+    let result = match base {
+        None => jobs.submit_job(caller.tenant, job, description, options).await,
+        Some(base) => {
+            let changes = GraphChanges { base, delta: description, max_description_bytes };
+            jobs.submit_changes(caller.tenant, job, changes, options).await
+        }
+    };
+    if let Err(error) = result {
+        let job = base.filter(|_| matches!(error, JobError::NotFound)).unwrap_or(job);
         return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
     }
     drop(submission);

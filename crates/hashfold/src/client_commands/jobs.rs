@@ -3,11 +3,12 @@
 use super::Context;
 use crate::{ExitStatus, graph_source::GraphSource};
 use clap::{Args, ValueEnum};
-use hashfold_client::api::{JobOptions, JobReport, JobState, validate_label};
+use hashfold_client::api::{ErrorCode, JobOptions, JobReport, JobState, Milestone, validate_label};
 use hashfold_client::graph_file::Retention;
-use hashfold_client::validate_output_names;
-use hashfold_model::Graph;
+use hashfold_client::{ClientError, SourceFile, validate_output_names};
 use std::path::{Path, PathBuf};
+
+const MAX_SUBMISSION_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum RetainedSteps {
@@ -90,17 +91,45 @@ fn warn_about_stale_files(report: &JobReport, directory: &Path) {
 }
 
 impl Context {
-    /// Reads the graph and uploads its files.
-    async fn prepare_graph(
+    /// Reads the graph, uploads its files, and waits until its job reaches `milestone`.
+    async fn start_job(
         &self,
-        arguments: &GraphArguments,
-    ) -> anyhow::Result<(GraphSource, Graph)> {
-        let source = GraphSource::read(&arguments.graph)?;
-        let mut file = source.parse_with_steps()?;
-        let upload = self.client.upload_files(&mut file, &source.directory).await;
-        upload.map_err(|error| source.explain_error(error))?;
-        let graph = source.convert_file(file, arguments.get_retention())?;
-        Ok((source, graph))
+        arguments: &SubmissionArguments,
+        milestone: Milestone,
+        requires_path_names: bool,
+    ) -> anyhow::Result<JobReport> {
+        let source = GraphSource::read(&arguments.graph.graph)?;
+        let explain_error = |error| source.explain_error(error);
+        let retention = arguments.graph.get_retention();
+        let source_file = SourceFile { bytes: source.bytes.clone(), retention };
+        let submission = self.client.create_submission(&arguments.get_options(), milestone)?;
+        let sending =
+            submission.send_changed_inputs(&source_file, &source.directory, requires_path_names);
+        if let Some(report) = sending.await.map_err(explain_error)? {
+            return Ok(report);
+        }
+        let (uploader, mut attempt_count) = (self.client.for_job_inputs(), 0);
+        loop {
+            let mut file = source.parse_with_steps()?;
+            let uploading = uploader.upload_files(&mut file, &source.directory);
+            let file_hashes = uploading.await.map_err(explain_error)?;
+            let (graph, lines) = file
+                .into_graph_with_lines(retention)
+                .map_err(|error| explain_error(error.into()))?;
+            if requires_path_names {
+                let outputs = graph.labels().iter().filter(|label| label.is_output);
+                validate_output_names(outputs.map(|label| &*label.name))?;
+            }
+            attempt_count += 1;
+            match submission.send_graph(&graph, Some((source_file.clone(), lines))).await {
+                // The release of an earlier job has removed a file since it was found stored.
+                Err(ClientError::Rejected(body))
+                    if body.code == ErrorCode::UnknownObjects
+                        && attempt_count < MAX_SUBMISSION_ATTEMPT_COUNT
+                        && body.hashes.iter().any(|hash| file_hashes.contains(hash)) => {}
+                result => return result.map_err(explain_error),
+            }
+        }
     }
 
     pub(super) async fn run_job(
@@ -108,23 +137,16 @@ impl Context {
         arguments: &SubmissionArguments,
         output_directory: Option<&Path>,
     ) -> anyhow::Result<ExitStatus> {
-        let (source, graph) = self.prepare_graph(&arguments.graph).await?;
-        if output_directory.is_some() {
-            let outputs = graph.labels().iter().filter(|label| label.is_output);
-            validate_output_names(outputs.map(|label| &*label.name))?;
-        }
-        let report = self.client.run_graph(&graph, &arguments.get_options()).await;
-        self.finish_job(&report.map_err(|error| source.explain_error(error))?, output_directory)
-            .await
+        let running = self.start_job(arguments, Milestone::Finished, output_directory.is_some());
+        let report = running.await?;
+        self.finish_job(&report, output_directory).await
     }
 
     pub(super) async fn submit_job(
         &mut self,
         arguments: &SubmissionArguments,
     ) -> anyhow::Result<()> {
-        let (source, graph) = self.prepare_graph(&arguments.graph).await?;
-        let status = self.client.submit_graph(&graph, &arguments.get_options()).await;
-        let status = status.map_err(|error| source.explain_error(error))?;
+        let status = self.start_job(arguments, Milestone::Accepted, false).await?.status;
         Ok(self.output.write_record(&status, || status.job.to_string())?)
     }
 

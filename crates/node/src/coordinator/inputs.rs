@@ -7,7 +7,7 @@ use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
-use hashfold_scheduler::{Progress, RecordSummary, RunContext, mark_ancestors};
+use hashfold_scheduler::{Progress, RecordSummary, RunContext, Topology, mark_ancestors};
 use std::{sync::Arc, time::Duration};
 
 /// A larger literal is fetched from the coordinator, not repeated in each assignment.
@@ -27,11 +27,29 @@ impl Coordinator {
         outputs: Vec<StepIndex>,
         context: RunContext,
     ) -> Progress {
+        let topology = self.run_in_place(graph.step_count(), || Topology::new(&graph, &outputs));
+        self.create_progress_from(graph, hashes, outputs, topology.into(), context)
+    }
+
+    pub(crate) fn create_progress_from(
+        &self,
+        graph: Arc<Graph>,
+        hashes: Arc<Vec<Hash>>,
+        outputs: Vec<StepIndex>,
+        topology: Arc<Topology>,
+        context: RunContext,
+    ) -> Progress {
         let seed = self.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         self.run_in_place(graph.step_count(), || {
             let planning = (self.index, self.options.placement, seed);
-            let mut progress =
-                Progress::new(graph.clone(), hashes.clone(), outputs, context, planning);
+            let mut progress = Progress::with_topology(
+                graph.clone(),
+                hashes.clone(),
+                outputs,
+                topology,
+                context,
+                planning,
+            );
             if self.view.borrow().members().len() > 1 {
                 progress.set_check_rate(self.options.check_rate);
             }
@@ -108,9 +126,9 @@ impl Coordinator {
         })
     }
 
-    /// Like [`Self::start_lookups`], for a job that may be entirely new. In a large cluster, the steps
-    /// without demands come first. A step that depends only on misses has no record either (I7),
-    /// unless those were lost, and then its worker still looks up its resolved key.
+    /// Like [`Self::start_lookups`], for steps that may all be new. Those that demand no other of
+    /// them come first. A step that depends only on misses has no record either (I7), unless those
+    /// were lost, and then its worker still looks up its resolved key.
     pub(crate) fn start_staged_lookups(
         &self,
         context: &RunContext,
@@ -118,10 +136,10 @@ impl Coordinator {
         hashes: &Arc<Vec<Hash>>,
         is_needed: &[bool],
     ) -> PendingParts<RecordSummary> {
-        if !self.transport.has_relays() || hashes.len() < MIN_STAGED_STEP_COUNT {
+        if is_needed.iter().filter(|is_needed| **is_needed).count() < MIN_STAGED_STEP_COUNT {
             return self.start_lookups(context, hashes, |step| is_needed[step as usize]);
         }
-        let is_leaf = |step| graph.iterate_demands(step).next().is_none();
+        let is_leaf = |step| !graph.iterate_demands(step).any(|input| is_needed[input as usize]);
         let leaves =
             self.start_lookups(context, hashes, |step| is_needed[step as usize] && is_leaf(step));
         let (coordinator, graph, hashes, is_needed) =
@@ -129,7 +147,10 @@ impl Coordinator {
         let context = context.clone();
         let look_up_consumers = async move {
             let mut records: Vec<_> = join_all(leaves).await.into_iter().flatten().collect();
-            let mut may_hit: Vec<bool> = is_needed.iter().map(|is_needed| !is_needed).collect();
+            if records.is_empty() {
+                return records;
+            }
+            let mut may_hit = vec![false; is_needed.len()];
             records.iter().for_each(|(step, _)| may_hit[*step as usize] = true);
             let mut is_candidate = is_needed;
             for (step, is_candidate) in (0..).zip(&mut is_candidate) {

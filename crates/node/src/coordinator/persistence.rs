@@ -46,6 +46,11 @@ impl Coordinator {
 }
 
 impl RunDriver {
+    /// The outputs that count as durable had three replicas in the view of this version.
+    pub fn get_confirmed_view_version(&self) -> u64 {
+        self.persistence.view.version()
+    }
+
     pub(super) fn record_lost_holders(&mut self) {
         let (queue, view) = (&mut self.persistence, self.coordinator.get_view());
         if view.version() != queue.view.version() {

@@ -17,11 +17,18 @@ struct Descent<'a> {
 
 impl Coordinator {
     /// A selection that fails or cannot be read here is left to a worker, which reports why.
-    pub(crate) async fn resolve_stored_selections(&self, progress: &mut Progress) {
+    pub(crate) async fn resolve_stored_selections(
+        &self,
+        progress: &mut Progress,
+        is_resolved: impl Fn(StepIndex) -> bool,
+    ) {
         let graph = progress.graph().clone();
         let mut sources: Map<Hash, Location> = Map::default();
         let mut descents = Vec::new();
         for (step, path, source) in progress.list_stored_selections(&graph) {
+            if is_resolved(step) {
+                continue;
+            }
             descents.push(Descent { step, handle: source.handle, path: Some(path) });
             sources.entry(source.handle.hash).or_insert_with(|| source.clone());
         }

@@ -6,7 +6,7 @@ use crate::rpc::DelegateAttachment;
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
-use hashfold_model::{Graph, Handle, Hash, Location, Object, TenantId};
+use hashfold_model::{Graph, GraphError, Handle, Hash, Location, Object, TenantId};
 use hashfold_replication::{Grant, TransferMeter};
 use std::{sync::Arc, time::Duration};
 
@@ -20,6 +20,12 @@ const DELEGATE_BYTES_PER_US: u64 = 8;
 pub(crate) struct Description {
     pub graph: Arc<Graph>,
     pub hashes: Arc<Vec<Hash>>,
+}
+
+impl JobError {
+    pub(super) fn from_graph_error(error: GraphError) -> Self {
+        Self::InvalidGraph(error.to_string())
+    }
 }
 
 impl Storage {
@@ -87,7 +93,25 @@ impl Storage {
     pub(super) fn decode_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {
         const BYTES_PER_STEP: usize = 64;
         let graph = self.run_in_place(bytes.len() / BYTES_PER_STEP, || Graph::decode(bytes));
-        graph.map(Arc::new).map_err(|error| JobError::InvalidGraph(error.to_string()))
+        graph.map(Arc::new).map_err(JobError::from_graph_error)
+    }
+
+    /// Fails unless the result could have been submitted, and a successor can decode it.
+    pub(super) async fn encode_description(
+        self,
+        graph: Arc<Graph>,
+        max_bytes: usize,
+    ) -> Result<Bytes, JobError> {
+        let encode = move || match graph.encode() {
+            bytes if bytes.len() > max_bytes => Err(JobError::TooLarge(format!(
+                "the graph has {} bytes; the limit is {max_bytes}",
+                bytes.len()
+            ))),
+            bytes => Graph::check_encoding(&bytes)
+                .map(|()| bytes.into())
+                .map_err(JobError::from_graph_error),
+        };
+        self.tasks.run_blocking(encode).await
     }
 
     pub(super) async fn hash_description(&self, graph: Arc<Graph>) -> Description {

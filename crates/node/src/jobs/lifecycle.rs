@@ -129,7 +129,8 @@ impl Jobs {
             let context = self.coordinator.create_context(entry.spec.tenant, entry.id, options);
             let context = RunContext { is_resumed: true, requires_whole_costs, ..context };
             let preparing = async {
-                self.prepare_job(self.storage.load_job_graph(entry).await?, context, false).await
+                self.prepare_job(self.storage.load_job_description(entry).await?, context, None)
+                    .await
             };
             match preparing.await {
                 Ok(driver) => return PreparedJob { driver, start_time },
@@ -210,12 +211,12 @@ impl Jobs {
             let commands = [Command::Settle(settlement), publish]
                 .into_iter()
                 .chain(self.coordinator.create_sample_command(progress));
-            let commands = commands.chain([guard, finish]).collect();
-            let result = match self
-                .retention
-                .propose_results(removal_guard, &report.outputs, commands)
-                .await
-            {
+            let commands = commands.chain([guard, finish.clone()]).collect();
+            let proposing =
+                self.retention.propose_results(removal_guard, &report.outputs, commands);
+            // The job's end cancels this task, so the base is saved during the commit.
+            let saving = async { self.save_base(driver, finish, last_fault_count) };
+            let result = match tokio::join!(biased; proposing, saving).0 {
                 // A removal took an output before this job was its root.
                 Err(JobError::UnknownObjects(_)) => {
                     driver.progress.reconfirm_outputs();

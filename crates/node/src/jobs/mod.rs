@@ -3,6 +3,7 @@
 mod acceptance;
 mod admission;
 mod attachments;
+mod bases;
 mod downloads;
 mod estimate;
 mod lifecycle;
@@ -10,6 +11,7 @@ mod lost_objects;
 mod memoized;
 mod origins;
 mod paid_steps;
+mod preparation;
 mod queries;
 mod recovery;
 mod refunds;
@@ -25,6 +27,7 @@ mod types;
 mod usage;
 
 pub(crate) use attachments::Description;
+pub use bases::GraphChanges;
 pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
 pub(crate) use retention::LoggedTombstones;

@@ -1,5 +1,6 @@
 //! Coordinates exactly the jobs that the control log assigns to this node.
 
+use super::bases::Bases;
 use super::submission::PreparedJob;
 use super::timeline::History;
 use super::{Retention, Storage, Timeline};
@@ -52,6 +53,7 @@ pub struct JobsParts {
     /// Jobs whose `Start` this node has proposed.
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
+    pub(super) bases: Mutex<Bases>,
     /// Of unfinished jobs, for their next coordinators.
     pub(super) timeline_copies: Mutex<Map<JobId, Timeline>>,
 }
@@ -86,6 +88,7 @@ impl Jobs {
             live: Mutex::default(),
             prepared: Mutex::default(),
             admitted_step_counts: Mutex::default(),
+            bases: Mutex::default(),
             timeline_copies: Mutex::default(),
         });
         jobs.start_supervisor();
@@ -105,6 +108,7 @@ impl Jobs {
             let status = live.status.lock();
             Some(LiveStatus { waiting_for: status.waiting_for.clone(), timeline, ..*status })
         });
+        self.register(|jobs, _, request| async move { jobs.start_from_base(request).await });
         self.register_timeline_handlers();
         let guard = PreparedJobGuard(self.clone());
         self.tasks.spawn(async move {

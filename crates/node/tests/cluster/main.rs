@@ -13,6 +13,7 @@ mod isolation;
 mod large_cluster;
 mod limits;
 mod maintenance;
+mod next_night;
 mod recording_engine;
 mod release;
 mod relocation;

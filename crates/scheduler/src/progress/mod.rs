@@ -11,6 +11,7 @@ mod checks;
 mod errors;
 mod hits;
 mod limits;
+mod manifest;
 mod misses;
 mod objects;
 mod outcomes;
@@ -36,6 +37,7 @@ pub use checks::CheckPurpose;
 use checks::Checks;
 use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
 pub use hits::RecordSummary;
+pub use manifest::{Inheritance, Manifest};
 use objects::StoredObjects;
 use outputs::Outputs;
 pub use records::ComputationRecord;
@@ -100,9 +102,21 @@ impl Progress {
         hashes: Arc<Vec<Hash>>,
         outputs: Vec<StepIndex>,
         context: RunContext,
-        (local_node, policy, seed): (NodeIndex, PlacementPolicy, u64),
+        planning: (NodeIndex, PlacementPolicy, u64),
     ) -> Self {
         let topology = Arc::new(Topology::new(&graph, &outputs));
+        Self::with_topology(graph, hashes, outputs, topology, context, planning)
+    }
+
+    /// Like [`Self::new`], with the topology of `graph` and `outputs`.
+    pub fn with_topology(
+        graph: Arc<Graph>,
+        hashes: Arc<Vec<Hash>>,
+        outputs: Vec<StepIndex>,
+        topology: Arc<Topology>,
+        context: RunContext,
+        (local_node, policy, seed): (NodeIndex, PlacementPolicy, u64),
+    ) -> Self {
         Self {
             steps: StepTable::new(&graph, &outputs),
             outputs: Outputs::new(outputs),

@@ -40,6 +40,10 @@ impl Outputs {
         }
     }
 
+    pub fn discard_persisted(&mut self, table: &StepTable) {
+        self.unpersisted.retain(|step| !table[*step].is_persisted);
+    }
+
     fn take_unpersisted(&mut self, table: &StepTable) -> Vec<StepIndex> {
         // A lost value is queued again when it has been recomputed.
         self.unpersisted.retain(|step| !table[*step].is_lost());

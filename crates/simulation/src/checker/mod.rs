@@ -63,6 +63,8 @@ pub struct Job {
     pub is_accepted: bool,
     pub is_cancel_requested: bool,
     pub is_reported: bool,
+    /// It started from its difference to an earlier job.
+    pub has_base: bool,
     write: RequestId,
 }
 
@@ -167,6 +169,7 @@ impl Checker {
             is_accepted: false,
             is_cancel_requested: false,
             is_reported: false,
+            has_base: false,
         };
         history.jobs.insert(id, job.clone());
         job

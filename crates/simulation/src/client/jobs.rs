@@ -4,8 +4,8 @@ use super::{Client, Result, describe_error};
 use crate::checker::{Job, Query, QueryKind};
 use crate::workload::Workload;
 use bytes::Bytes;
-use hashfold_model::{Graph, Hash, JobId, TenantId};
-use hashfold_node::{Answer, AnswerStatus, JobError, JobOptions};
+use hashfold_model::{Graph, GraphDelta, Hash, JobId, TenantId};
+use hashfold_node::{Answer, AnswerStatus, GraphChanges, JobError, JobOptions};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ impl Client {
         let id = [self.random.draw_seed(), self.random.draw_seed()].map(u64::to_le_bytes);
         let id = JobId(id.as_flattened().try_into().expect("16 bytes"));
         let (checker, description) = (self.cluster.checker.clone(), Bytes::from(graph.encode()));
+        let changes = self.draw_changes(tenant, &graph);
         let job = checker.record_job((id, tenant), workload, graph, options);
         if let Some(duration_ms) = job.options.expire_after_ms {
             let checker = checker.clone();
@@ -32,13 +33,23 @@ impl Client {
         tracing::info!(%id, ?tenant, step_count = job.workload.steps.len(), ?job.options, job.is_limited, "submitting");
         self.call(|node| {
             let (checker, description, job) = (checker.clone(), description.clone(), job.clone());
+            let changes = changes.clone();
             async move {
                 let inputs =
                     Vec::from_iter(job.workload.inputs.iter().map(|input| input.get_handle().hash));
                 let (write, start) = checker.update_retention(tenant, |oracle, time| {
                     (oracle.start_write(&inputs, time), time)
                 });
-                let reply = match node.jobs.submit_job(tenant, id, description, job.options).await {
+                let mut result = Err(JobError::NotFound);
+                if let Some(changes) = changes {
+                    result =
+                        node.jobs.submit_changes(tenant, id, changes, job.options.clone()).await;
+                    checker.update_job(id, |job| job.has_base |= result.is_ok());
+                }
+                if matches!(result, Err(JobError::NotFound)) {
+                    result = node.jobs.submit_job(tenant, id, description, job.options).await;
+                }
+                let reply = match result {
                     Ok(()) => Ok(()),
                     Err(JobError::UnknownObjects(hashes)) => {
                         hashes.iter().for_each(|hash| {
@@ -54,6 +65,19 @@ impl Client {
         })
         .await??;
         Ok(job)
+    }
+
+    /// The base usually has the graph's module and tenant. It may also be unrelated, another tenant's,
+    /// unfinished, released, or lost with its coordinator.
+    fn draw_changes(&mut self, tenant: TenantId, graph: &Graph) -> Option<GraphChanges> {
+        let mut jobs = self.cluster.checker.list_jobs();
+        if self.random.draw_bool(0.9) {
+            jobs.retain(|job| job.tenant == tenant && job.graph.objects()[0] == graph.objects()[0]);
+        }
+        let base = self.random.choose_item(&jobs).filter(|_| self.random.draw_bool(0.8))?;
+        tracing::info!(base = %base.id, "sending only changes");
+        let delta = GraphDelta::compare_graphs(&base.graph, graph).encode().into();
+        Some(GraphChanges { base: base.id, delta, max_description_bytes: usize::MAX })
     }
 
     pub async fn wait_until_accepted(&mut self, &Job { id, tenant, .. }: &Job) -> Result<()> {

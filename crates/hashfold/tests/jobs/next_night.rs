@@ -1,0 +1,73 @@
+//! `run` sends only what changed since an earlier graph, and its answers never depend on that.
+
+use crate::common::graph::GraphText;
+use crate::common::{Cluster, get_count, get_text, hash_blob};
+use hashfold_model::MIN_BASE_STEP_COUNT;
+use serde_json::json;
+
+/// Sums the lines `stored` and `local`, a copy of `stored`, and `count` constants.
+fn write_night(cluster: &Cluster, stored_values: [u64; 2], local_value: u64, count: usize) {
+    let mut graph = GraphText::new();
+    for (name, value) in ["stored", "other"].into_iter().zip(stored_values) {
+        cluster.workspace.write_file("value", value.to_string());
+        cluster.expect_success(&["put", "value"]);
+        graph.add_line(json!({"name": name, "hash": hash_blob(value.to_string())}));
+    }
+    cluster.workspace.write_file("local", local_value.to_string());
+    graph.add_line(json!({"name": "local", "file": "local"}));
+    let mut inputs: Vec<String> = ["stored", "other", "local"].map(String::from).into();
+    for index in 0..count {
+        inputs.push(format!("constant-{index}"));
+        graph.add_step(&format!("constant-{index}"), &format!("sum {index}"), &[]);
+    }
+    graph.add_reduction("total", "sum", &inputs, 64).write_file(&cluster.workspace, "night.jsonl");
+}
+
+fn count_received_deltas(cluster: &Cluster) -> usize {
+    let directory =
+        hashfold_client::ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    let read_log = |node| std::fs::read_to_string(directory.get_log_path(node)).unwrap();
+    (0..3).map(|node| read_log(node).matches("applied the changes").count()).sum()
+}
+
+#[test]
+fn later_nights_are_sent_as_changes_while_their_base_exists() {
+    let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_LOG", "hashfold_node::jobs=debug")]);
+    let run_night = |stored_values: [u64; 2], local_value, count: usize| {
+        write_night(&cluster, stored_values, local_value, count);
+        let initial_count = count_received_deltas(&cluster);
+        let output = cluster.expect_success(&["run", "night.jsonl"]);
+        let expected =
+            stored_values[0] + stored_values[1] + local_value + (0..count as u64).sum::<u64>();
+        assert_eq!(output.find_record("total")["result"], hash_blob(expected.to_string()));
+        (count_received_deltas(&cluster) > initial_count, output.get_last_record())
+    };
+    let count = MIN_BASE_STEP_COUNT + 10;
+    assert!(!run_night([1001, 1002], 1003, count).0);
+    // A changed hash, a changed file, appended steps, and lines that become equal and differ again.
+    for (stored_values, local_value, count, execution_count) in [
+        ([2001, 1002], 1003, count, 2),
+        ([2001, 1002], 3003, count, 2),
+        ([2001, 1002], 3003, count + 5, 7),
+        ([2001, 2001], 3003, count + 5, 2),
+        ([2001, 4002], 3003, count + 5, 2),
+    ] {
+        let (is_delta, summary) = run_night(stored_values, local_value, count);
+        assert_eq!((is_delta, get_count(&summary, "execution_count")), (true, execution_count));
+    }
+
+    let (_, summary) = run_night([5001, 4002], 3003, count + 5);
+    cluster.expect_success(&["release", get_text(&summary, "job")]);
+    run_night([6001, 4002], 3003, count + 5);
+
+    for entry in
+        std::fs::read_dir(cluster.workspace.get_path("cluster").join("graph-cache")).unwrap()
+    {
+        let path = entry.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        let index = bytes.len() - 40;
+        bytes[index] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    assert!(!run_night([7001, 4002], 3003, count + 5).0);
+}

@@ -1,0 +1,157 @@
+//! Starts a job from its difference to an earlier one, its *base*.
+//!
+//! A coordinator keeps its last large jobs in memory. Nothing else depends on them: the new job
+//! stores its whole description, and a client whose base is gone sends the whole graph.
+
+use super::attachments::Description;
+use super::submission::ReceivedGraph;
+use super::{JobError, JobOptions, Jobs};
+use crate::coordinator::RunDriver;
+use crate::rpc::{CALL_TIMEOUT, SubmitChanges};
+use bytes::Bytes;
+use hashfold_control::{Attachment, Command, JobEnd};
+use hashfold_model::{DiskId, GraphDelta, JobId, StepOrigins, TenantId};
+use hashfold_scheduler::{Inheritance, Manifest, RunContext};
+use std::{collections::VecDeque, sync::Arc};
+
+/// The typical memory for one step of a base: its description, hash, topology and value.
+const BYTES_PER_STEP: u64 = 250;
+const MAX_BASE_COUNT: usize = 16;
+
+/// A graph as a delta from the graph of an earlier job.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct GraphChanges {
+    pub base: JobId,
+    /// In the encoding of `GraphDelta::encode`.
+    pub delta: Bytes,
+    /// Bounds the encoding of the new graph, which a series of deltas could otherwise grow at will.
+    pub max_description_bytes: usize,
+}
+
+pub(super) struct Base {
+    job: JobId,
+    description: Description,
+    pub manifest: Arc<Manifest>,
+    /// The manifest counts only if the job has ended with this report.
+    report: Attachment,
+    fault_count: u64,
+    suspects: Vec<DiskId>,
+    /// The outputs had three replicas in this view.
+    pub view_version: u64,
+}
+
+/// The least recently used first.
+pub(super) type Bases = VecDeque<Arc<Base>>;
+
+impl Jobs {
+    /// Like [`Self::submit_job`], on the coordinator of the base. It fails with `NotFound` if the
+    /// caller must submit the whole graph instead, under the same `job`.
+    pub async fn submit_changes(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        changes: GraphChanges,
+        options: JobOptions,
+    ) -> Result<(), JobError> {
+        let entry = self.control.get_job(changes.base)?.filter(|entry| entry.spec.tenant == tenant);
+        let coordinator = entry.ok_or(JobError::NotFound)?.coordinator;
+        let request = SubmitChanges { tenant, job, changes, options };
+        if coordinator == self.index {
+            self.start_from_base(request).await
+        } else if self.is_reachable(&self.get_view(), coordinator) {
+            let reply = self.transport.call(coordinator, request, CALL_TIMEOUT).await;
+            reply.unwrap_or(Err(JobError::NotFound))
+        } else {
+            Err(JobError::NotFound)
+        }
+    }
+
+    pub(super) async fn start_from_base(&self, request: SubmitChanges) -> Result<(), JobError> {
+        let SubmitChanges { tenant, job, changes, options } = request;
+        tracing::debug!(%job, "received the changes");
+        // Only the whole description shows whether a repeated request is the same job.
+        if self.control.get_job(job)?.is_some() {
+            return Err(JobError::NotFound);
+        }
+        let base = self.find_base(tenant, changes.base)?.ok_or(JobError::NotFound)?;
+        let jobs = self.clone();
+        self.run_detached(async move {
+            let Description { graph, hashes } = &base.description;
+            let applied = jobs.run_in_place(graph.step_count(), || {
+                let (graph, origins) = GraphDelta::decode(&changes.delta)?.apply(graph)?;
+                Ok((origins.derive_hashes(&graph, hashes), graph, origins))
+            });
+            let (hashes, graph, origins) = applied.map_err(JobError::from_graph_error)?;
+            let description = Description { graph: graph.into(), hashes: hashes.into() };
+            let is_superseded = base.shares_template(&description);
+            tracing::debug!(%job, "applied the changes");
+            let max_bytes = changes.max_description_bytes;
+            let received = ReceivedGraph::Changed { description, base, origins, max_bytes };
+            jobs.start_job(tenant, job, received, options).await?;
+            // The client replaces its own copy too.
+            jobs.bases.lock().retain(|base| !is_superseded || base.job != changes.base);
+            Ok(())
+        })
+        .await
+    }
+
+    fn find_base(&self, tenant: TenantId, job: JobId) -> Result<Option<Arc<Base>>, JobError> {
+        let entry = self.control.get_job(job)?.filter(|entry| entry.spec.tenant == tenant);
+        let Some(end) = entry.as_ref().and_then(|entry| entry.end.as_ref()) else {
+            return Ok(None);
+        };
+        let is_released = self.control.is_job_released(tenant, job)?;
+        let mut bases = self.bases.lock();
+        let index = bases.iter().position(|base| base.job == job);
+        let base = index.and_then(|index| bases.remove(index));
+        let base = base.filter(|base| base.report == end.report && !is_released);
+        bases.extend(base.clone());
+        Ok(base)
+    }
+
+    /// Call it while proposing `finish`, whose `Publish` expects `fault_count`.
+    pub(super) fn save_base(&self, driver: &RunDriver, finish: Command, fault_count: u64) {
+        let Command::Finish { end: JobEnd { report, .. }, .. } = finish else { return };
+        let (progress, max_step_count) =
+            (&driver.progress, (self.options.memory_cache_bytes / 2 / BYTES_PER_STEP) as usize);
+        let (graph, hashes) = (progress.graph().clone(), progress.hashes().clone());
+        if !(self.options.min_base_step_count..=max_step_count).contains(&graph.step_count()) {
+            return;
+        }
+        let RunContext { job, suspects, .. } = progress.context().clone();
+        let manifest = self.run_in_place(graph.step_count(), || progress.create_manifest()).into();
+        let (description, view_version) =
+            (Description { graph, hashes }, driver.get_confirmed_view_version());
+        let mut bases = self.bases.lock();
+        bases.retain(|base| base.job != job);
+        let base = Base { job, description, manifest, report, fault_count, suspects, view_version };
+        bases.push_back(Arc::new(base));
+        let count_steps = |base: &Arc<Base>| base.description.graph.step_count();
+        while bases.len() > MAX_BASE_COUNT
+            || bases.iter().map(count_steps).sum::<usize>() > max_step_count
+        {
+            bases.pop_front();
+        }
+    }
+
+    /// The values of `base`, unless the job must read the records: after a fault or a new suspect
+    /// they decide what still counts (I4), and after a loss every input must be located.
+    pub(super) fn create_inheritance(
+        &self,
+        base: &Base,
+        origins: StepOrigins,
+        context: &RunContext,
+    ) -> Option<Inheritance> {
+        let is_current = base.fault_count == self.get_faults().count()
+            && base.suspects == context.suspects
+            && !self.storage.may_have_lost_replicas();
+        (is_current && !context.executes_twice)
+            .then(|| Inheritance { manifest: base.manifest.clone(), origins })
+    }
+}
+
+impl Base {
+    pub fn shares_template(&self, description: &Description) -> bool {
+        self.description.graph.shares_template(&description.graph)
+    }
+}

@@ -1,0 +1,180 @@
+//! From a graph to its first plan: what is known already, what must be authorized, and what must run.
+
+use super::attachments::Description;
+use super::bases::Base;
+use super::submission::{list_needed_objects, list_outputs, list_stored_objects};
+use super::{JobError, Jobs};
+use crate::coordinator::{RunDriver, RunGoal};
+use hashfold_control::Lookup;
+use hashfold_model::{Graph, Hash, Location, Set, StepIndex, StepOrigins};
+use hashfold_replication::LocateError;
+use hashfold_scheduler::{Inheritance, Progress, RunContext, Topology};
+use std::sync::Arc;
+
+/// Each field has an entry for each step.
+struct Pruning {
+    /// The step is looked up, and its objects are located.
+    is_needed: Vec<bool>,
+    /// A published output names the step, directly or not.
+    is_covered: Vec<bool>,
+}
+
+impl Pruning {
+    /// An earlier job has authorized and recorded the steps that only published outputs use, and
+    /// those of `inheritance`.
+    fn new<'a>(
+        graph: &Graph,
+        publications: impl Iterator<Item = (&'a StepIndex, &'a Lookup)>,
+        inheritance: Option<&Inheritance>,
+        executes_twice: bool,
+    ) -> Self {
+        let mut is_needed = vec![executes_twice; graph.step_count()];
+        let mut is_covered = vec![false; graph.step_count()];
+        for (step, publication) in publications {
+            match publication {
+                Lookup::Found(outcome) if outcome.get_value().is_some() => {
+                    is_covered[*step as usize] = true
+                }
+                _ => is_needed[*step as usize] = true,
+            }
+        }
+        for step in (0..graph.step_count()).rev() {
+            if inheritance.is_some_and(|inheritance| inheritance.has_value(step as StepIndex)) {
+                is_needed[step] = false;
+                continue;
+            }
+            let (needed, covered) = (is_needed[step] || !is_covered[step], is_covered[step]);
+            is_needed[step] = needed;
+            for edge in graph.get_edges(step as StepIndex).iter().filter(|edge| edge.is_thunk()) {
+                is_needed[edge.get_target() as usize] |= needed;
+                is_covered[edge.get_target() as usize] |= covered;
+            }
+        }
+        Self { is_needed, is_covered }
+    }
+}
+
+impl Jobs {
+    /// Prunes and plans a job. A resumed one was authorized before `Start`, and objects that it
+    /// cannot locate now are restored later.
+    pub(super) async fn prepare_job(
+        &self,
+        description: Description,
+        context: RunContext,
+        base: Option<(Arc<Base>, StepOrigins)>,
+    ) -> Result<RunDriver, JobError> {
+        let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
+        let (base, origins) = base.unzip();
+        let topology = base.as_ref().filter(|base| base.shares_template(&description));
+        let topology = topology.map(|base| base.manifest.topology.clone());
+        let Description { graph, hashes } = description;
+        let outputs = list_outputs(&graph);
+        let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
+        let publications = self.fault_log.read_trusted_publications(tenant, &keys)?;
+        let inheritance = (base.as_ref().zip(origins))
+            .and_then(|(base, origins)| self.create_inheritance(base, origins, &context))
+.filter(|inheritance| !outputs.iter().zip(&publications).any(|(step, publication)| {
+ // Only lost records let this happen without a fault, and the publication is final (I3).
+ matches!((publication, inheritance.find_value(*step)), (Lookup::Found(outcome), Some(value)) if outcome.get_value() != Some(value)) }));
+        let Pruning { is_needed, is_covered } = self.run_in_place(graph.step_count(), || {
+            Pruning::new(
+                &graph,
+                outputs.iter().zip(&publications),
+                inheritance.as_ref(),
+                executes_twice,
+            )
+        });
+        tracing::debug!(%job, "pruned the graph");
+
+        // A step whose demands have lost their records may still have its own.
+        let lookups = match is_resumed || self.storage.may_have_lost_replicas() {
+            true => {
+                self.coordinator.start_lookups(&context, &hashes, |step| is_needed[step as usize])
+            }
+            false => self.coordinator.start_staged_lookups(&context, &graph, &hashes, &is_needed),
+        };
+        let trees = inheritance.as_ref().map(|inheritance| &inheritance.manifest.trees[..]);
+        let trees = trees.into_iter().flatten().copied().collect();
+        let locating = self.clone().locate_inputs(graph.clone(), is_needed, trees, context.clone());
+        let locating = self.tasks.spawn_with_result(locating);
+        let mut progress = self.run_in_place(graph.step_count(), || {
+            let topology = topology.unwrap_or_else(|| Topology::new(&graph, &outputs).into());
+            let (graph, outputs) = (graph.clone(), outputs.clone());
+            let mut progress =
+                self.coordinator.create_progress_from(graph, hashes, outputs, topology, context);
+            inheritance.iter().for_each(|inheritance| progress.apply_inheritance(inheritance));
+            progress
+        });
+        for (step, publication) in outputs.into_iter().zip(publications) {
+            if let Lookup::Found(outcome) = publication {
+                progress.apply_publication(step, outcome);
+            }
+        }
+        (0..)
+            .zip(is_covered)
+            .filter(|(_, is_covered)| *is_covered)
+            .for_each(|(step, _)| progress.apply_known_origin(step));
+        tracing::debug!(%job, "created progress");
+        self.coordinator.apply_lookups(&mut progress, lookups).await;
+        tracing::debug!(%job, "looked up the steps");
+        let result = apply_locations(&mut progress, locating.await.unwrap_or_default());
+        if !is_resumed {
+            result?;
+        }
+        let is_inherited = |step| inheritance.as_ref().is_some_and(|i| i.has_value(step));
+        self.coordinator.resolve_stored_selections(&mut progress, is_inherited).await;
+        tracing::debug!(%job, "located the inputs");
+        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
+        if let Some((base, inheritance)) = base.zip(inheritance)
+            && base.view_version == driver.get_confirmed_view_version()
+        {
+            driver.progress.inherit_durability(&inheritance);
+        }
+        driver.update_plan();
+        tracing::debug!(%job, "planned the steps");
+        Ok(driver)
+    }
+
+    /// Locates the objects of the needed steps, and those of `trees` that the graph names, whose
+    /// entries the job may have to guard.
+    async fn locate_inputs(
+        self,
+        graph: Arc<Graph>,
+        is_needed: Vec<bool>,
+        trees: Set<Hash>,
+        context: RunContext,
+    ) -> Vec<LocatedObject> {
+        let mut objects = list_needed_objects(&graph, &is_needed);
+        if !trees.is_empty() {
+            objects.extend(list_stored_objects(&graph).filter(|(_, hash)| trees.contains(hash)));
+            objects.sort_unstable();
+            objects.dedup();
+        }
+        let hashes: Vec<Hash> = objects.iter().map(|(_, hash)| *hash).collect();
+        let locations = match context.is_resumed {
+            true => self.locate_in_parts(None, &hashes).await,
+            false => self.storage.locate_or_restore_objects(context.tenant, &hashes).await,
+        };
+        objects.into_iter().zip(locations).collect()
+    }
+}
+
+type LocatedObject = ((u32, Hash), Result<Location, LocateError>);
+
+fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Result<(), JobError> {
+    let (mut unknown, mut unavailable) = (Vec::new(), None);
+    for ((index, hash), result) in locations {
+        match result {
+            Ok(location) => progress.set_object(index, location),
+            Err(LocateError::NotFound) => unknown.push(hash),
+            Err(LocateError::Unavailable) => unavailable = Some(hash),
+        }
+    }
+    match unavailable {
+        _ if !unknown.is_empty() => Err(JobError::UnknownObjects(unknown)),
+        Some(hash) => {
+            Err(JobError::Unavailable(format!("the record of object {hash} is unreachable")))
+        }
+        None => Ok(()),
+    }
+}

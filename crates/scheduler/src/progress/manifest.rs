@@ -1,0 +1,103 @@
+//! Carries what one job has settled to a later job with the same steps.
+
+use super::Progress;
+use super::steps::Availability;
+use crate::Topology;
+use hashfold_model::{Handle, Hash, NodeIndex, Outcome, StepIndex, StepOrigins};
+use std::sync::Arc;
+
+/// The values that a job has settled and paid for. It has the demands of each of its steps too, so a
+/// run that starts from it can compare every key that it depends on with the faults (I4).
+pub struct Manifest {
+    pub topology: Arc<Topology>,
+    /// The job's located objects that are trees.
+    pub trees: Vec<Hash>,
+    entries: Vec<Option<Entry>>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    handle: Handle,
+    executor: Option<NodeIndex>,
+    holder: Option<NodeIndex>,
+    availability: Availability,
+    is_persisted: bool,
+    is_unconfirmed: bool,
+}
+
+/// A manifest, seen from the steps of a later graph.
+pub struct Inheritance {
+    pub manifest: Arc<Manifest>,
+    pub origins: StepOrigins,
+}
+
+impl Inheritance {
+    #[inline]
+    fn find_entry(&self, step: StepIndex) -> Option<&Entry> {
+        self.manifest.entries[self.origins.find_origin(step)? as usize].as_ref()
+    }
+
+    pub fn find_value(&self, step: StepIndex) -> Option<Handle> {
+        self.find_entry(step).map(|entry| entry.handle)
+    }
+
+    #[inline]
+    pub fn has_value(&self, step: StepIndex) -> bool {
+        self.find_entry(step).is_some()
+    }
+}
+
+impl Progress {
+    /// It is valid once the job's records are acknowledged and its statements are settled.
+    pub fn create_manifest(&self) -> Manifest {
+        let mut entries: Vec<Option<Entry>> = Vec::with_capacity(self.steps.len());
+        for step in 0..self.steps.len() as StepIndex {
+            let state = &self.steps[step];
+            let is_included = state.is_settled()
+                && state.cause.is_none()
+                && !self.is_beyond_budget(step)
+                && self.graph.iterate_demands(step).all(|input| entries[input as usize].is_some());
+            entries.push(state.find_value().filter(|_| is_included).map(|value| Entry {
+                handle: value.handle,
+                executor: state.executor,
+                holder: value.holders.first().copied(),
+                availability: state.availability,
+                is_persisted: state.is_output && state.is_persisted,
+                is_unconfirmed: state.is_unconfirmed,
+            }));
+        }
+        Manifest { topology: self.topology.clone(), trees: self.list_located_trees(), entries }
+    }
+
+    /// Settles the steps that `inheritance` has a value for. Call it before every other `apply_*`.
+    pub fn apply_inheritance(&mut self, inheritance: &Inheritance) {
+        for step in 0..self.steps.len() as StepIndex {
+            let state = &mut self.steps[step];
+            let Some(entry) = inheritance.find_entry(step) else {
+                if self.topology.is_demanded(step) {
+                    let demands = self.graph.iterate_demands(step);
+                    let unsettled = demands.filter(|input| !inheritance.has_value(*input));
+                    state.unsettled_input_count = unsettled.count() as u32;
+                }
+                continue;
+            };
+            state.set_outcome(Outcome::Value(entry.handle), entry.holder.into_iter().collect());
+            (state.executor, state.unsettled_input_count) = (entry.executor, 0);
+            (state.availability, state.is_unconfirmed) = (entry.availability, entry.is_unconfirmed);
+            (state.is_paid, state.has_origin, state.has_lifted_limits) = (true, true, true);
+            self.steps.settle_outcome(step);
+            self.paid_step_count += 1;
+            self.outputs.queue_persistence(step, &self.steps);
+        }
+    }
+
+    /// Spares the confirmation of the outputs that the earlier job made durable. No node may have
+    /// failed since.
+    pub fn inherit_durability(&mut self, inheritance: &Inheritance) {
+        for step in self.outputs.steps() {
+            self.steps[*step].is_persisted |=
+                inheritance.find_entry(*step).is_some_and(|entry| entry.is_persisted);
+        }
+        self.outputs.discard_persisted(&self.steps);
+    }
+}
