@@ -261,3 +261,30 @@ proptest! {
         prop_assert_eq!(parse_graph(&text).unwrap().step_count(), builder.hashes().len());
     }
 }
+
+/// A line is recognized by an earlier one only if their white space is equal too.
+#[test]
+fn repeated_shapes_of_line_parse_like_unique_ones() {
+    let hash = hash_text("first").to_string();
+    let shapes = [
+        (r#"{"name": "NAME", "hash": "VALUE"}"#, &*hash),
+        (r#"{"text": "VALUE", "name": "NAME"}"#, "a"),
+        (r#"{"name": "NAME", "select": "VALUE", "path": "a"}"#, "a"),
+        (r#"{"inputs": {"z": "VALUE", "b": "p"}, "procedure": "p", "name": "NAME"}"#, "a"),
+        (r#"{"name": "NAME", "procedure": "p", "references": ["VALUE"], "output": true}"#, "a"),
+    ];
+    let other_hash = hash_text("other").to_string().to_uppercase();
+    let values =
+        ["p", "a", "", r"\u0061", "a\t", "\u{e9}", r#"a", "salt": "1"#, "a\\", &other_hash];
+    for (shape, first_value) in shapes {
+        for (name, value) in ["second", "", r"s\n"].iter().flat_map(|n| values.map(|v| (n, v))) {
+            let [first, second] = [("first", first_value), (name, value)]
+                .map(|(name, value)| shape.replace("NAME", name).replace("VALUE", value));
+            let [repeated, unique] = [first.clone(), first.replacen('{', "{ ", 1)].map(|first| {
+                let user = r#"{"name": "user", "procedure": "p", "inputs": ["second"]}"#;
+                parse_graph(format!("{PRELUDE}{first}\n{second}\n{user}"))
+            });
+            assert_eq!(repeated, unique, "{second}");
+        }
+    }
+}

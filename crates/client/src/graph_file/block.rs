@@ -1,5 +1,6 @@
 //! Parses a run of consecutive lines, independently of the rest of the file.
 
+use super::pattern::{Pattern, Patterns};
 use super::syntax::{Entries, Fields, Integer, Text};
 use hashfold_model::{
     Application, Argument, Hash, Limits, Operation, Selector, validate_entry_name,
@@ -58,8 +59,22 @@ pub struct Block<'a> {
     pub has_files: bool,
 }
 
+impl<'a> Block<'a> {
+    /// Call it after adding the line's dependencies.
+    fn add_line(&mut self, name: Cow<'a, str>, definition: Definition<'a>, is_marked_output: bool) {
+        self.has_files |= matches!(definition, Definition::File(_));
+        self.summaries.push(LineSummary {
+            is_step: matches!(definition, Definition::Step { .. }),
+            dependency_end: self.dependencies.len() as u32,
+            is_marked_output,
+        });
+        self.lines.push(Line { name, definition });
+    }
+}
+
 pub struct BlockParser<'a> {
     block: Block<'a>,
+    patterns: Patterns<'a>,
     operation_indexes: HashMap<Operation, u32, foldhash::fast::RandomState>,
     /// Scratch space for one line's paths and their arguments.
     bindings: Vec<(String, Dependency<'a>)>,
@@ -69,7 +84,12 @@ impl<'a> BlockParser<'a> {
     pub fn new(line_count: usize) -> Self {
         let (lines, summaries) = (Vec::with_capacity(line_count), Vec::with_capacity(line_count));
         let block = Block { lines, summaries, ..Block::default() };
-        Self { block, operation_indexes: HashMap::default(), bindings: Vec::new() }
+        Self {
+            block,
+            patterns: Patterns::new(),
+            operation_indexes: HashMap::default(),
+            bindings: Vec::new(),
+        }
     }
 
     pub fn finish(mut self) -> Block<'a> {
@@ -80,20 +100,32 @@ impl<'a> BlockParser<'a> {
     }
 
     /// After an error, the parser must be discarded.
-    pub fn parse_line(&mut self, text: &'a [u8]) -> Result<(), String> {
-        let mut fields = Fields::parse(text)?;
+    pub fn parse_line(&mut self, bytes: &'a [u8]) -> Result<(), String> {
+        let text =
+            str::from_utf8(bytes).map_err(|error| format!("the text is not UTF-8: {error}"))?;
+        if let Some((pattern, variables, definition)) = self.patterns.match_line(text) {
+            let rename = |(dependency, name): (&Dependency, &&'a str)| Dependency {
+                name: (*name).into(),
+                access: dependency.access,
+            };
+            self.block
+                .dependencies
+                .extend(pattern.dependencies.iter().zip(&variables[1..]).map(rename));
+            self.block.add_line(variables[0].into(), definition, pattern.is_marked_output);
+            return Ok(());
+        }
+        let (mut fields, dependency_start) = (Fields::parse(text)?, self.block.dependencies.len());
         if fields.name.0.is_empty() {
             return Err(r#"the key "name" is empty"#.into());
         }
         let definition = self
             .parse_definition(&mut fields)
             .map_err(|message| format!("{:?}: {message}", fields.name.0))?;
-        self.block.summaries.push(LineSummary {
-            is_step: matches!(definition, Definition::Step { .. }),
-            dependency_end: self.block.dependencies.len() as u32,
-            is_marked_output: fields.output == Some(true),
-        });
-        self.block.lines.push(Line { name: fields.name.0, definition });
+        let (Text(name), is_marked_output) = (fields.name, fields.output == Some(true));
+        let dependencies = &self.block.dependencies[dependency_start..];
+        self.patterns
+            .add_pattern(|| Pattern::new(text, &name, &definition, dependencies, is_marked_output));
+        self.block.add_line(name, definition, is_marked_output);
         Ok(())
     }
 
@@ -109,7 +141,6 @@ impl<'a> BlockParser<'a> {
             if path.is_empty() {
                 return Err(r#"the key "file" is empty"#.into());
             }
-            self.block.has_files = true;
             return Ok(Definition::File(path));
         }
         let operation = if let Some(Text(name)) = fields.procedure.take() {

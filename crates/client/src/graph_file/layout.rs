@@ -4,9 +4,9 @@
 //! the contents of its files. Then every other byte is equal, and at the same offset.
 
 use super::parallel::map_blocks;
+use super::syntax::InputFields;
 use hashfold_model::{Hash, Set};
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 
 const DIGIT_COUNT: usize = 64;
 /// A block and its copy fit in a core's cache.
@@ -34,23 +34,15 @@ pub struct FileLayout {
     shared_objects: Vec<u32>,
 }
 
-#[derive(Deserialize)]
-struct DataFields<'a> {
-    #[serde(borrow)]
-    hash: Option<&'a str>,
-    file: Option<Cow<'a, str>>,
-}
-
 impl FileLayout {
     /// `bytes` are the valid file that `lines` describe. Returns `None` if a hash has an escape sequence.
     pub fn new(bytes: &[u8], lines: &[DataLine], object_count: usize) -> Option<Self> {
         let (mut values, mut files, mut line_counts) = (vec![], vec![], vec![0u8; object_count]);
         for DataLine { offset, object } in lines.iter().copied() {
-            let mut parser = serde_json::Deserializer::from_slice(&bytes[offset as usize..]);
-            let DataFields { hash, file } = DataFields::deserialize(&mut parser).ok()?;
+            let InputFields { hash, file } = InputFields::parse(&bytes[offset as usize..])?;
             let get_offset = |digits: &str| (digits.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
             values.extend(hash.map(|digits| (get_offset(digits), object)));
-            files.extend(file.map(|path| (path.into_owned(), object)));
+            files.extend(file.map(|path| (path, object)));
             if let Some(count) = object.map(|object| &mut line_counts[object as usize]) {
                 *count = count.saturating_add(1);
             }

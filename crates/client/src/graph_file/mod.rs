@@ -8,6 +8,7 @@ mod build;
 mod layout;
 mod order;
 mod parallel;
+mod pattern;
 mod syntax;
 
 use block::{Block, BlockParser, Definition, Line, LineSummary};

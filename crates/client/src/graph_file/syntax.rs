@@ -117,9 +117,7 @@ pub struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    pub fn parse(line: &'a [u8]) -> Result<Self, String> {
-        let text =
-            str::from_utf8(line).map_err(|error| format!("the text is not UTF-8: {error}"))?;
+    pub fn parse(text: &'a str) -> Result<Self, String> {
         if !text.starts_with('{') {
             let start: String = text.chars().take(40).collect();
             let hint = if text.starts_with('[') { "; `jq -c '.[]'` converts an array" } else { "" };
@@ -165,6 +163,22 @@ impl<'a> Fields<'a> {
             Some((key, ..)) => Err(format!("the key {key:?} does not apply to a {kind:?} line")),
             None => Ok(()),
         }
+    }
+}
+
+/// The keys of a valid line that name an input.
+#[derive(Deserialize)]
+pub struct InputFields<'a> {
+    /// The digits as they are in the file.
+    #[serde(borrow)]
+    pub hash: Option<&'a str>,
+    pub file: Option<String>,
+}
+
+impl<'a> InputFields<'a> {
+    /// `bytes` start with the line. Returns `None` if its hash has an escape sequence.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        Self::deserialize(&mut serde_json::Deserializer::from_slice(bytes)).ok()
     }
 }
 
