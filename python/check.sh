@@ -33,7 +33,6 @@ ruff check .
 mypy --config-file python/pyproject.toml python/{hashfold,tests,examples} bench \
     crates/sandbox/conformance crates/hashfold/tests/upgrade &
 mypy_pid=$!
-python -m hashfold install-runtime
 # Each worker has its own cluster.
 pytest python/tests --numprocesses $((($(nproc) + 3) / 4)) --dist loadgroup "$@"
 wait $mypy_pid

@@ -1,10 +1,11 @@
 """Users' own Python functions and WebAssembly modules run on blocks in the sandbox.
 
-The tests of Python functions are skipped until `python -m hashfold install-runtime` has run.
+The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is absent.
 """
 
 import functools
 import os
+import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -17,7 +18,6 @@ import scipy.signal
 import xarray as xr
 from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
-from hashfold.functions import runtime
 from scipy.stats import linregress
 from support import REPOSITORY, count_executions, create_dataset
 
@@ -27,11 +27,16 @@ pytestmark = [
     # Each cluster compiles the runtime.
     pytest.mark.xdist_group("runtime"),
 ]
-needs_runtime = pytest.mark.skipif(not runtime.is_runtime_installed(), reason="no runtime")
+needs_runtime = pytest.mark.usefixtures("install_runtime")
 
 Arrays = tuple[xr.DataArray, xr.DataArray]
 TOOLBOX = REPOSITORY / "procedures/modules/toolbox.wasm"
 WEIGHTS = np.linspace(0, 1, 20)
+
+
+@pytest.fixture(scope="module")
+def install_runtime() -> None:
+    subprocess.run([sys.executable, "-m", "hashfold", "install-runtime"], check=True)
 
 
 @pytest.fixture(scope="module")
