@@ -5,6 +5,7 @@
 use crate::fuel::Meter;
 use crate::module::MemoryRenumbering;
 use crate::nan::{self, Canonicalizer};
+use crate::reuse::changes_hidden_state;
 use crate::{Error, Options};
 use wasm_encoder::reencode::Reencode;
 use wasm_encoder::{Function, ValType};
@@ -14,12 +15,13 @@ use wasmparser::{FuncToValidate, FuncValidator, FunctionBody, Operator, Validato
 const MAXIMUM_LOCAL_COUNT: usize = 50_000;
 const MAXIMUM_BODY_BYTES: usize = 7_654_321;
 
+/// Also returns whether the function changes state that the host cannot restore.
 pub(crate) fn rewrite_function(
     function: &FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     fuel_global: u32,
     options: &Options,
-) -> Result<Function, Error> {
+) -> Result<(Function, bool), Error> {
     let mut validator = create_validator(function);
     validator.validate(body)?;
     let operators: Vec<Operator<'_>> =
@@ -44,6 +46,7 @@ pub(crate) fn rewrite_function(
     let mut canonicalizer =
         (!insertions.is_empty()).then(|| Canonicalizer::new(insertions, add_local(ValType::V128)));
 
+    let prevents_reuse = operators.iter().any(changes_hidden_state);
     let mut output = Function::new(locals);
     for (index, operator) in operators.into_iter().enumerate() {
         if let Some(canonicalizer) = &mut canonicalizer {
@@ -62,7 +65,7 @@ pub(crate) fn rewrite_function(
             return Err(Error::FunctionTooLarge { function_index, quantity, value, maximum });
         }
     }
-    Ok(output)
+    Ok((output, prevents_reuse))
 }
 
 fn create_validator(

@@ -12,11 +12,14 @@
 //! - The global [`FUEL_EXPORT`] is the fuel consumed so far, whenever the host has control.
 //! - The module executes `unreachable` soon after the counter exceeds the limit, but may finish
 //!   first. The execution is out of fuel if and only if the final counter exceeds the limit.
+//! - If any globals are exported after [`FUEL_EXPORT`], they and the guest's memory are all the state
+//!   that an execution can change. The host may then restore those, and use the instance again.
 
 mod fuel;
 mod function;
 mod module;
 mod nan;
+mod reuse;
 
 use wasmparser::WasmFeatures;
 
@@ -26,7 +29,7 @@ pub use module::instrument_module;
 ///
 /// The sizes that version 1 gives with the default options decide [`Error::FunctionTooLarge`], which
 /// is a memoized outcome. A later rewrite must reject exactly the same modules.
-pub const REWRITE_VERSION: u32 = 2;
+pub const REWRITE_VERSION: u32 = 3;
 
 /// The proposals that a procedure may use in semantics version 1.
 pub const FEATURES: WasmFeatures = WasmFeatures::WASM2
@@ -65,11 +68,17 @@ pub struct Options {
     /// If false, the engine must canonicalize NaNs itself.
     pub canonicalizes_nans: bool,
     pub control_memory: ControlMemory,
+    /// Exports the mutable globals of a module whose instances can be reused.
+    pub allows_reuse: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { canonicalizes_nans: true, control_memory: ControlMemory::SharedImport }
+        Self {
+            canonicalizes_nans: true,
+            control_memory: ControlMemory::SharedImport,
+            allows_reuse: false,
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! index 0, which moves the guest's memory to index 1.
 
 use crate::function::rewrite_function;
+use crate::reuse::{EXPORT_PREFIX, list_mutable_globals};
 use crate::{
     CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, Error, FEATURES, FUEL_EXPORT, Options,
     START_EXPORT,
@@ -112,8 +113,17 @@ pub fn instrument_module(wasm: &[u8], options: &Options) -> Result<Vec<u8>, Erro
     if let Some(function_index) = parsed.start_function {
         exports.export(START_EXPORT, ExportKind::Func, function_index);
     }
+    let mut mutable_globals =
+        list_mutable_globals(&parsed.sections)?.filter(|_| options.allows_reuse);
     for (function, body) in &parsed.functions {
-        code.function(&rewrite_function(function, body, fuel_global, options)?);
+        let (function, prevents_reuse) = rewrite_function(function, body, fuel_global, options)?;
+        code.function(&function);
+        mutable_globals.take_if(|_| prevents_reuse);
+    }
+    for index in
+        mutable_globals.into_iter().flat_map(|indexes| indexes.into_iter().chain([fuel_global]))
+    {
+        exports.export(&format!("{EXPORT_PREFIX}global:{index}"), ExportKind::Global, index);
     }
 
     let mut output = Module::new();

@@ -72,7 +72,9 @@ pub fn instrument_command(
     options: &SandboxOptions,
 ) -> Result<Vec<u8>, String> {
     let instrument = |canonicalizes_nans| {
-        instrument_module(wasm, &Options { canonicalizes_nans, control_memory })
+        // Only an aliased memory can shrink again.
+        let allows_reuse = control_memory == ControlMemory::SharedImport;
+        instrument_module(wasm, &Options { canonicalizes_nans, control_memory, allows_reuse })
             .map_err(|error| error.to_string())
     };
     // Validity depends on the size after instrumentation, so the default rewrite always decides it.

@@ -6,6 +6,7 @@ use crate::guest_memory::GuestMemory;
 use crate::limiter::Limiter;
 use crate::meter::{Account, OPERATION_FUEL};
 use crate::process::{Process, Termination};
+use crate::reuse::{InstanceCache, Snapshot};
 use crate::runtime::{Runtime, RuntimeKind};
 use crate::slots::SlotGuard;
 use crate::standard_output::SpillOptions;
@@ -15,18 +16,30 @@ use hashfold_instrument::{
 use hashfold_model::{
     Abort, Completion, Execution, Failure, Host, Limit, Outcome, Request, TrapKind, Usage,
 };
-use std::sync::OnceLock;
+use smallvec::SmallVec;
+use std::sync::{LazyLock, OnceLock};
 use wasmtime::{
-    Caller, Error, Extern, Global, InstancePre, Memory, Module, ModuleExport, OutOfMemory, Store,
-    ThrownException, Trap,
+    Caller, Error, Extern, Func, Global, InstancePre, Memory, Module, ModuleExport, OutOfMemory,
+    Store, ThrownException, Trap,
 };
+
+/// Further slots serve executions that wait, so their instances would only take memory.
+static MAX_REUSING_SLOT_COUNT: LazyLock<usize> =
+    LazyLock::new(|| 2 * std::thread::available_parallelism().map_or(1, usize::from));
 
 /// The data of a Wasmtime store.
 pub struct State {
-    pub process: Process<'static>,
+    /// `None` while the instance is idle.
+    pub process: Option<Process<'static>>,
     pub limiter: Limiter,
     pub memory: Option<Memory>,
     pub fuel_counter: Option<Global>,
+}
+
+impl State {
+    pub fn get_process(&mut self) -> &mut Process<'static> {
+        self.process.as_mut().expect("the instance is not idle")
+    }
 }
 
 /// Charges a host call, and returns what it operates on.
@@ -37,10 +50,22 @@ pub fn enter_host_call<'a>(
         Some(memory) => memory.data_and_store_mut(caller),
         None => (Default::default(), caller.data_mut()),
     };
-    state.process.resources.meter.charge_fuel(OPERATION_FUEL).map_err(Error::new)?;
+    let process = state.get_process();
+    process.resources.meter.charge_fuel(OPERATION_FUEL).map_err(Error::new)?;
     // One call adds little metadata, so the next one reserves it.
-    state.process.resources.reserve_memory().map_err(Error::new)?;
-    Ok((GuestMemory(bytes), &mut state.process))
+    process.resources.reserve_memory().map_err(Error::new)?;
+    Ok((GuestMemory(bytes), process))
+}
+
+/// What the host uses of an instance.
+#[derive(Clone)]
+pub struct Exports {
+    /// The start function, if any, then the entry point.
+    entry_points: SmallVec<[Func; 2]>,
+    pub memory: Option<Memory>,
+    fuel_counter: Option<Global>,
+    /// `None` if the module imports it.
+    control_memory: Option<Memory>,
 }
 
 /// A compiled WASI command.
@@ -55,11 +80,18 @@ pub struct Command {
     control_memory: Option<ModuleExport>,
     /// The module linked for each slot.
     linked_modules: Box<[OnceLock<Box<InstancePre<State>>>]>,
+    instances: Option<InstanceCache>,
 }
 
 impl Command {
-    /// Returns the reason if the entry point has the wrong type.
-    pub fn new(module: Module, runtime_kind: RuntimeKind, slot_count: u32) -> Result<Self, String> {
+    /// Returns the reason if the entry point has the wrong type. With `may_reuse`, executions reuse
+    /// instances if the module allows it.
+    pub fn new(
+        module: Module,
+        runtime_kind: RuntimeKind,
+        slot_count: u32,
+        may_reuse: bool,
+    ) -> Result<Self, String> {
         let entry_type = module.get_export(ENTRY_POINT).and_then(|export| export.func().cloned());
         if entry_type.is_none_or(|entry| entry.params().len() + entry.results().len() > 0) {
             return Err(format!("{ENTRY_POINT:?} must have no parameters and no results"));
@@ -70,7 +102,9 @@ impl Command {
                 let export = module.exports().next().and_then(|export| find_export(export.name()));
                 export.expect("instrumentation exports the control memory first")
             });
+        let reusing_slot_count = (slot_count as usize).min(*MAX_REUSING_SLOT_COUNT);
         Ok(Self {
+            instances: InstanceCache::new(&module, reusing_slot_count).filter(|_| may_reuse),
             runtime_kind,
             control_memory,
             entry_points: [START_EXPORT, ENTRY_POINT].into_iter().filter_map(find_export).collect(),
@@ -91,21 +125,33 @@ impl Command {
     ) -> Execution {
         let _float_mode = FloatModeGuard::new();
         let process = Process::new(request, spill_options, host);
-        // SAFETY: only the lifetime changes. The store that owns the process is dropped in this
-        // function, and host calls keep no reference outside it.
+        // SAFETY: only the lifetime changes. The process is dropped in this function, also by a
+        // panic, and host calls keep no reference outside it.
         let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };
         let limiter = Limiter::new(request.limits.memory_bytes);
-        let state = State { process, limiter, memory: None, fuel_counter: None };
-        let mut store = Store::new(&runtime.engine, state);
-        store.limiter(|state| state);
+        let state = State { process: Some(process), limiter, memory: None, fuel_counter: None };
+        let take_instance =
+            |cache: &InstanceCache| cache.take_instance(slot.index, request.limits.memory_bytes);
+        let (mut store, mut snapshot) = match self.instances.as_ref().and_then(take_instance) {
+            Some((mut store, snapshot)) => {
+                *store.data_mut() = state;
+                (store, Some(snapshot))
+            }
+            None => {
+                let mut store = Store::new(&runtime.engine, state);
+                store.limiter(|state| state);
+                (store, None)
+            }
+        };
 
-        let termination = match store.data_mut().process.mount_arguments(request.arguments) {
-            Ok(()) => {
-                self.run_instance(runtime, slot, request.limits.fuel, &mut store).map_or_else(
+        let process = store.data_mut().get_process();
+        let termination = match process.mount_arguments(request.arguments) {
+            Ok(()) => (self.prepare_instance(runtime, slot, &mut store, &mut snapshot))
+                .and_then(|exports| run_instance(runtime, slot, request, &mut store, exports))
+                .map_or_else(
                     |error| classify_error(error, runtime.kind.get_stack_bytes()),
                     |()| Termination::Exit(0),
-                )
-            }
+                ),
             Err(termination) => termination,
         };
         let guest_fuel = store
@@ -114,6 +160,7 @@ impl Command {
             .map_or(0, |counter| counter.get(&mut store).unwrap_i64() as u64);
         let linear_memory_bytes = store.data().memory.map(|memory| memory.data_size(&store) as u64);
         let State { process, limiter, .. } = store.data_mut();
+        let mut process = process.take().expect("the instance is not idle");
 
         // Instrumented code stops with `unreachable`, so these causes take precedence over a trap.
         let charge = process.resources.meter.charge_fuel(guest_fuel);
@@ -137,21 +184,29 @@ impl Command {
                 .max(meter.get_peak_bytes(Account::Temporary)),
             memory_bytes: instance_bytes.max(meter.get_peak_bytes(Account::Metadata)),
         };
-        match result {
+        let execution = match result {
             Ok(completion) => {
                 Execution { result: Ok(completion), usage, diagnostic: String::new() }
             }
             Err(termination) => report_termination(termination, usage, process.get_log()),
+        };
+        if let Some((cache, snapshot)) = self.instances.as_ref().zip(snapshot) {
+            cache.return_instance(slot.index, store, snapshot);
         }
+        execution
     }
 
-    fn run_instance(
+    /// Restores the store's instance if it has a `snapshot`, and otherwise creates one.
+    fn prepare_instance(
         &self,
         runtime: &Runtime,
         slot: &SlotGuard<'_>,
-        fuel_limit: u64,
         store: &mut Store<State>,
-    ) -> wasmtime::Result<()> {
+        snapshot: &mut Option<Box<Snapshot>>,
+    ) -> wasmtime::Result<Exports> {
+        if let Some((cache, snapshot)) = self.instances.as_ref().zip(snapshot.as_ref()) {
+            return cache.restore_instance(store, snapshot);
+        }
         let cell = &self.linked_modules[slot.index];
         let linked_module = match cell.get() {
             Some(linked_module) => linked_module,
@@ -169,24 +224,42 @@ impl Command {
         store.data_mut().limiter.expects_control_memory = self.control_memory.is_some();
         let instance = linked_module.instantiate(&mut *store)?;
         let mut get_export = |export| instance.get_module_export(&mut *store, export);
-        let memory = self.memory.as_ref().and_then(&mut get_export).and_then(Extern::into_memory);
-        let fuel_counter = get_export(&self.fuel_counter).and_then(Extern::into_global);
-        let control_memory = match self.control_memory.as_ref().and_then(get_export) {
-            Some(export) => export.into_memory().expect("it is a memory").data_ptr(&*store),
-            None => slot.get_control_memory(runtime)?.data().as_ptr().cast_mut().cast(),
+        let get_function = |export| get_export(export).and_then(Extern::into_func);
+        let entry_points: Option<_> = self.entry_points.iter().map(get_function).collect();
+        let mut find_memory = |export| get_export(export).and_then(Extern::into_memory);
+        let exports = Exports {
+            entry_points: entry_points.expect("an entry point is a function"),
+            memory: self.memory.as_ref().and_then(&mut find_memory),
+            control_memory: self.control_memory.as_ref().and_then(find_memory),
+            fuel_counter: get_export(&self.fuel_counter).and_then(Extern::into_global),
         };
-        // SAFETY: the store or the slot owns the memory, and both outlive this function.
-        let _limit_guard = unsafe { slot.set_fuel_limit(control_memory, fuel_limit) }?;
-        (store.data_mut().memory, store.data_mut().fuel_counter) = (memory, fuel_counter);
-        for export in &self.entry_points {
-            let function =
-                instance.get_module_export(&mut *store, export).and_then(Extern::into_func);
-            let function = function.expect("an entry point is a function");
-            // SAFETY: validation and `Command::new` checked that it has no parameter and no result.
-            unsafe { function.call_unchecked(&mut *store, &mut []) }?;
-        }
-        Ok(())
+        *snapshot = self
+            .instances
+            .as_ref()
+            .and_then(|cache| cache.create_snapshot(store, instance, &exports));
+        Ok(exports)
     }
+}
+
+fn run_instance(
+    runtime: &Runtime,
+    slot: &SlotGuard<'_>,
+    request: &Request<'_>,
+    store: &mut Store<State>,
+    Exports { entry_points, memory, fuel_counter, control_memory }: Exports,
+) -> wasmtime::Result<()> {
+    let control_memory = match control_memory {
+        Some(memory) => memory.data_ptr(&*store),
+        None => slot.get_control_memory(runtime)?.data().as_ptr().cast_mut().cast(),
+    };
+    // SAFETY: the store or the slot owns the memory, and both outlive this function.
+    let _limit_guard = unsafe { slot.set_fuel_limit(control_memory, request.limits.fuel) }?;
+    (store.data_mut().memory, store.data_mut().fuel_counter) = (memory, fuel_counter);
+    for function in entry_points {
+        // SAFETY: validation and `Command::new` checked that it has no parameter and no result.
+        unsafe { function.call_unchecked(&mut *store, &mut []) }?;
+    }
+    Ok(())
 }
 
 /// `log` is the end of standard error.

@@ -22,6 +22,8 @@ mod meter;
 mod module_cache;
 mod options;
 mod process;
+#[cfg_attr(not(target_os = "linux"), path = "reuse_unsupported.rs")]
+mod reuse;
 mod runtime;
 mod sandbox;
 mod slots;

@@ -43,17 +43,23 @@ impl Limiter {
 }
 
 impl State {
+    /// Accounts for a reused instance as instantiation does for a new one.
+    #[cfg(target_os = "linux")]
+    pub fn admit_instance(&mut self, memory_bytes: u64, table_bytes: u64) -> Result<()> {
+        (self.limiter.linear_memory_bytes, self.limiter.table_bytes) = (memory_bytes, table_bytes);
+        self.admit_growth(memory_bytes + table_bytes).map(drop)
+    }
+
     fn admit_growth(&mut self, growth_bytes: u64) -> Result<bool> {
-        let Self { limiter, process, .. } = self;
-        process.resources.instance_bytes += growth_bytes;
-        if limiter.find_violation().is_none() {
-            limiter.refusal = process.resources.reserve_memory().err();
+        self.get_process().resources.instance_bytes += growth_bytes;
+        if self.limiter.find_violation().is_none() {
+            self.limiter.refusal = self.get_process().resources.reserve_memory().err();
         }
-        limiter.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
+        self.limiter.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
     }
 }
 
-// SAFETY: Wasmtime requires this of a limiter, but a store never leaves the call that created it.
+// SAFETY: Wasmtime requires this of a limiter, but a store changes threads only without a process.
 unsafe impl Send for State {}
 
 impl ResourceLimiter for State {

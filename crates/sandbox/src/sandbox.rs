@@ -149,6 +149,7 @@ impl Sandbox {
         }
         let runtime_kind = self.select_runtime(module, key);
         let runtime = self.get_runtime(runtime_kind)?;
+        let may_reuse = !key.is_private;
         let key = compute_artifact_key(&module.hash, runtime, key.is_private, &self.options);
         let artifact = match self.artifacts.as_ref().and_then(|cache| cache.load_artifact(&key)) {
             Some(artifact) => artifact,
@@ -176,7 +177,7 @@ impl Sandbox {
         // or earlier and with a matching checksum.
         let compiled = unsafe { Module::deserialize(&runtime.engine, code) }
             .map_err(|error| convert_error(format!("{error:#}")))?;
-        let command = Command::new(compiled, runtime_kind, self.options.instance_count);
+        let command = Command::new(compiled, runtime_kind, self.options.instance_count, may_reuse);
         Ok((
             command.map(|command| (command, origin)).map_err(Rejection::Invalid),
             artifact.len() as u64,

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{Step, create_sandbox, format_command};
-use hashfold_model::{Completion, Failure, Outcome, TrapKind};
+use hashfold_model::{Completion, Failure, Limits, Outcome, TrapKind};
 use hashfold_sandbox::{Backend, MemoryAllocator, Sandbox, SandboxOptions};
 
 const PAGE_BYTES: u32 = 1 << 16;
@@ -228,4 +228,78 @@ fn large_data_segment_is_mapped_and_restored_after_writes() {
     common::expect_value(&step.execute());
     let fault_count = count_page_faults() - start_count;
     assert!(fault_count < DATA_BYTES / 4096 / 4, "fault_count = {fault_count}");
+}
+
+/// Each body traps unless it finds the initial state, and then changes that state.
+#[test]
+fn no_state_of_an_instance_reaches_its_next_execution() {
+    let check_global = |value_type: &str, initial: &str, is_changed: &str, changed: &str| {
+        let declaration = format!("(global $g (mut {value_type}) ({initial}))");
+        (declaration, format!("(if ({is_changed}) (then unreachable)) (global.set $g ({changed}))"))
+    };
+    let check_table = |change: &str| {
+        let declarations = "(table $t 2 funcref) (elem (i32.const 1) $f)".to_owned();
+        let is_changed = "(i32.or (i32.ne (table.size $t) (i32.const 2)) \
+            (i32.eqz (ref.is_null (table.get $t (i32.const 0)))))";
+        (declarations, format!("(if {is_changed} (then unreachable)) {change}"))
+    };
+    let check_memory =
+        "(if (i32.ne (i32.load8_u (i32.const 700)) (i32.const 97)) (then unreachable))
+        (if (i32.load8_u (i32.const 701)) (then unreachable))
+        (i32.store16 (i32.const 700) (i32.const -1))";
+    let with_spoofed_export = |(declarations, body): (String, String)| {
+        (declarations + r#"(global (export "hashfold:global:1") (mut i32) (i32.const 0))"#, body)
+    };
+    let set_element = "(table.set $t (i32.const 0) (ref.func $f))";
+    for (declarations, body) in [
+        check_global("i32", "i32.const 7", "i32.ne (global.get $g) (i32.const 7)", "i32.const 8"),
+        check_global(
+            "f64",
+            "f64.const -nan:0x1",
+            "i64.ne (i64.reinterpret_f64 (global.get $g)) (i64.const 0xfff0000000000001)",
+            "f64.const 1",
+        ),
+        check_global("v128", "v128.const i64x2 0 0", "v128.any_true (global.get $g)", "v128.const i64x2 0 1"),
+        check_global("funcref", "ref.null func", "i32.eqz (ref.is_null (global.get $g))", "ref.func $f"),
+        check_table(set_element),
+        check_table("(drop (table.grow $t (ref.null func) (i32.const 1)))"),
+        check_table("(table.fill $t (i32.const 0) (ref.func $f) (i32.const 1))"),
+        check_table("(table.copy $t $t (i32.const 0) (i32.const 1) (i32.const 1))"),
+        with_spoofed_export(check_table(set_element)),
+        (
+            "(table 1 funcref) (elem $e func $f)".into(),
+            "(table.init $e (i32.const 0) (i32.const 0) (i32.const 1)) (elem.drop $e)".into(),
+        ),
+        (
+            r#"(data $d "a")"#.into(),
+            "(memory.init $d (i32.const 0) (i32.const 0) (i32.const 1)) (data.drop $d)".into(),
+        ),
+        (r#"(data (i32.const 700) "a")"#.into(), check_memory.into()),
+        (
+            "(start $start) (func $start (i32.store (i32.const 700) (i32.add (i32.load (i32.const 700)) (i32.const 97))))"
+                .into(),
+            check_memory.into(),
+        ),
+    ] {
+        let mut step = Step::from_text(&format!(
+            r#"(module (memory (export "memory") 1) (func $f (export "f")) {declarations}
+              (func (export "_start") {body}
+                (if (i32.ne (memory.grow (i32.const 2)) (i32.const 1)) (then unreachable))))"#
+        ));
+        let expected = step.execute();
+        common::expect_value(&expected);
+        // An execution that stops early leaves its instance in another state.
+        for limits in [
+            Limits::default(),
+            Limits { fuel: expected.usage.fuel - 1, ..Limits::default() },
+            Limits { memory_bytes: 100_000, ..Limits::default() },
+            Limits { memory_bytes: 1, ..Limits::default() },
+        ] {
+            step.limits = limits;
+            assert_eq!(step.execute().result.is_ok(), limits == Limits::default(), "{body}");
+            step.limits = Limits::default();
+            let execution = step.execute();
+            assert_eq!((&execution.result, execution.usage), (&expected.result, expected.usage), "{body}");
+        }
+    }
 }

@@ -50,6 +50,7 @@ impl Backend {
                 Self::Wasmi => ControlMemory::UnsharedImport,
                 _ => ControlMemory::SharedImport,
             },
+            ..Options::default()
         };
         instrument_module(wasm, &options).unwrap()
     }

@@ -69,7 +69,8 @@ fn any_input_yields_an_error_or_a_valid_module() {
                 }
             }
             let is_valid = Validator::new_with_features(FEATURES).validate_all(&wasm).is_ok();
-            let result = instrument_module(&wasm, &Options::default());
+            let result =
+                instrument_module(&wasm, &Options { allows_reuse: true, ..Options::default() });
             assert_eq!(result.is_ok(), is_valid, "seed {seed}: {:?}", result.err());
             if let Ok(output) = result {
                 let validation =

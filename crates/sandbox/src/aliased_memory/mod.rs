@@ -15,7 +15,9 @@ use mapping::{GUARD_BYTES, Mapping};
 use parking_lot::Mutex;
 use region::Region;
 use std::cell::Cell;
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Weak, atomic::AtomicUsize};
 use wasmtime::{Config, LinearMemory, MemoryCreator, MemoryType};
 
 const PAGE_BYTES: u64 = 1 << 16;
@@ -28,6 +30,8 @@ const CELL_COUNT: usize = 64;
 thread_local! {
     /// A thread reuses its own region, which is in its core's cache.
     static LAST_CELL_INDEX: Cell<usize> = const { Cell::new(0) };
+    /// Wasmtime does not return the `LinearMemory` of an instance.
+    static LAST_MEMORY: Cell<Weak<MemoryParts>> = const { Cell::new(Weak::new()) };
 }
 
 pub fn configure_memories(config: &mut Config, resident_bytes: usize) {
@@ -54,8 +58,9 @@ enum CellState {
 #[repr(align(128))]
 struct RegionCell(Mutex<CellState>);
 
+#[derive(Clone)]
 struct RegionPool {
-    cells: Box<[Arc<RegionCell>]>,
+    cells: Arc<[Arc<RegionCell>]>,
     budget_bytes: Arc<AtomicUsize>,
 }
 
@@ -91,61 +96,102 @@ unsafe impl MemoryCreator for RegionPool {
         let may_move = memory_type.maximum().is_none_or(|page_count| {
             page_count * PAGE_BYTES > RESERVATION_BYTES || page_count == memory_type.minimum()
         });
-        let (cell, region) = self.acquire_cell();
-        let mut memory = AliasedMemory { region: None, cell, may_move };
-        (region.map_or_else(|| Region::new(self.budget_bytes.clone()), Ok))
-            .and_then(|region| {
-                memory.region = Some(region);
-                memory.select_view(minimum_bytes)
-            })
-            .map_err(|error| format!("cannot map a linear memory: {error}"))?;
+        let state = MemoryState { region: None, cell: None, may_move };
+        let memory = AliasedMemory(Arc::new((self.clone(), Mutex::new(state))));
+        memory
+            .attach_region(minimum_bytes)
+            .map_err(|e| format!("cannot map a linear memory: {e}"))?;
+        LAST_MEMORY.set(Arc::downgrade(&memory.0));
         Ok(Box::new(memory))
     }
 }
 
-struct AliasedMemory {
-    /// `None` only if the creation of the memory failed.
+struct MemoryState {
+    /// `None` while no execution uses the memory.
     region: Option<Region>,
     cell: Option<Arc<RegionCell>>,
     may_move: bool,
 }
 
-impl AliasedMemory {
-    fn select_view(&mut self, size_bytes: usize) -> std::io::Result<()> {
-        let region = self.region.as_mut().expect("the memory was created");
+type MemoryParts = (RegionPool, Mutex<MemoryState>);
+
+/// Wasmtime owns one handle of a memory, and a reusable instance another.
+pub struct AliasedMemory(Arc<MemoryParts>);
+
+impl MemoryState {
+    fn select_view(&mut self, size_bytes: usize) -> io::Result<()> {
+        let region = self.region.as_mut().expect("the memory has a region");
         region.select_view(size_bytes, self.may_move).inspect_err(|_| region.retire())
     }
 
-    fn get_view(&self) -> &Mapping {
-        self.region.as_ref().expect("the memory was created").get_view()
+    fn release_region(&mut self) {
+        let mut region = self.region.take();
+        if let Some(cell) = self.cell.take() {
+            let region = region.take_if(|region| region.reset().unwrap_or(false));
+            *cell.0.lock() = CellState::Idle(region);
+        }
+    }
+}
+
+impl Drop for MemoryState {
+    fn drop(&mut self) {
+        self.release_region();
+    }
+}
+
+impl AliasedMemory {
+    /// The memory that this thread created last, if it starts at `base`.
+    pub fn find_last_created(base: *mut u8) -> Option<Self> {
+        LAST_MEMORY.take().upgrade().map(Self).filter(|memory| memory.as_ptr() == base)
+    }
+
+    /// Gives a memory without a region `size_bytes` of zeros.
+    pub fn attach_region(&self, size_bytes: usize) -> io::Result<()> {
+        let (pool, state) = (&self.0.0, &mut *self.0.1.lock());
+        assert!(state.region.is_none(), "the memory has a region");
+        (state.cell, state.region) = pool.acquire_cell();
+        if state.region.is_none() {
+            state.region = Some(Region::new(pool.budget_bytes.clone())?);
+        }
+        state.select_view(size_bytes)
+    }
+
+    /// Zeroes the pages and returns them to the pool.
+    ///
+    /// # Safety
+    ///
+    /// Wasmtime keeps the old base address and size, and must not use them.
+    pub unsafe fn release_region(&self) {
+        self.0.1.lock().release_region();
+    }
+
+    /// Ranges outside which the memory is zero. `None` if they are not known.
+    pub fn list_written_ranges(&self) -> Option<Vec<Range<usize>>> {
+        self.0.1.lock().region.as_mut()?.list_written_ranges()
+    }
+
+    fn read_view<T>(&self, read: impl FnOnce(&Mapping) -> T) -> T {
+        read(self.0.1.lock().region.as_ref().expect("the memory has a region").get_view())
     }
 }
 
 // SAFETY: as for `RegionPool`.
 unsafe impl LinearMemory for AliasedMemory {
     fn byte_size(&self) -> usize {
-        self.get_view().accessible_bytes()
+        self.read_view(Mapping::accessible_bytes)
     }
 
     /// Wasmtime asserts that growth within this capacity keeps the base address.
     fn byte_capacity(&self) -> usize {
-        if self.may_move { self.byte_size() } else { RESERVATION_BYTES as usize }
+        let may_move = self.0.1.lock().may_move;
+        if may_move { self.byte_size() } else { RESERVATION_BYTES as usize }
     }
 
     fn grow_to(&mut self, size_bytes: usize) -> wasmtime::Result<()> {
-        Ok(self.select_view(size_bytes)?)
+        Ok(self.0.1.lock().select_view(size_bytes)?)
     }
 
     fn as_ptr(&self) -> *mut u8 {
-        self.get_view().as_ptr()
-    }
-}
-
-impl Drop for AliasedMemory {
-    fn drop(&mut self) {
-        if let Some(cell) = &self.cell {
-            let region = self.region.take_if(|region| region.reset().unwrap_or(false));
-            *cell.0.lock() = CellState::Idle(region);
-        }
+        self.read_view(Mapping::as_ptr)
     }
 }

@@ -121,6 +121,15 @@ impl Region {
         Ok(true)
     }
 
+    /// The current view is zero outside these ranges. `None` if it has anonymous pages.
+    pub fn list_written_ranges(&mut self) -> Option<Vec<Range<usize>>> {
+        let size_bytes =
+            Some(self.get_view().accessible_bytes()).filter(|size| *size <= FILE_BYTES)?;
+        self.scan_allocated_ranges().inspect_err(|_| self.retire()).ok()?;
+        let ranges = self.allocated_ranges.iter().filter(|range| range.start < size_bytes);
+        Some(ranges.map(|range| range.start..range.end.min(size_bytes)).collect())
+    }
+
     /// Unlike `mincore`, seeking also finds pages that are swapped out.
     fn scan_allocated_ranges(&mut self) -> io::Result<()> {
         self.allocated_ranges.clear();

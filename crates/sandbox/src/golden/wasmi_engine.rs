@@ -42,14 +42,14 @@ impl Engine for WasmiEngine {
         // SAFETY: only the lifetime changes, and the process is dropped in this function.
         let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };
         let limiter = Limiter::new(u64::MAX);
-        let state = State { process, limiter, memory: None, fuel_counter: None };
+        let state = State { process: Some(process), limiter, memory: None, fuel_counter: None };
         let (mut state, termination) = interpret_module(&wasm, state);
 
         let result = match termination {
-            Termination::Exit(0) => state.process.store_result(),
+            Termination::Exit(0) => state.get_process().store_result(),
             termination => Err(termination),
         };
-        let meter = &state.process.resources.meter;
+        let meter = &state.get_process().resources.meter;
         let [result_bytes, temporary_bytes] =
             [Account::Result, Account::Temporary].map(|account| meter.get_peak_bytes(account));
         let usage = Usage {
@@ -77,8 +77,11 @@ impl Engine for WasmiEngine {
 /// Returns `state` with the guest's fuel charged.
 fn interpret_module(wasm: &[u8], state: State) -> (State, Termination) {
     // wasmi canonicalizes NaNs itself, so the result does not depend on the NaN rewrite.
-    let options =
-        Options { canonicalizes_nans: false, control_memory: ControlMemory::UnsharedImport };
+    let options = Options {
+        canonicalizes_nans: false,
+        control_memory: ControlMemory::UnsharedImport,
+        allows_reuse: false,
+    };
     let engine = wasmi::Engine::default();
     let module = wasmi::Module::new(&engine, instrument_module(wasm, &options).unwrap()).unwrap();
 
@@ -112,7 +115,7 @@ fn interpret_module(wasm: &[u8], state: State) -> (State, Termination) {
     let fuel = instance.get_global(&store, FUEL_EXPORT).unwrap().get(&store).i64().unwrap();
     let HostState { store: host_store, termination } = store.into_data();
     let mut state = host_store.into_data();
-    state.process.resources.meter.charge_fuel(fuel as u64).unwrap();
+    state.get_process().resources.meter.charge_fuel(fuel as u64).unwrap();
     let termination = termination.or(result.err().map(|error| convert_trap(&error)));
     (state, termination.unwrap_or(Termination::Exit(0)))
 }
