@@ -15,6 +15,9 @@ const POLLING_TIME: Duration = Duration::from_micros(500);
 const POLLING_REWARD: i32 = 4;
 const POLLING_PENALTY: i32 = 8;
 const MAX_POLLING_CREDIT: i32 = 64;
+/// Together they take about 50 µs.
+const LOCK_ATTEMPT_COUNT: u32 = 256;
+const PAUSES_PER_LOCK_ATTEMPT: u32 = 8;
 /// Virtual time that one unit of fuel takes in the simulation.
 const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
 
@@ -117,10 +120,10 @@ impl Worker {
             let next = self.take_slot(&mut state);
             let effects = self.poll_worker(&mut state);
             if let Some((mut task, group)) = next {
-                let attempt = MutexGuard::unlocked(&mut state, || {
-                    self.perform_effects(effects);
-                    self.execute_task(&mut task, group)
-                });
+                drop(state);
+                self.perform_effects(effects);
+                let attempt = self.execute_task(&mut task, group);
+                state = self.lock_state_without_parking();
                 self.release_slot(&mut state, (task, group), attempt);
                 has_polled = false;
             } else if !effects.is_empty() {
@@ -132,6 +135,17 @@ impl Worker {
                 self.advance_clock(&mut state);
             }
         }
+    }
+
+    /// Other slots hold the lock for a few microseconds, and waking a parked thread takes much longer.
+    fn lock_state_without_parking(&self) -> MutexGuard<'_, State> {
+        let try_lock = |_| {
+            self.state.try_lock().or_else(|| {
+                (0..PAUSES_PER_LOCK_ATTEMPT).for_each(|_| std::hint::spin_loop());
+                None
+            })
+        };
+        (0..LOCK_ATTEMPT_COUNT).find_map(try_lock).unwrap_or_else(|| self.state.lock())
     }
 
     /// Waits briefly without sleeping, since waking a thread takes as long as a short step.

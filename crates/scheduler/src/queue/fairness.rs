@@ -3,8 +3,7 @@
 use super::{Ticket, Turn};
 use crate::{ExecutionMode, RunContext};
 use hashfold_model::{JobId, TenantId};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeSet;
 
 /// Shares with more than this many others are removed when they are empty.
 const RETAINED_SHARE_COUNT: usize = 32;
@@ -29,7 +28,8 @@ struct Share {
     job_us: u64,
     /// Equal in all shares of a tenant.
     tenant_us: u64,
-    tickets: BinaryHeap<Reverse<Turn>>,
+    /// Unlike a heap, it yields its first entry without a cache miss at each level.
+    tickets: BTreeSet<Turn>,
 }
 
 pub(super) struct FairQueue {
@@ -56,8 +56,7 @@ impl FairQueue {
     pub fn push(&mut self, account: Account, turn: Turn) {
         let index = self.shares.iter().position(|share| share.account == account);
         let index = index.unwrap_or_else(|| self.add_share(account));
-        self.shares[index].tickets.push(Reverse(turn));
-        self.ticket_count += 1;
+        self.ticket_count += usize::from(self.shares[index].tickets.insert(turn));
     }
 
     fn add_share(&mut self, account: Account) -> usize {
@@ -66,7 +65,7 @@ impl FairQueue {
         }
         let sibling = self.shares.iter().find(|share| share.account.tenant == account.tenant);
         let tenant_us = sibling.map_or(0, |share| share.tenant_us);
-        self.shares.push(Share { account, job_us: 0, tenant_us, tickets: BinaryHeap::new() });
+        self.shares.push(Share { account, job_us: 0, tenant_us, tickets: BTreeSet::new() });
         self.shares.len() - 1
     }
 
@@ -75,7 +74,7 @@ impl FairQueue {
         let waiting =
             self.shares.iter_mut().filter(|s| !s.tickets.is_empty() && is_eligible(s.account));
         let share = waiting.min_by_key(|s| (s.account.is_background, s.tenant_us, s.job_us))?;
-        let (account, Reverse(turn)) = (share.account, share.tickets.pop()?);
+        let (account, turn) = (share.account, share.tickets.pop_first()?);
         self.ticket_count -= 1;
         self.limit_credit(account);
         Some(turn.ticket)
@@ -115,6 +114,7 @@ impl FairQueue {
 mod tests {
     use super::*;
     use crate::RunId;
+    use std::cmp::Reverse;
 
     fn create_account(tenant: u32) -> Account {
         Account { tenant: TenantId(tenant), job: JobId([0; 16]), is_background: false }
