@@ -16,7 +16,7 @@ pub use disk::{Disk, DiskFile, DiskSnapshot, RealDisk, SimulatedDisk, remove_fil
 pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};
 pub use objects::{
-    BlobWriter, CHUNK_BYTES, CacheReservation, ChunkHashes, ChunkTier, ObjectStore,
+    BlobWriter, CHUNK_BYTES, CacheReservation, ChunkHashes, ChunkRead, ChunkTier, ObjectStore,
     ObjectStoreOptions, PinGuard, Replica, Retention, StoreUsage, is_large_blob,
 };
 pub use table::{Table, TableOptions, Update};

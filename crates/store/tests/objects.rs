@@ -6,8 +6,8 @@ use bytes::Bytes;
 use common::{Process, generate_bytes, list_seeds, run_background_work};
 use hashfold_model::{Hash, Object, Tree, TreeEntry};
 use hashfold_store::{
-    CHUNK_BYTES, ChunkHashes, ChunkTier, Error, ObjectStore, ObjectStoreOptions, RealDisk, Replica,
-    Result, Retention,
+    CHUNK_BYTES, ChunkHashes, ChunkRead, ChunkTier, Disk, Error, ObjectStore, ObjectStoreOptions,
+    RealDisk, Replica, Result, Retention,
 };
 use hashfold_transport::Tasks;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom, seq::SliceRandom};
@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const CHUNK: usize = CHUNK_BYTES as usize;
+const KEPT: ChunkRead = ChunkRead { is_kept: true, is_direct: false };
 
 fn create_options(disk_cache_bytes: u64) -> ObjectStoreOptions {
     let (memory_cache_bytes, segment_bytes) = (32 << 10, 16 << 10);
@@ -391,7 +392,7 @@ async fn a_kept_chunk_enters_memory_at_its_first_read_and_leaves_with_its_blob()
     let (store, hash) = (open_store_with_memory(&process, 64 << 20), get_hash(&blob));
     insert_all_durable(&store, std::slice::from_ref(&blob)).await.unwrap();
     assert!(store.read_chunk(&hash, 0).unwrap() == Some(get_chunk(&blob, 0)));
-    assert!(store.read_and_keep_chunk(&hash, 1).unwrap() == Some(get_chunk(&blob, 1)));
+    assert!(store.read_chunk_with(&hash, 1, KEPT).unwrap() == Some(get_chunk(&blob, 1)));
     let list_tiers = || [0, 1].map(|index| store.locate_chunk(&hash, index));
     assert_eq!(list_tiers(), [Some(ChunkTier::PageCache), Some(ChunkTier::Memory)]);
     store.remove_objects(&[hash]).unwrap();
@@ -406,7 +407,7 @@ async fn new_results_do_not_displace_a_reserved_blob() {
         insert_all_durable(&store, std::slice::from_ref(&blob)).await.unwrap();
         let reservation = store.reserve_cache(blob.handle(), u64::MAX, frees_chunks).unwrap();
         assert!(store.reserve_cache(blob.handle(), u64::MAX, frees_chunks).is_none());
-        (0..4).for_each(|index| _ = store.read_and_keep_chunk(&hash, index).unwrap());
+        (0..4).for_each(|index| _ = store.read_chunk_with(&hash, index, KEPT).unwrap());
         let random = &mut StdRng::seed_from_u64(0);
         let insert_result =
             |_| store.insert_pinned(Object::from_blob(generate_bytes(random, 100_000..100_001)));
@@ -417,4 +418,20 @@ async fn new_results_do_not_displace_a_reserved_blob() {
         let expected_tier = if frees_chunks { ChunkTier::PageCache } else { ChunkTier::Memory };
         assert_eq!(list_tiers(), [expected_tier; 4]);
     }
+}
+
+#[tokio::test]
+async fn direct_reads_are_exact_and_verified() {
+    let (directory, blob) = (tempfile::tempdir().unwrap(), generate_large_blob(3));
+    let disk = Arc::new(RealDisk::open(directory.path()).unwrap());
+    let store = ObjectStore::open(disk.clone(), create_options(1 << 20), &Tasks::new()).unwrap();
+    insert_all_durable(&store, std::slice::from_ref(&blob)).await.unwrap();
+    let read = ChunkRead { is_kept: false, is_direct: true };
+    let read_chunk = |index| store.read_chunk_with(&get_hash(&blob), index as u64, read).unwrap();
+    assert!((0..3).all(|index| read_chunk(index) == Some(get_chunk(&blob, index))));
+
+    let suffix = disk.list_files("objects.blob.").unwrap().remove(0);
+    let file = disk.open_file(&format!("objects.blob.{suffix}")).unwrap().unwrap();
+    file.write_at(CHUNK_BYTES, &[!blob.bytes()[CHUNK]]).unwrap();
+    assert!(read_chunk(1).is_none() && !store.is_durable(&get_hash(&blob)));
 }

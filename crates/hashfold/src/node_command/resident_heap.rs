@@ -50,6 +50,9 @@ pub fn reserve_heap(size_bytes: u64) -> io::Result<()> {
     if !is_managed {
         return Err(io::Error::other(format!("mimalloc refuses an arena of {length} bytes")));
     }
+    // Otherwise a result that grows beyond 32 MiB would move to new pages.
+    // SAFETY: the call is not thread-safe, and the node has not started a thread yet.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_remap_threshold, 0) };
     HEAP_ADDRESSES.get_or_init(|| start.expose_provenance()..start.addr() + length);
     Ok(())
 }

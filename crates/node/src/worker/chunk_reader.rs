@@ -8,7 +8,7 @@ use super::Worker;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, join_all};
 use hashfold_model::{Handle, Hash};
-use hashfold_store::{CHUNK_BYTES, ChunkTier, ObjectStore};
+use hashfold_store::{CHUNK_BYTES, ChunkRead, ChunkTier, ObjectStore};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -50,21 +50,20 @@ pub(super) struct ChunkRequest<'a> {
 #[derive(Default)]
 pub(super) struct ChunkReader(Vec<Stream>);
 
-fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, is_kept: bool) -> Option<Bytes> {
-    let read = if is_kept { ObjectStore::read_and_keep_chunk } else { ObjectStore::read_chunk };
+fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, read: ChunkRead) -> Option<Bytes> {
     // A disk error is treated as a missing copy, which another node replaces.
-    read(store, blob, index).ok().flatten()
+    store.read_chunk_with(blob, index, read).ok().flatten()
 }
 
 impl Stream {
-    fn request_chunks(&mut self, worker: &Worker, end: u64) {
-        let is_kept = self.is_kept;
+    fn request_chunks(&mut self, worker: &Worker, end: u64, tier: ChunkTier) {
+        let options = ChunkRead { is_kept: self.is_kept, is_direct: tier == ChunkTier::Device };
         while self.requested_end < end {
             let indexes = self.requested_end..end.min(self.requested_end + BATCH_CHUNK_COUNT);
             let chunk_count = (indexes.end - indexes.start) as usize;
             self.requested_end = indexes.end;
             let (tasks, store, blob) = (worker.tasks.clone(), worker.store.clone(), self.blob);
-            let read = move || indexes.map(|i| read_chunk(&store, &blob, i, is_kept)).collect();
+            let read = move || indexes.map(|i| read_chunk(&store, &blob, i, options)).collect();
             let reading =
                 worker.tasks.spawn_with_result(async move { tasks.run_blocking(read).await });
             // A chunk's index is its position in the queue, so a cancelled batch keeps its length.
@@ -97,28 +96,30 @@ impl ChunkReader {
         let stream = self.0.last_mut()?;
 
         // Growing with the run bounds the wasted bytes by those that were read.
-        let window_end = index + (2 * (index - stream.run.start)).min(MAX_WINDOW_CHUNK_COUNT);
+        let window_end = index + (2 * (index - stream.run.start)).clamp(1, MAX_WINDOW_CHUNK_COUNT);
         let expected_end = window_end.max(offset.saturating_add(length_hint).div_ceil(CHUNK_BYTES));
         let limit_end =
             |count| expected_end.min(index + count).min(blob.size.div_ceil(CHUNK_BYTES));
         let end = limit_end(MAX_WINDOW_CHUNK_COUNT);
         let is_idle = stream.requested_end == index;
+        let is_due = end >= stream.requested_end + if is_idle { 2 } else { BATCH_CHUNK_COUNT };
+        // A buffered read of the first chunk would make the kernel load the next ones too.
+        let is_start = is_idle && offset == 0;
         // The simulation cannot block an execution.
-        if worker.tasks.is_simulated()
-            || end < stream.requested_end + if is_idle { 2 } else { BATCH_CHUNK_COUNT }
-        {
+        if worker.tasks.is_simulated() || !(is_due || is_start) {
             return None;
         }
-        match worker.store.locate_chunk(&blob.hash, end - 1)? {
+        let tier = worker.store.locate_chunk(&blob.hash, end - 1)?;
+        match tier {
             ChunkTier::Device if is_idle => {
-                stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT));
+                stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT), tier);
                 return Some(
                     join_all(stream.pending.drain(..)).map(|batches| batches.concat()).boxed(),
                 );
             }
-            ChunkTier::Device => stream.request_chunks(worker, end),
-            ChunkTier::PageCache if worker.state.lock().count_free_slots() > 0 => {
-                stream.request_chunks(worker, end)
+            ChunkTier::Device => stream.request_chunks(worker, end, tier),
+            ChunkTier::PageCache if is_due && worker.state.lock().count_free_slots() > 0 => {
+                stream.request_chunks(worker, end, tier)
             }
             ChunkTier::PageCache | ChunkTier::Memory => {}
         }
@@ -143,8 +144,8 @@ impl ChunkReader {
         stream.run.end += 1;
         stream.requested_end = stream.requested_end.max(stream.run.end);
         let chunk = stream.loaded.pop_front().flatten();
-        let chunk =
-            chunk.or_else(|| read_chunk(&worker.store, &stream.blob, index, stream.is_kept))?;
+        let options = ChunkRead { is_kept: stream.is_kept, is_direct: false };
+        let chunk = chunk.or_else(|| read_chunk(&worker.store, &stream.blob, index, options))?;
         Some(chunk.slice(chunk.len().min((request.offset % CHUNK_BYTES) as usize)..))
     }
 }

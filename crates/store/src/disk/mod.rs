@@ -4,6 +4,8 @@
 //! change after the last [`Disk::sync_directory`], independently. After a failed sync the unsynced
 //! bytes may never reach the disk, even if a later sync succeeds, unless they are written again.
 
+#[cfg(target_os = "linux")]
+mod page_cache;
 mod real;
 mod simulated;
 
@@ -11,6 +13,7 @@ pub use real::RealDisk;
 pub use simulated::{DiskSnapshot, SimulatedDisk};
 
 use crate::{Error, Result};
+use bytes::Bytes;
 use hashfold_transport::Tasks;
 use std::{sync::Arc, time::Duration};
 
@@ -66,6 +69,11 @@ pub trait DiskFile: Send + Sync {
             return Err(Error::corrupt(self.name(), detail));
         }
         Ok(())
+    }
+
+    /// Like [`Self::read_range`], but may bypass the page cache. `offset` is a multiple of 4 KiB.
+    fn read_range_directly(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_range(offset, length).map(Bytes::from)
     }
 
     fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>> {

@@ -2,6 +2,8 @@
 
 #![allow(clippy::disallowed_types, reason = "the simulation replaces this Disk")]
 
+#[cfg(target_os = "linux")]
+use super::page_cache;
 use super::{Disk, DiskFile};
 use crate::{Error, Result};
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
@@ -9,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
 /// Covers the layout of every file that this crate writes, and of everything stored in them.
@@ -68,7 +70,7 @@ impl RealDisk {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create_new(is_new).mode(0o600);
         let file = options.open(self.path.join(name))?;
-        Ok(Arc::new(RealFile { file, name: name.to_owned() }))
+        Ok(Arc::new(RealFile { file, direct_file: OnceLock::new(), name: name.to_owned() }))
     }
 }
 
@@ -138,6 +140,9 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: File,
+    /// Opened at the first direct read.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    direct_file: OnceLock<Option<File>>,
     name: String,
 }
 
@@ -206,10 +211,14 @@ impl DiskFile for RealFile {
 
     #[cfg(target_os = "linux")]
     fn is_cached(&self, offset: u64) -> bool {
-        use rustix::io::{Errno, ReadWriteFlags, preadv2};
-        let mut byte = [0];
-        let buffers = &mut [io::IoSliceMut::new(&mut byte)];
-        preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
+        page_cache::is_page_cached(&self.file, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_range_directly(&self, offset: u64, length: usize) -> Result<bytes::Bytes> {
+        let file = self.direct_file.get_or_init(|| page_cache::reopen_directly(&self.file));
+        let bytes = file.as_ref().and_then(|file| page_cache::read_directly(file, offset, length));
+        bytes.map_or_else(|| self.read_range(offset, length).map(Into::into), Ok)
     }
 
     #[cfg(target_os = "linux")]

@@ -72,10 +72,14 @@ pub struct OpenBlob {
 
 impl OpenBlob {
     /// Returns `None` if the chunk is damaged.
-    pub fn read_chunk(&self, index: u64) -> Result<Option<Bytes>> {
+    pub fn read_chunk(&self, index: u64, is_direct: bool) -> Result<Option<Bytes>> {
         let range = get_chunk_range(&self.hashes.handle(), index)?;
-        let bytes = ignore_corruption(self.file.read_range(range.start as u64, range.len()))?;
-        Ok(bytes.filter(|bytes| self.hashes.verify_chunk(index, bytes).is_ok()).map(Bytes::from))
+        let (offset, length) = (range.start as u64, range.len());
+        let bytes = ignore_corruption(match is_direct {
+            true => self.file.read_range_directly(offset, length),
+            false => self.file.read_range(offset, length).map(Bytes::from),
+        })?;
+        Ok(bytes.filter(|bytes| self.hashes.verify_chunk(index, bytes).is_ok()))
     }
 }
 

@@ -24,7 +24,7 @@ mod write;
 pub use blob_writer::BlobWriter;
 pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
-pub use read::ChunkTier;
+pub use read::{ChunkRead, ChunkTier};
 pub use reservation::CacheReservation;
 
 use crate::background::{Shutdown, ShutdownGuard};

@@ -18,6 +18,15 @@ pub enum ChunkTier {
     Device,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChunkRead {
+    /// The chunk will be read again. It enters the memory cache at once if its blob fits there, and
+    /// concurrent callers share one read and one verification.
+    pub is_kept: bool,
+    /// The chunk comes from the device. Filling the page cache with it would cost more than the read.
+    pub is_direct: bool,
+}
+
 /// An unreadable index makes an object absent, like an unreadable copy.
 fn find_extent(segments: &SegmentSet, hash: &Hash) -> Option<Extent> {
     let result = segments.find_extent(hash);
@@ -84,16 +93,19 @@ impl ObjectStore {
     }
 
     pub fn read_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
-        self.shared.read_chunk(hash, index, false)
+        self.shared.read_chunk(hash, index, ChunkRead::default())
     }
 
-    /// Like [`Self::read_chunk`], for a chunk that will be read again. It enters the memory cache at
-    /// once if its blob fits there, and concurrent callers share one read and one verification.
-    pub fn read_and_keep_chunk(&self, hash: &Hash, index: u64) -> Result<Option<Bytes>> {
+    pub fn read_chunk_with(
+        &self,
+        hash: &Hash,
+        index: u64,
+        read: ChunkRead,
+    ) -> Result<Option<Bytes>> {
         let locks = &self.shared.chunk_locks;
-        let _loading = (self.shared.find_chunk_in_memory(hash, index).is_none())
+        let _loading = (read.is_kept && !self.shared.memory.contains(&(*hash, Some(index))))
             .then(|| locks[hash.get_prefix().wrapping_add(index) as usize % locks.len()].lock());
-        self.shared.read_chunk(hash, index, true)
+        self.shared.read_chunk(hash, index, read)
     }
 
     /// `None` if the store lacks the large blob `hash`.
@@ -133,7 +145,7 @@ impl ObjectStore {
 
 pub(super) fn verify_chunks(blob: &OpenBlob) -> Result<Option<()>> {
     for index in 0..blob.hashes.chunk_count() {
-        if blob.read_chunk(index)?.is_none() {
+        if blob.read_chunk(index, false)?.is_none() {
             return Ok(None);
         }
     }
@@ -167,7 +179,7 @@ impl Shared {
         }
     }
 
-    fn read_chunk(&self, hash: &Hash, index: u64, is_kept: bool) -> Result<Option<Bytes>> {
+    fn read_chunk(&self, hash: &Hash, index: u64, read: ChunkRead) -> Result<Option<Bytes>> {
         // Counts as an access to a large blob's file also if the chunk is in memory.
         let has_file = self.blobs.find_version(hash).is_some();
         if let Some(bytes) = self.find_chunk_in_memory(hash, index) {
@@ -179,9 +191,12 @@ impl Shared {
             return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
         }
         self.use_blob(hash, |blob| {
-            let Some(chunk) = blob.read_chunk(index)? else { return Ok(None) };
+            // The page cache may hold a blob that the memory cache cannot.
+            let is_kept = read.is_kept && self.fits_memory_cache(&blob.hashes.handle());
+            let is_direct = read.is_direct && is_kept == read.is_kept;
+            let Some(chunk) = blob.read_chunk(index, is_direct)? else { return Ok(None) };
             let (key, create_value) = ((*hash, Some(index)), || MemoryValue::Chunk(chunk.clone()));
-            match is_kept && self.fits_memory_cache(&blob.hashes.handle()) {
+            match is_kept {
                 true => self.keep_in_memory(key, create_value()),
                 false => self.keep_if_repeated(key, create_value),
             }
