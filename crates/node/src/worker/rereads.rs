@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// Beyond this, blobs would take pages that the node has never touched, which costs more than a
 /// second read from the page cache (journal/data-path.md).
-const PAGE_CACHE_BYTES_PER_SLOT: u64 = 192 << 20;
+const PAGE_CACHE_BYTES_PER_SLOT: u64 = 128 << 20;
 
 /// The reserved blobs of one job, each with the number of its readers that have not started.
 #[derive(Default)]
