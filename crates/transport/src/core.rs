@@ -3,10 +3,12 @@
 //! Every pending call ends with a reply, an error or its caller's timeout. No packet is sent while
 //! `state` is locked.
 
+mod detours;
 mod keepalive;
 mod monitor;
 mod relaying;
 
+use crate::cluster_id::ClusterId;
 use crate::grid::Grid;
 use crate::handlers::{EncodedReply, Handlers};
 use crate::liveness::{Liveness, Reachability, Timeouts};
@@ -14,6 +16,7 @@ use crate::packet::{CallId, Channel, Header, Message, Network, Packet, ReplyStat
 use crate::traffic::Traffic;
 use crate::{CallError, Lane, Tasks};
 use bytes::Bytes;
+use detours::DetourBudget;
 use futures::FutureExt;
 use hashfold_model::{Map, NodeIndex, NodeList, Set};
 use parking_lot::Mutex;
@@ -36,6 +39,7 @@ pub(crate) struct Core {
     pub handlers: Handlers,
     pub traffic: Traffic,
     pub disconnections: broadcast::Sender<NodeIndex>,
+    cluster_id: ClusterId,
     network: Arc<dyn Network>,
     tasks: Tasks,
     urgent_tasks: Tasks,
@@ -58,6 +62,7 @@ struct State {
     /// What this relay forwards at its next tick or at the end of a burst's window, by target.
     deferred_packets: BTreeMap<NodeIndex, Vec<Packet>>,
     bursts: Map<NodeIndex, Burst>,
+    detour_budget: DetourBudget,
     is_monitor_running: bool,
 }
 
@@ -101,6 +106,7 @@ impl Core {
     ) -> Arc<Self> {
         let core = Arc::new(Self {
             local_index,
+            cluster_id: ClusterId::default(),
             network,
             tasks,
             urgent_tasks,
@@ -126,6 +132,7 @@ impl Core {
     }
 
     pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.cluster_id.set(cluster_id);
         self.network.set_cluster_id(cluster_id);
     }
 
@@ -176,7 +183,13 @@ impl Core {
 
     fn send_on_channel(&self, channel: &dyn Channel, packet: Packet) -> Result<(), CallError> {
         self.traffic.sent.add_message(packet.body.len());
-        channel.send_packet(packet)
+        let stalled_peer = channel.find_stalled_peer().filter(|_| packet.can_detour());
+        let repetition = stalled_peer.map(|peer| (peer, packet.clone()));
+        channel.send_packet(packet)?;
+        if let Some((peer, packet)) = repetition {
+            self.repeat_stalled_packet(peer, packet);
+        }
+        Ok(())
     }
 
     fn send_ping(&self, node: NodeIndex) {
@@ -301,6 +314,9 @@ impl Core {
                 (origin, message, is_deferrable)
             }
             Header::Forward { targets, message, is_deferrable } => {
+                if matches!(message, Message::Reply { .. }) && !channel.is_detour() {
+                    self.record_round_trip(from);
+                }
                 return self.forward_message(
                     from,
                     &targets,
@@ -315,6 +331,7 @@ impl Core {
             Header::Ping => return drop(self.send_on_channel(&**channel, Header::Pong.into())),
             Header::Pong => return self.record_round_trip(from),
             Header::ClusterId(_) => return,
+            Header::Detour(_) => return self.handle_detour(from, packet),
         };
         match message {
             Message::Request { method, call_id } => {
@@ -324,7 +341,9 @@ impl Core {
             }
             Message::Reply { call_id, status } => {
                 let mut state = self.state.lock();
-                state.liveness.record_round_trip(from);
+                if !channel.is_detour() {
+                    state.liveness.record_round_trip(from);
+                }
                 if let Some(call) = state.calls.remove(&call_id) {
                     drop(state);
                     let _ = call.completion.send(Ok((status, packet.body)));

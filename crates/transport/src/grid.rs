@@ -60,6 +60,26 @@ impl Grid {
         self.bypass_deadlines.insert(target, Instant::now() + BYPASS_DURATION);
     }
 
+    /// A node that has, or can cheaply open, connections to both `origin` and `target`.
+    pub fn select_detour(
+        &self,
+        origin: NodeIndex,
+        target: NodeIndex,
+        is_usable: impl Fn(NodeIndex) -> bool,
+    ) -> Option<NodeIndex> {
+        let mut nodes = self.list_neighbors(origin);
+        match self.get_width() {
+            Some(width) => nodes
+                .retain(|node| node / width == target / width || node % width == target % width),
+            None => nodes.extend(&self.members),
+        }
+        nodes.retain(|node| ![origin, target].contains(node) && !self.down_nodes.contains(node));
+        // Different links use different nodes.
+        let offset = origin.wrapping_add(target) / 2;
+        let usable = nodes.into_iter().filter(|node| is_usable(*node));
+        usable.min_by_key(|node| node.wrapping_sub(offset))
+    }
+
     /// The relay for a message from `origin` to `target`, or `None` to send it directly.
     pub fn select_relay(
         &self,

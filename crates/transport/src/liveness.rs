@@ -59,6 +59,8 @@ struct Peer {
     /// Ticks since the peer became unreachable.
     unreachable_tick_count: u32,
     next_probe_tick: u32,
+    /// A link to the peer has stalled since the last round trip.
+    is_stalled: bool,
 }
 
 /// What a tick requires of the caller.
@@ -96,6 +98,14 @@ impl Liveness {
     /// Starts to count silence, unless already counting.
     pub fn expect_response(&mut self, node: NodeIndex) {
         self.get_peer(node);
+    }
+
+    pub fn record_stall(&mut self, node: NodeIndex) {
+        self.get_peer(node).is_stalled = true;
+    }
+
+    pub fn is_stalled(&self, node: NodeIndex) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_stalled)
     }
 
     pub fn record_round_trip(&mut self, node: NodeIndex) {
@@ -169,6 +179,7 @@ impl Peer {
             silent_tick_count: 0,
             unreachable_tick_count: 0,
             next_probe_tick: 0,
+            is_stalled: false,
         }
     }
 

@@ -6,6 +6,9 @@ use hashfold_model::{NodeIndex, NodeList};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// A larger request writes data, and its sender turns to another node instead.
+pub(crate) const MAX_DETOURED_REQUEST_BYTES: usize = 256 << 10;
+
 /// Unique among the calls of one node, across restarts too.
 pub(crate) type CallId = u64;
 
@@ -31,6 +34,18 @@ pub(crate) enum Header {
     Pong,
     /// Precedes the first packet that a node sends on a connection as a member of this cluster.
     ClusterId(u64),
+    /// Carries a packet around a stalled link.
+    Detour(Box<Detour>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    pub origin: NodeIndex,
+    pub target: NodeIndex,
+    /// The origin's.
+    pub cluster_id: Option<u64>,
+    /// The packet's own [`Header`], encoded.
+    pub header: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +75,19 @@ pub(crate) struct Packet {
     pub body: Bytes,
 }
 
+impl Packet {
+    /// Whether the packet is repeated through another node if its link stalls.
+    pub fn can_detour(&self) -> bool {
+        let message = match &self.header {
+            Header::Direct(message)
+            | Header::Forward { message, .. }
+            | Header::Forwarded { message, .. } => message,
+            _ => return false,
+        };
+        matches!(message, Message::Reply { .. }) || self.body.len() <= MAX_DETOURED_REQUEST_BYTES
+    }
+}
+
 impl From<Header> for Packet {
     fn from(header: Header) -> Self {
         Self { header, body: Bytes::new() }
@@ -70,6 +98,15 @@ impl From<Header> for Packet {
 pub(crate) trait Channel: Send + Sync {
     /// Queues `packet` without blocking. Success does not imply delivery.
     fn send_packet(&self, packet: Packet) -> Result<(), CallError>;
+    /// The peer, if the link has stalled. The network has then passed its earlier packets to
+    /// `Core::repeat_stalled_packet`. The urgent lane never stalls, because the control log relies on
+    /// the order of its messages, and on their loss to detect failures.
+    fn find_stalled_peer(&self) -> Option<NodeIndex> {
+        None
+    }
+    fn is_detour(&self) -> bool {
+        false
+    }
 }
 
 /// Carries packets, and passes arrivals and connection failures to the node's `Core`.

@@ -21,6 +21,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 const LOSS_NOTIFICATION_DELAY: Duration = Duration::from_secs(20);
+/// About when TCP's first retransmission has failed.
+const STALL_DELAY: Duration = Duration::from_millis(350);
 
 /// What happens to each packet. The default is a reliable, ordered network with a delay of 1 ms.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +58,8 @@ struct State {
     processes: Map<NodeIndex, Process>,
     blocked_links: Set<(NodeIndex, NodeIndex)>,
     isolated_nodes: Set<NodeIndex>,
+    /// The links that their senders have found blocked.
+    stalled_links: Set<(NodeIndex, NodeIndex)>,
     /// For each crashed node, the clients that its reset did not reach.
     uninformed_clients: Map<NodeIndex, Vec<Address>>,
     next_process_id: u64,
@@ -85,6 +89,8 @@ enum Event {
     Packet(Lane, Packet),
     Reset,
     LostCall(CallId),
+    /// The receiver of this event has sent the packet into a blocked link.
+    Stall(Packet),
 }
 
 impl SimulatedNetwork {
@@ -96,6 +102,7 @@ impl SimulatedNetwork {
             processes: Map::default(),
             blocked_links: Set::default(),
             isolated_nodes: Set::default(),
+            stalled_links: Set::default(),
             uninformed_clients: Map::default(),
             next_process_id: 0,
             event_count: 0,
@@ -162,6 +169,7 @@ impl SimulatedNetwork {
         let mut state = self.state.lock();
         state.blocked_links.clear();
         state.isolated_nodes.clear();
+        state.stalled_links.clear();
     }
 
     /// The running nodes that `node` has connected to, or that have connected to it.
@@ -190,6 +198,10 @@ impl State {
         self.blocked_links.contains(&(from, to))
             || self.isolated_nodes.contains(&from)
             || self.isolated_nodes.contains(&to)
+    }
+
+    fn is_stalled(&self, from: NodeIndex, to: NodeIndex) -> bool {
+        self.stalled_links.contains(&(from, to)) && self.is_blocked(from, to)
     }
 
     fn find_process(&mut self, address: Address) -> Option<&mut Process> {
@@ -291,6 +303,13 @@ impl Channel for Link {
             let reason = "the local node has shut down".into();
             return Err(CallError::Unreachable { node: remote.node, reason });
         };
+        if self.lane != Lane::Urgent
+            && packet.can_detour()
+            && state.is_blocked(local.node, remote.node)
+            && !state.is_stalled(local.node, remote.node)
+        {
+            state.schedule_event(remote, local, Event::Stall(packet.clone()), STALL_DELAY);
+        }
         let event = Event::Packet(self.lane, packet);
         let admission =
             state.find_process(remote).map(|peer| peer.cluster_id.check_peer(cluster_id));
@@ -306,6 +325,12 @@ impl Channel for Link {
             state.notify_caller_of_loss(local, remote, &event);
         }
         Ok(())
+    }
+
+    fn find_stalled_peer(&self) -> Option<NodeIndex> {
+        let is_stalled =
+            self.port.network.state.lock().is_stalled(self.port.local.node, self.remote.node);
+        (self.lane != Lane::Urgent && is_stalled).then_some(self.remote.node)
     }
 }
 
@@ -328,6 +353,11 @@ impl Receiver {
                     self.core.handle_disconnection(remote.node, "connection refused or reset");
                 }
                 Ok((_, Event::LostCall(call_id))) => self.core.handle_lost_call(call_id),
+                Ok((remote, Event::Stall(packet))) => {
+                    let link = (self.port.local.node, remote.node);
+                    self.port.network.state.lock().stalled_links.insert(link);
+                    self.core.repeat_stalled_packet(remote.node, packet);
+                }
                 Err(Some(arrival)) => {
                     let _ = tokio::time::timeout_at(arrival, self.wakeup.notified()).await;
                 }

@@ -7,6 +7,7 @@ mod connection;
 mod credentials;
 mod framing;
 mod handshake;
+mod stalls;
 
 pub use credentials::{Credentials, CredentialsError};
 pub use handshake::PROTOCOL_VERSION;
@@ -18,10 +19,12 @@ use connection::{Connection, Side};
 use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream};
 use hashfold_model::{Map, NodeIndex};
 use parking_lot::RwLock;
+use stalls::StallMonitor;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -74,6 +77,7 @@ pub fn start_transport(
         handshaker,
         core: OnceLock::new(),
         peers: RwLock::default(),
+        stall_monitor: Arc::default(),
     }));
     let first_call_id = rand::random::<u64>() >> 16;
     let core = Core::start(
@@ -85,6 +89,8 @@ pub fn start_transport(
     );
     network.0.core.get_or_init(|| Arc::downgrade(&core));
     urgent_tasks.spawn(network.clone().close_idle_connections(core.clone()));
+    let (monitor, monitored_core) = (network.0.stall_monitor.clone(), core.clone());
+    urgent_tasks.spawn(async move { monitor.run(&monitored_core).await });
     let transport = Transport { core: core.clone() };
     urgent_tasks.spawn(async move {
         let _stop_sender = stop_sender;
@@ -100,6 +106,7 @@ struct Shared {
     handshaker: Handshaker,
     core: OnceLock<Weak<Core>>,
     peers: RwLock<Map<NodeIndex, Peer>>,
+    stall_monitor: Arc<StallMonitor>,
 }
 
 #[derive(Default)]
@@ -130,7 +137,7 @@ impl Network for TlsNetwork {
         if let Some(connection) = find_connection(peer) {
             return Ok(connection);
         }
-        let connection = Connection::new(to, lane, Side::Client, &self.0.handshaker.cluster_id);
+        let connection = self.create_connection(to, lane, Side::Client);
         peer.connections[lane as usize] = Some(connection.clone());
         let client =
             self.clone().run_client(core.clone(), connection.clone(), peer.address.clone());
@@ -161,11 +168,32 @@ impl Network for TlsNetwork {
     }
 }
 
+/// Like `TcpStream::connect`, but shows each attempt to the stall monitor.
+async fn open_socket(connection: &Connection, address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name resolves to no address"));
+    for address in lookup_host(address).await? {
+        let attempt = async {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            connection.retained_packets.lock().socket = Some(socket.as_raw_fd());
+            socket.connect(address).await
+        };
+        result = attempt.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
 impl TlsNetwork {
+    fn create_connection(&self, peer: NodeIndex, lane: Lane, side: Side) -> Arc<Connection> {
+        Connection::new(peer, lane, side, &self.0.handshaker.cluster_id, &self.0.stall_monitor)
+    }
+
     async fn run_client(self, core: Arc<Core>, connection: Arc<Connection>, address: String) {
-        let (node, lane) = (connection.peer, connection.lane);
+        let node = connection.peer;
         let session = async {
-            match self.connect(&core, node, lane, &address).await {
+            match self.connect(&core, &connection, &address).await {
                 Ok(stream) => connection.exchange_packets(&core, stream).await,
                 Err(error) => error,
             }
@@ -192,12 +220,13 @@ impl TlsNetwork {
     async fn connect(
         &self,
         core: &Core,
-        node: NodeIndex,
-        lane: Lane,
+        connection: &Connection,
         address: &str,
     ) -> io::Result<Stream> {
+        let (node, lane) = (connection.peer, connection.lane);
         // A new attempt is quicker than the kernel's backoff once a partition heals.
-        let socket = timeout(2 * core.get_silence_timeout(), TcpStream::connect(address)).await??;
+        let socket =
+            timeout(2 * core.get_silence_timeout(), open_socket(connection, address)).await??;
         let handshake = self.0.handshaker.connect(socket, lane, node);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         // A machine that lost power reset nothing, and its new process would answer pings while
@@ -246,11 +275,12 @@ impl TlsNetwork {
         socket: std::net::TcpStream,
         lane: Lane,
     ) -> io::Result<std::convert::Infallible> {
+        let descriptor = socket.as_raw_fd();
         let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         self.set_address(hello.index, hello.address);
-        let connection =
-            Connection::new(hello.index, lane, Side::Server, &self.0.handshaker.cluster_id);
+        let connection = self.create_connection(hello.index, lane, Side::Server);
+        connection.retained_packets.lock().socket = Some(descriptor);
         if lane == Lane::Urgent {
             let mut peers = self.0.peers.write();
             peers.entry(hello.index).or_default().accepted_connection = Some(connection.clone());

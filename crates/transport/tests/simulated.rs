@@ -157,6 +157,65 @@ async fn relayed_call_survives_any_relay_failure() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn silent_link_delays_messages_by_a_retransmission_at_any_cluster_size() {
+    // In the grids, node 3 reaches its row directly, and node 47 through node 7 or node 11.
+    let cases = [
+        (5, 4, (3, 4)),
+        (100, 47, (3, 7)),
+        (100, 47, (7, 47)),
+        (300, 4, (3, 4)),
+        (300, 47, (3, 47)),
+        (300, 47, (11, 47)),
+    ];
+    for (node_count, target, (first, second)) in cases {
+        for links in
+            [&[(first, second)][..], &[(second, first)], &[(first, second), (second, first)]]
+        {
+            let Cluster { network, nodes, .. } = start_cluster(1, node_count);
+            links.iter().for_each(|(from, to)| network.block_link(*from, *to));
+            let mut notes = collect_notes::<SMALL>(&nodes[target as usize]);
+            // A relay notices the stall separately in each direction. From then on, a message costs
+            // only further hops.
+            for timeout in [750, 20].map(Duration::from_millis) {
+                nodes[3].send(target, Note::<SMALL>("delivery".into()));
+                let results = tokio::join!(
+                    nodes[3].call(target, create_echo(0), timeout),
+                    nodes[3].call(target, Echo::<BULK>::default(), timeout),
+                    tokio::time::timeout(timeout, notes.recv()),
+                );
+                assert!(
+                    matches!(results, (Ok((3, _)), Ok((3, _)), Ok(Some((3, _))))),
+                    "{links:?} of {node_count} nodes: {results:?}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn detours_add_little_traffic_and_do_not_hide_a_silent_link() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 5);
+    network.partition(&[0], &[1]);
+    let payload = bytes::Bytes::from(vec![0; 100_000]);
+    (0..2000).for_each(|_| nodes[0].send(1, Note::<SMALL>(payload.clone())));
+    sleep(Duration::from_secs(2)).await;
+    let received_bytes = nodes[1].get_traffic_counts().received_bytes;
+    assert!((1..40 << 20).contains(&received_bytes), "{received_bytes}");
+    assert!(!nodes[0].is_reachable(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn detour_does_not_join_two_clusters() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 3);
+    [0, 1].into_iter().for_each(|index| nodes[index].set_cluster_id(index as u64 + 1));
+    let mut notes = collect_notes::<SMALL>(&nodes[1]);
+    network.partition(&[0], &[1]);
+    nodes[0].send(1, Note::<SMALL>("delivery".into()));
+    sleep(TIMEOUT).await;
+    assert!(notes.try_recv().is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_way_messages_avoid_a_failed_route() {
     for (from, to) in [(12, 17), (17, 87)] {
         let Cluster { network, nodes, .. } = start_cluster(1, 100);
@@ -165,7 +224,9 @@ async fn one_way_messages_avoid_a_failed_route() {
         nodes[12].send(87, Note::<SMALL>("first".into()));
         sleep(Duration::from_secs(6)).await;
         nodes[12].send(87, Note::<SMALL>("second".into()));
-        assert_eq!(notes.recv().await, Some((12, "second".into())));
+        for expected in ["first", "second"] {
+            assert_eq!(notes.recv().await, Some((12, expected.into())));
+        }
     }
 }
 

@@ -212,3 +212,47 @@ async fn client_of_another_protocol_is_disconnected() {
     assert_eq!(socket.read(&mut [0; 64]).await.unwrap_or(0), 0);
     client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
 }
+
+/// Makes the kernel discard every packet that arrives for `socket`, as a broken link would.
+#[cfg(target_os = "linux")]
+fn discard_packets(socket: &impl std::os::fd::AsFd) {
+    let filter = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket2::SockRef::from(socket).attach_filter(&[filter]).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn call_takes_a_detour_if_its_connection_stalls_or_does_not_open() {
+    for is_connected in [true, false] {
+        let credentials = Credentials::generate().unwrap();
+        let nodes = [0, 1, 2].map(|index| start_node(index, &credentials, PROTOCOL_VERSION));
+        for node in &nodes {
+            // Further members lengthen the silence timeout to 10 s.
+            node.transport.set_addresses((3..300).map(|index| (index, String::new())));
+            node.transport.set_down_nodes(3..300);
+            node.transport.set_addresses((0..).zip(nodes.iter().map(|node| node.address.clone())));
+        }
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = &nodes[0].transport;
+        client.set_addresses([(1, proxy.local_addr().unwrap().to_string())]);
+        let connect = async {
+            let (mut inbound, _) = proxy.accept().await.unwrap();
+            let mut outbound = tokio::net::TcpStream::connect(&nodes[1].address).await.unwrap();
+            tokio::select! {
+                biased;
+                _ = client.call(1, create_echo(0), TIMEOUT) => {}
+                result = tokio::io::copy_bidirectional(&mut inbound, &mut outbound) => panic!("{result:?}"),
+            }
+            discard_packets(&inbound);
+            (inbound, outbound)
+        };
+        let _sockets = if is_connected {
+            client.send(1, Note::<SMALL>(Bytes::new()));
+            Some(connect.await)
+        } else {
+            None
+        };
+        discard_packets(&proxy);
+        assert_eq!(client.call(1, create_echo(0), TIMEOUT).await.unwrap().0, 0);
+    }
+}

@@ -74,8 +74,6 @@ impl Core {
                 state.relayed_origins.entry(target).or_default().insert(origin);
                 state.liveness.expect_response(target);
                 self.wake_monitor(&mut state);
-            } else {
-                state.liveness.record_round_trip(origin);
             }
             let packet = Packet {
                 header: Header::Forwarded { origin, message, is_deferrable },

@@ -6,6 +6,7 @@
 
 use super::framing::{Decoder, Encoder, Segments};
 use super::handshake::Stream;
+use super::stalls::{RetainedPackets, StallMonitor};
 use crate::cluster_id::ClusterId;
 use crate::core::Core;
 use crate::packet::{Channel, Header, Message, Packet};
@@ -16,8 +17,8 @@ use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::Notify;
@@ -43,6 +44,9 @@ pub(crate) struct Connection {
     writer: AtomicWaker,
     closure: Notify,
     is_recently_used: AtomicBool,
+    pub(super) retained_packets: Mutex<RetainedPackets>,
+    stall_monitor: Weak<StallMonitor>,
+    weak_self: Weak<Self>,
 }
 
 impl Channel for Connection {
@@ -66,17 +70,34 @@ impl Channel for Connection {
         {
             encoder.push_packet(self.lane, Header::ClusterId(cluster_id).into());
         }
+        let retained = (self.lane != Lane::Urgent && packet.can_detour()).then(|| packet.clone());
         encoder.push_packet(self.lane, packet);
         drop(guard);
+        if retained.is_some_and(|packet| self.retained_packets.lock().push_packet(packet))
+            && let Some((monitor, connection)) =
+                self.stall_monitor.upgrade().zip(self.weak_self.upgrade())
+        {
+            monitor.watch_connection(connection);
+        }
         self.is_recently_used.store(true, Ordering::Relaxed);
         self.writer.wake();
         Ok(())
     }
+
+    fn find_stalled_peer(&self) -> Option<NodeIndex> {
+        self.retained_packets.lock().is_stalled().then_some(self.peer)
+    }
 }
 
 impl Connection {
-    pub fn new(peer: NodeIndex, lane: Lane, side: Side, cluster_id: &ClusterId) -> Arc<Self> {
-        Arc::new(Self {
+    pub(super) fn new(
+        peer: NodeIndex,
+        lane: Lane,
+        side: Side,
+        cluster_id: &ClusterId,
+        stall_monitor: &Arc<StallMonitor>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|weak_self| Self {
             peer,
             lane,
             side,
@@ -86,7 +107,14 @@ impl Connection {
             writer: AtomicWaker::new(),
             closure: Notify::new(),
             is_recently_used: AtomicBool::new(true),
+            retained_packets: Mutex::default(),
+            stall_monitor: Arc::downgrade(stall_monitor),
+            weak_self: weak_self.clone(),
         })
+    }
+
+    pub fn has_queued_packets(&self) -> bool {
+        self.encoder.lock().as_ref().is_some_and(|queue| queue.get_queued_bytes() > 0)
     }
 
     fn is_full(&self, encoder: &Encoder) -> bool {
@@ -97,6 +125,7 @@ impl Connection {
     /// Drops the queued packets, and ends `wait_until_closed`.
     pub fn close(&self) {
         self.encoder.lock().take();
+        self.retained_packets.lock().socket = None;
         self.closure.notify_one();
     }
 
@@ -156,9 +185,7 @@ impl Driver<'_> {
             && connection.encoder.lock().as_ref().is_some_and(|queue| connection.is_full(queue));
         let has_more_input = !is_throttled && self.read_packets(context)?;
         let is_writable = self.poll_flush(context)?.is_ready();
-        let has_output =
-            connection.encoder.lock().as_ref().is_some_and(|queue| queue.get_queued_bytes() > 0);
-        if has_more_input || is_writable && has_output {
+        if has_more_input || is_writable && connection.has_queued_packets() {
             Poll::Ready(Ok(()))
         } else {
             Poll::Pending
