@@ -171,15 +171,18 @@ impl Retention {
         subtrees: &[(Hash, TreeEntry)],
     ) -> Result<Vec<Hash>, StoreError> {
         let hashes = Vec::from_iter(subtrees.iter().map(|(_, entry)| entry.handle.hash));
-        match self.list_checked_entries(tenant, &hashes).await {
-            Err(JobError::UnknownObjects(_)) => {}
-            result => return result.map_err(convert_error),
-        }
-        for (tree, TreeEntry { name, handle }) in subtrees {
-            let result = self.list_checked_entries(tenant, &[handle.hash]).await;
-            if matches!(result, Err(JobError::UnknownObjects(_))) {
-                let (tree, name, entry) = (*tree, name.clone(), *handle);
-                return Err(StoreError::UnknownEntry { tree, name, entry });
+        // Another upload may store the lost entry again between the two checks.
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            match self.list_checked_entries(tenant, &hashes).await {
+                Err(JobError::UnknownObjects(_)) => {}
+                result => return result.map_err(convert_error),
+            }
+            for (tree, TreeEntry { name, handle }) in subtrees {
+                let result = self.list_checked_entries(tenant, &[handle.hash]).await;
+                if matches!(result, Err(JobError::UnknownObjects(_))) {
+                    let (tree, name, entry) = (*tree, name.clone(), *handle);
+                    return Err(StoreError::UnknownEntry { tree, name, entry });
+                }
             }
         }
         Err(StoreError::Unavailable)
