@@ -92,8 +92,9 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
     assert_eq!(refusal["reason"], format!("job {job} depends on it"));
 
     let record = cluster.expect_success(&["release", job]).get_last_record();
-    assert_eq!(record, json!({"job": job, "removed_bytes": 7 << 20}));
-    assert_eq!(get_stored_bytes(), stored_bytes - (7 << 20));
+    assert_eq!(record, json!({"job": job, "removed_bytes": 15 << 20}));
+    assert_eq!(get_stored_bytes(), stored_bytes - (15 << 20));
+    cluster.run_command(&["get", &input]).expect_status(2);
     cluster.run_command(&["get", result]).expect_status(2);
     for command in [&["eval"][..], &["verify"], &["receipt"], &["export", "-o", "bundle"]] {
         let output = cluster.run_command(&[command, &[computation]].concat()).expect_status(2);
@@ -107,18 +108,52 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
     assert!(uses.stdout.is_empty() && uses.stderr.contains("released jobs: "), "{}", uses.stderr);
     assert_eq!(cluster.expect_success(&["status", job]).get_last_record()["is_released"], true);
     assert_eq!(cluster.expect_success(&["usage"]).get_last_record()["job"], job);
-    wait_until("the result's replicas are collected", || {
-        measure_directory(&workspace.get_path("cluster")) < disk_bytes - (20 << 20)
+    wait_until("the replicas are collected", || {
+        measure_directory(&workspace.get_path("cluster")) < disk_bytes - (40 << 20)
     });
 
     for duration in ["soon", "5", "1M"] {
         cluster.run_command(&["run", "graph.jsonl", "--expire-after", duration]).expect_status(2);
     }
+    // An upload outlasts the job.
+    cluster.expect_success(&["put", "input"]);
     let arguments = ["run", "graph.jsonl", "--expire-after", "5s", "--output-directory", "outputs"];
     cluster.expect_success(&arguments);
     assert_eq!(hash_blob(workspace.read_file("outputs/tail")), result);
     wait_until("the job expires", || get_stored_bytes() == stored_bytes - (7 << 20));
     cluster.expect_success(&["delete", &input]);
+}
+
+#[test]
+fn releasing_each_earlier_night_keeps_the_stored_bytes_constant() {
+    let cluster = Cluster::start(5);
+    let workspace = &cluster.workspace;
+    workspace.write_file("tree/constant", generate_bytes(100_000, 0));
+    GraphText::new()
+        .add_line(json!({"name": "tree", "file": "tree"}))
+        .add_line(json!({"name": "file", "select": "tree", "path": "nightly"}))
+        .add_line(json!({"name": "head", "select": "file", "offset": 0, "length": 1000}))
+        .add_step("length", "length", &["file"])
+        .write_file(workspace, "graph.jsonl");
+    let get_stored_bytes =
+        || get_count(&cluster.expect_success(&["storage"]).get_last_record(), "stored_bytes");
+    let run_night = |night| {
+        workspace.write_file("tree/nightly", generate_bytes(200_000, night));
+        let record = cluster.expect_success(&["run", "graph.jsonl"]).get_last_record();
+        get_text(&record, "job").to_owned()
+    };
+    let mut job = run_night(1);
+    let expected_bytes = get_stored_bytes();
+    for night in [2, 3, 1] {
+        let earlier_job = std::mem::replace(&mut job, run_night(night));
+        cluster.expect_success(&["release", &earlier_job]);
+        assert_eq!(get_stored_bytes(), expected_bytes);
+    }
+    cluster.expect_success(&["release", &job]);
+    assert_eq!(get_stored_bytes(), 0);
+    // The graph and its files are unchanged, but must be sent again.
+    run_night(1);
+    assert_eq!(get_stored_bytes(), expected_bytes);
 }
 
 #[test]
