@@ -4,6 +4,7 @@ from hashfold.arrays.analysis import fit_trend, regrid_array
 from hashfold.arrays.dataset import open_dataset
 from hashfold.arrays.kernels import KERNELS_HASH, pin_kernels
 from hashfold.arrays.manager import build_graph
+from hashfold.arrays.remote import store_dataset
 from hashfold.arrays.results import read_result
 from hashfold.client import Client, Job, JobStatus, Result
 from hashfold.cluster import LocalCluster
@@ -50,4 +51,5 @@ __all__ = [
     "pin_kernels",
     "read_result",
     "regrid_array",
+    "store_dataset",
 ]

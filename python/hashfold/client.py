@@ -188,6 +188,13 @@ class Client:
                 "no cluster is selected; create a hashfold.LocalCluster() or hashfold.Client(...), "
                 "or set HASHFOLD_CLUSTER or HASHFOLD_ENDPOINT"
             )
+        # Lets a helper process connect likewise.
+        self._arguments: dict[str, Any] = {
+            "directory": directory,
+            "endpoints": endpoints,
+            "token": token,
+            "ca_certificate": ca_certificate,
+        }
         self.shows_progress = is_interactive() if shows_progress is None else shows_progress
         self.default_label: str | None = None
         self.last_job: Job | None = None
@@ -232,9 +239,9 @@ class Client:
         blobs = [contents for _, contents in graph._blobs.values()]
         with self._create_progress_bars() as bars:
             uploaded = self._connection.upload_graph(graph_file, blobs, bars)
+        graph._file_hashes = uploaded.file_hashes
         # Checked after hashing, so that no change can come between the two.
         graph._check_file_versions()
-        graph._file_hashes = uploaded.file_hashes
         return uploaded
 
     def _start_job(
@@ -330,6 +337,10 @@ class Client:
     def read_blobs(self, hashes: Iterable[str]) -> list[bytes]:
         """Downloads and verifies blobs in batches."""
         return self._connection.get_blobs(list(hashes))
+
+
+def has_default_client() -> bool:
+    return bool(_open_clients or os.getenv("HASHFOLD_CLUSTER") or os.getenv("HASHFOLD_ENDPOINT"))
 
 
 def get_default_client() -> Client:

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import tempfile
 import weakref
+from collections.abc import Sequence
 from pathlib import Path
 
 from hashfold.client import Client
@@ -23,7 +24,7 @@ def find_executable() -> Path:
     raise UnavailableError("the hashfold command is not installed")
 
 
-def run_cluster_command(directory: Path, *arguments: str) -> None:
+def run_cluster_command(directory: Path, *arguments: str, **variables: str) -> None:
     command = [str(find_executable()), "cluster", *arguments, "--cluster", str(directory)]
     environment = {
         name: value
@@ -31,7 +32,11 @@ def run_cluster_command(directory: Path, *arguments: str) -> None:
         if name not in ("HASHFOLD_ENDPOINT", "HASHFOLD_TOKEN")
     }
     result = subprocess.run(
-        command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True
+        command,
+        env=environment | variables,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
     )
     if result.returncode != 0:
         raise UnavailableError(f"`hashfold cluster {arguments[0]}` failed: {result.stderr.strip()}")
@@ -49,7 +54,8 @@ class LocalCluster(Client):
     """Starts nodes on loopback, and is their client. `close` or the interpreter's exit stops them.
 
     With `directory`, stored files and memoized results are kept there for the next run. Otherwise
-    they are deleted. By default the nodes share one execution slot for each core.
+    they are deleted. By default the nodes share one execution slot for each core. They may read and
+    write the S3 servers `bucket_endpoints`.
     """
 
     def __init__(
@@ -58,6 +64,7 @@ class LocalCluster(Client):
         *,
         node_count: int = 5,
         slot_count: int | None = None,
+        bucket_endpoints: Sequence[str] = (),
         shows_progress: bool | None = None,
     ) -> None:
         is_temporary = directory is None
@@ -66,8 +73,10 @@ class LocalCluster(Client):
         ).resolve()
         arguments = ["up", "--nodes", str(node_count)]
         arguments += [] if slot_count is None else ["--slots", str(slot_count)]
+        urls = bucket_endpoints if isinstance(bucket_endpoints, str) else ",".join(bucket_endpoints)
+        variables = {"HASHFOLD_BUCKET_ENDPOINTS": urls} if urls else {}
         try:
-            run_cluster_command(self.directory, *arguments)
+            run_cluster_command(self.directory, *arguments, **variables)
         except UnavailableError:
             if is_temporary:
                 shutil.rmtree(self.directory.parent)

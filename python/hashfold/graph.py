@@ -46,10 +46,13 @@ class StepOptions(TypedDict, total=False):
     limits: Limits
 
 
+def format_file_version(status: os.stat_result) -> str:
+    return f"{status.st_ino}:{status.st_size}:{status.st_mtime_ns}:{status.st_ctime_ns}"
+
+
 def get_file_version(path: StrPath) -> str:
     """A string that changes when the file does."""
-    status = os.stat(path)
-    return f"{status.st_ino}:{status.st_size}:{status.st_mtime_ns}:{status.st_ctime_ns}"
+    return format_file_version(os.stat(path))
 
 
 class Graph:
@@ -67,6 +70,8 @@ class Graph:
         self._output_names: set[str] = set()
         self._blobs: dict[str, tuple[Node, bytes]] = {}
         self._file_versions: dict[str, str] = {}
+        # Of the files whose versions do not show every change.
+        self._expected_hashes: dict[str, str] = {}
         # By absolute path, as of the last submission.
         self._file_hashes: dict[str, str] = {}
 
@@ -97,9 +102,15 @@ class Graph:
 
         With `version`, from `get_file_version`, the submission fails if the file has changed.
         """
-        path = os.path.abspath(path)
-        if version is not None:
-            self._file_versions[path] = version
+        return self._add_absolute_file(os.path.abspath(path), name, version, None)
+
+    def _add_absolute_file(
+        self, path: str, name: str | None, version: str | None, expected_hash: str | None
+    ) -> Node:
+        if version is not None and self._file_versions.setdefault(path, version) != version:
+            raise InvalidInputError(f"{path} changed after it was opened; open it again")
+        if expected_hash is not None:
+            self._expected_hashes[path] = expected_hash
         return self._add_line(name, f'"file":{quote_string(path)}')
 
     def add_object(self, hash: str, *, name: str | None = None) -> Node:
@@ -223,5 +234,10 @@ class Graph:
 
     def _check_file_versions(self) -> None:
         for path, version in self._file_versions.items():
-            if not os.path.exists(path) or get_file_version(path) != version:
+            try:
+                is_unchanged = get_file_version(path) == version
+            except OSError:
+                is_unchanged = False
+            expected = self._expected_hashes.get(path)
+            if not is_unchanged or (expected and self._file_hashes.get(path, expected) != expected):
                 raise InvalidInputError(f"{path} changed after it was opened; open it again")

@@ -16,9 +16,9 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from fsspec.implementations.local import LocalFileSystem
 from hashfold.arrays import netcdf
-from hashfold.arrays.remote import describe_file, is_version_final
+from hashfold.arrays.listing import find_local_entry
+from hashfold.arrays.versions import is_version_final
 from support import create_dataset
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
 
@@ -375,7 +375,7 @@ def test_metadata_is_cached_until_the_file_changes(
 def test_hash_is_cached_only_for_an_old_unchanged_file(
     tmp_path: Path, min_age_seconds: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.remote.MIN_FILE_AGE_SECONDS", min_age_seconds)
+    monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", min_age_seconds)
     hashed_counts = []
     check_versions = hashfold.Graph._check_file_versions
 
@@ -401,20 +401,21 @@ def test_hash_is_cached_only_for_an_old_unchanged_file(
 def test_write_through_an_earlier_mapping_changes_a_final_version(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.remote.MIN_FILE_AGE_SECONDS", 0.05)
+    monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", 0.05)
     path = tmp_path / "data"
     path.write_bytes(b"0")
     with path.open("r+b") as stream, mmap.mmap(stream.fileno(), 0) as mapping:
 
         def is_second_write_noticed(syncs: bool) -> bool:
             mapping[0] = 1
-            file = describe_file(LocalFileSystem(), str(path))
+            file = find_local_entry(str(path))
+            assert file is not None
             while not is_version_final(file):
                 time.sleep(0.01)
             if syncs:
                 mapping.flush()
             mapping[0] = 2
-            return describe_file(LocalFileSystem(), str(path)) != file
+            return find_local_entry(str(path)) != file
 
         if not is_second_write_noticed(syncs=True):
             pytest.skip("the file system does not track writes through mappings")

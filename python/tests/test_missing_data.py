@@ -12,7 +12,9 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from hashfold.arrays import versions
 from numpy import float32, int8, int16, nan
+from support import write_and_open
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -188,7 +190,7 @@ def test_write_through_a_mapping_is_noticed(
     if is_in_memory:
         if not Path("/dev/shm").is_dir():
             pytest.skip("there is no tmpfs at /dev/shm")
-        monkeypatch.setattr("hashfold.arrays.remote.MIN_FILE_AGE_SECONDS", 0)
+        monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", 0)
     with tempfile.TemporaryDirectory(dir="/dev/shm" if is_in_memory else tmp_path) as directory:
         attributes = {"scale_factor": 0.25}
         path = write_netcdf(
@@ -211,3 +213,44 @@ def test_classic_name_may_include_its_terminator(tmp_path: Path) -> None:
     xr.testing.assert_equal(
         hashfold.open_dataset(path).compute(), xr.load_dataset(path, engine="scipy")
     )
+
+
+def test_lost_zarr_chunk_is_an_error_where_the_store_shows_the_loss(tmp_path: Path) -> None:
+    values = write_and_open(tmp_path / "data.nc", np.array([0, 0, 1, 2]), chunks=2).rename("field")
+    values.to_zarr(tmp_path / "result")
+    assert read_field(tmp_path / "result").tolist() == [0, 0, 1, 2]
+    # Another writer may omit the chunks that it appends.
+    xr.Dataset({"field": ("x0", [0, 0])}).to_zarr(tmp_path / "result", append_dim="x0")
+    with pytest.warns(UserWarning, match="1 of the 3 chunks"):
+        assert read_field(tmp_path / "result").tolist() == [0, 0, 1, 2, 0, 0]
+    (tmp_path / "result/field/c/1").unlink()
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"'field'.*chunk c/1 as written"):
+        hashfold.open_dataset(tmp_path / "result")
+
+    dataset = xr.Dataset({"field": ("x", [7, 8, 9], {"actual_range": [7, 9]})}, {"x": [1, 2, 3]})
+    for name, message in (("field", "actual_range"), ("x", "not monotonic")):
+        dataset.to_zarr(tmp_path / name, encoding={name: {"chunks": (2,)}})
+        (tmp_path / name / name / "c/1").unlink()
+        with pytest.raises(hashfold.UnsupportedFormatError, match=f"'{name}'.*{message}"):
+            hashfold.open_dataset(tmp_path / name)
+
+
+def test_unknown_file_system_is_trusted_only_if_it_tracks_mapped_writes(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """An overlay on tmpfs, for example, has a type of its own."""
+    if not Path("/dev/shm").is_dir():
+        pytest.skip("there is no tmpfs at /dev/shm")
+    monkeypatch.setattr(versions, "MIN_FILE_AGE_SECONDS", 0)
+    monkeypatch.setattr(versions, "_verdicts_by_device", {})
+    monkeypatch.setattr(versions, "find_file_system_type", lambda _: "overlay")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        attributes = {"scale_factor": 0.25}
+        path = write_netcdf(
+            Path(directory, "a.nc"), "i2", attributes, [8], 1, True, "NETCDF3_CLASSIC"
+        )
+        with path.open("r+b") as stream, mmap.mmap(stream.fileno(), 0) as mapping:
+            offset = mapping.find(np.array(0.25, ">f8").tobytes())
+            for scale in (0.5, 2):
+                mapping[offset : offset + 8] = np.array(scale, ">f8").tobytes()
+                assert read_field(path) == 8 * scale

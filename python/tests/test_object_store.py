@@ -10,6 +10,7 @@ from typing import Any
 
 import hashfold
 import pytest
+import s3fs
 import xarray as xr
 from hashfold.arrays import remote
 from support import create_dataset
@@ -17,9 +18,17 @@ from support import create_dataset
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
     pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not on PATH"),
+    pytest.mark.xdist_group("buckets"),
 ]
 
 START_TIMEOUT_SECONDS = 30
+# With 0, rclone expires its cache in a busy loop, which starves requests.
+DIRECTORY_CACHE_SECONDS = 0.1
+
+
+def wait_for_cache_expiry() -> None:
+    """Returns once the server shows the earlier changes to its files."""
+    time.sleep(DIRECTORY_CACHE_SECONDS)
 
 
 def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
@@ -32,67 +41,173 @@ def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
     pytest.fail(f"rclone does not listen on port {port}; its exit status is {server.poll()}")
 
 
-@pytest.fixture
-def storage_options(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[dict[str, Any]]:
-    """Serves `tmp_path/root/bucket` as `s3://bucket`."""
-    # botocore must not look for credentials or a region outside this machine.
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    monkeypatch.setenv("AWS_DEFAULT_REGION", "us-east-1")
-    monkeypatch.setenv("no_proxy", "127.0.0.1")
-    (tmp_path / "root/bucket").mkdir(parents=True)
+@pytest.fixture(scope="module")
+def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, Path]]:
+    """The endpoint, and the directory of `s3://bucket`."""
+    root = tmp_path_factory.mktemp("server")
+    (root / "bucket").mkdir()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     options = [
         f"--addr=127.0.0.1:{port}",
         "--auth-key=test,test",
-        "--dir-cache-time=0",
+        f"--dir-cache-time={DIRECTORY_CACHE_SECONDS}s",
         "--config=",
     ]
-    with subprocess.Popen(["rclone", "serve", "s3", tmp_path / "root", *options]) as server:
+    with subprocess.Popen(["rclone", "serve", "s3", root, *options]) as process:
         try:
-            wait_until_listening(server, port)
-            yield {"endpoint_url": f"http://127.0.0.1:{port}", "key": "test", "secret": "test"}
+            wait_until_listening(process, port)
+            yield f"http://127.0.0.1:{port}", root / "bucket"
         finally:
-            server.kill()
+            process.kill()
 
 
-def test_netcdf_objects_are_copied_once(
-    tmp_path: Path, storage_options: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+@pytest.fixture(scope="module")
+def cluster(server: tuple[str, Path]) -> Iterator[hashfold.Client]:
+    with hashfold.LocalCluster(node_count=3, slot_count=2, bucket_endpoints=[server[0]]) as client:
+        yield client
+
+
+@pytest.fixture
+def bucket(server: tuple[str, Path]) -> Path:
+    shutil.rmtree(server[1])
+    server[1].mkdir()
+    s3fs.S3FileSystem.clear_instance_cache()
+    wait_for_cache_expiry()
+    return server[1]
+
+
+@pytest.fixture
+def storage_options(server: tuple[str, Path], monkeypatch: pytest.MonkeyPatch) -> dict[str, Any]:
+    # botocore must not look for credentials or a region outside this machine.
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_DEFAULT_REGION", "us-east-1")
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    return {"endpoint_url": server[0], "key": "test", "secret": "test"}
+
+
+def write_netcdf_files(bucket: Path, offset: int) -> xr.Dataset:
+    expected = create_dataset(6) + offset
+    expected.isel(time=slice(3)).to_netcdf(bucket / "0.nc", format="NETCDF3_64BIT")
+    expected.isel(time=slice(3, 6)).to_netcdf(bucket / "1.nc", encoding={"tas": {"zlib": True}})
+    wait_for_cache_expiry()
+    return expected
+
+
+def test_nodes_ingest_netcdf_objects_once(
+    bucket: Path, storage_options: dict[str, Any], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    expected = create_dataset(6) + 1
-    expected.isel(time=slice(3)).to_netcdf(tmp_path / "root/bucket/0.nc", format="NETCDF3_64BIT")
-    expected.isel(time=slice(3, 6)).to_netcdf(
-        tmp_path / "root/bucket/1.nc", encoding={"tas": {"zlib": True}}
-    )
+    expected = write_netcdf_files(bucket, 1)
+    monkeypatch.delattr(remote, "copy_batch")
+    monkeypatch.delattr("fsspec.url_to_fs")
     dataset = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
     xr.testing.assert_equal(dataset.compute(), expected)
 
-    monkeypatch.delattr(remote, "copy_batch")
-    dataset = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    monkeypatch.delattr(remote, "ingest_batch")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", storage_options["endpoint_url"])
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
+    dataset = hashfold.open_dataset(["s3://bucket/0.nc", "s3://bucket/1.nc"])
     xr.testing.assert_equal(dataset.max("time").compute(), expected.max("time"))
+    with pytest.raises(FileNotFoundError, match=r"2\.nc"):
+        hashfold.open_dataset("s3://bucket/2.nc")
+
+
+def test_data_passes_through_the_client_if_the_endpoint_is_not_allowed(
+    bucket: Path, storage_options: dict[str, Any]
+) -> None:
+    expected = write_netcdf_files(bucket, 2)
+    with hashfold.LocalCluster(node_count=1, slot_count=2):
+        dataset = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+        with pytest.warns(UserWarning, match="pass through this client.*is not allowed"):
+            dataset.to_zarr("s3://bucket/out.zarr", storage_options=storage_options)
+    xr.testing.assert_equal(xr.load_dataset(bucket / "out.zarr", engine="zarr"), expected)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_nodes_write_zarr_chunks(
+    bucket: Path, storage_options: dict[str, Any], zarr_format: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    eager = write_netcdf_files(bucket, 3)
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    packing = {"dtype": "int16", "scale_factor": 0.5, "add_offset": 280, "_FillValue": -999}
+    encoding = {"packed": packing | {"chunks": (2, 4, 7)}}
+
+    def write_results(data: xr.Dataset, store: Any, **options: Any) -> None:
+        results = data.assign(packed=data.tas, is_hot=data.tas > 290, peak=data.tas.max())
+        results[["peak"]].to_zarr(store, group="night", zarr_format=zarr_format, **options)
+        results = results.drop_vars("peak")
+        results.isel(time=[0, 1, 2, 3]).chunk(time=2).to_zarr(
+            store, mode="a", group="night", encoding=encoding, **options
+        )
+        results.isel(time=[4, 5]).to_zarr(store, group="night", append_dim="time", **options)
+
+    write_results(eager, bucket / "expected")
+    with monkeypatch.context() as patch:
+        patch.delattr(hashfold.Client, "read_blobs")
+        write_results(lazy, "s3://bucket/out", storage_options=storage_options)
+    written, expected = (
+        xr.load_dataset(bucket / name, engine="zarr", group="night") for name in ("out", "expected")
+    )
+    xr.testing.assert_equal(written, expected)
+    assert written.peak.hashfold_computation
+    reopened = hashfold.open_dataset("s3://bucket/out/night", storage_options=storage_options)
+    xr.testing.assert_equal(reopened.compute(), expected)
+
+
+def test_stored_dataset_is_opened_by_its_hash_alone(
+    cluster: hashfold.Client,
+    bucket: Path,
+    storage_options: dict[str, Any],
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+) -> None:
+    expected = write_netcdf_files(bucket, 4)
+    expected.to_zarr(bucket / "data.zarr")
+    wait_for_cache_expiry()
+    # The dataset keeps a file that was first stored as a job's input.
+    hashfold.open_dataset("s3://bucket/0.nc", storage_options=storage_options).max().compute()
+    hashes = [
+        hashfold.store_dataset(f"s3://bucket/{name}", storage_options=storage_options)
+        for name in ("*.nc", "data.zarr")
+    ]
+    assert cluster.last_job is not None
+    cluster.last_job.release()
+    xr.testing.assert_equal(hashfold.open_dataset(hashes[0]).compute(), expected)
+    assert hashes == [hashfold.store_dataset(bucket / name) for name in ("*.nc", "data.zarr")]
+    shutil.rmtree(bucket)
+    bucket.mkdir()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    for name in (*hashes, hashes[0].upper(), f"hashfold://{hashes[0]}/[01].nc"):
+        xr.testing.assert_equal(hashfold.open_dataset(name).compute(), expected)
+    with pytest.raises(hashfold.InvalidInputError, match="was not found"):
+        hashfold.open_dataset("0" * 64)
 
 
 @pytest.mark.parametrize(("version", "shards"), [(2, None), (3, (4, 6, 20))])
 def test_zarr_store_is_read(
-    tmp_path: Path, storage_options: dict[str, Any], version: int, shards: Any
+    bucket: Path, storage_options: dict[str, Any], version: int, shards: Any
 ) -> None:
     expected = create_dataset(6)
     encoding = {"tas": {"chunks": (2, 6, 10), "shards": shards}}
     expected.to_zarr(
-        tmp_path / "root/bucket/data.zarr",
+        bucket / "data.zarr",
         zarr_format=version,
         consolidated=False,
         encoding=encoding,
     )
+    wait_for_cache_expiry()
     dataset = hashfold.open_dataset("s3://bucket/data.zarr", storage_options=storage_options)
     xr.testing.assert_equal(dataset.compute(), expected)
 
 
 def test_object_that_changed_after_opening_is_an_error(
-    tmp_path: Path, storage_options: dict[str, Any]
+    bucket: Path, storage_options: dict[str, Any]
 ) -> None:
-    create_dataset(3).to_netcdf(tmp_path / "root/bucket/data.nc")
+    create_dataset(3).to_netcdf(bucket / "data.nc")
+    wait_for_cache_expiry()
     dataset = hashfold.open_dataset("s3://bucket/data.nc", storage_options=storage_options)
-    create_dataset(40).to_netcdf(tmp_path / "root/bucket/data.nc")
+    create_dataset(40).to_netcdf(bucket / "data.nc")
+    wait_for_cache_expiry()
     with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
         dataset.compute()

@@ -5,24 +5,46 @@ directory is private to its owner. A cache that cannot be opened or written is s
 """
 
 import contextlib
+import functools
+import importlib.metadata
 import os
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from fsspec import AbstractFileSystem
+
+from hashfold import _native
 from hashfold.arrays.storage import StoredFile
 
-FILE_NAME = "files-2.sqlite"
+FILE_NAME = "files-3.sqlite"
 MAX_ENTRY_BYTES = 256 << 10
 MAX_TOTAL_BYTES = 1 << 30
+# SQLite limits the parameters of a query.
+QUERY_LENGTH = 500
+
+
+@functools.cache
+def describe_libraries() -> str:
+    """Identifies the code that a cached value depends on, including edits to this package."""
+    versions = [
+        importlib.metadata.version(name) for name in ("cftime", "numpy", "pandas", "xarray")
+    ]
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    return _native.hash_blob(" ".join(versions).encode() + sources)
+
+
+@functools.lru_cache(maxsize=16)
+def describe_file_system(file_system: AbstractFileSystem) -> str:
+    options = file_system.storage_options
+    endpoint = options.get("endpoint_url") or options.get("client_kwargs", {}).get("endpoint_url")
+    endpoint = endpoint or getattr(file_system, "address", {}).get("endpoint")
+    return f"{endpoint or ''} {file_system.unstrip_protocol('')}"
 
 
 def get_location(file: StoredFile) -> str:
-    if file.file_system is None:
-        return file.path
-    options = file.file_system.storage_options
-    endpoint = options.get("endpoint_url") or options.get("client_kwargs", {}).get("endpoint_url")
-    return f"{endpoint or ''} {file.file_system.unstrip_protocol(file.path)}"
+    is_local = file.file_system is None
+    return file.path if is_local else describe_file_system(file.file_system) + file.path
 
 
 class FileCache:
@@ -30,25 +52,52 @@ class FileCache:
 
     def __init__(self, database: sqlite3.Connection, topic: str) -> None:
         self._database = database
-        self._topic = topic
+        self.topic = topic
 
     def select_subtopic(self, name: str) -> "FileCache":
-        return FileCache(self._database, f"{self._topic}/{name}")
+        return FileCache(self._database, f"{self.topic}/{name}")
 
-    def find_value(self, file: StoredFile) -> bytes | None:
+    def find_entry(self, location: str, version: str | None) -> bytes | None:
         query = "SELECT value FROM entries WHERE topic = ? AND location = ? AND version = ?"
         with contextlib.suppress(sqlite3.Error):
-            for (value,) in self._database.execute(
-                query, (self._topic, get_location(file), file.fingerprint)
-            ):
+            for (value,) in self._database.execute(query, (self.topic, location, version)):
                 return bytes(value)
         return None
 
+    def _store_rows(self, rows: Iterable[tuple[str, str, bytes]]) -> None:
+        statement = "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)"
+        with contextlib.suppress(sqlite3.Error), self._database:
+            self._database.execute("BEGIN IMMEDIATE")
+            self._database.executemany(statement, ((self.topic, *row) for row in rows))
+
+    def store_entry(self, location: str, version: str, value: bytes, max_bytes: int) -> None:
+        if len(value) <= max_bytes:
+            self._store_rows([(location, version, value)])
+
+    def find_value(self, file: StoredFile) -> bytes | None:
+        return self.find_entry(get_location(file), file.fingerprint)
+
     def store_value(self, file: StoredFile, value: bytes) -> None:
-        if file.fingerprint is not None and len(value) <= MAX_ENTRY_BYTES:
-            row = (self._topic, get_location(file), file.fingerprint, value)
-            with contextlib.suppress(sqlite3.Error):
-                self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
+        if file.fingerprint is not None:
+            self.store_entry(get_location(file), file.fingerprint, value, MAX_ENTRY_BYTES)
+
+    def find_version_values(self, files: Sequence[StoredFile]) -> list[bytes | None]:
+        """The value of each of `files` that `store_version_values` stored for its version."""
+        locations, values = list(map(get_location, files)), {}
+        with contextlib.suppress(sqlite3.Error):
+            for start in range(0, len(files), QUERY_LENGTH):
+                batch = locations[start : start + QUERY_LENGTH]
+                query = (
+                    "SELECT location, version, value FROM entries "
+                    f"WHERE topic = ? AND location IN ({','.join('?' * len(batch))})"
+                )
+                for location, version, value in self._database.execute(query, [self.topic, *batch]):
+                    values[location, version] = value
+        return [values.get((at, file.version)) for at, file in zip(locations, files, strict=True)]
+
+    def store_version_values(self, pairs: Iterable[tuple[StoredFile, bytes]]) -> None:
+        """The files' versions must be final."""
+        self._store_rows((get_location(file), file.version, value) for file, value in pairs)
 
 
 def connect_database() -> sqlite3.Connection:

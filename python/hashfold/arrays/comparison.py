@@ -17,6 +17,7 @@ from hashfold.arrays.expressions import (
     Elementwise,
     Expression,
     Reduction,
+    Series,
     Source,
     Tiled,
     View,
@@ -38,7 +39,7 @@ def read_chunk(chunk: Chunk) -> bytes:
 def is_decodable(expression: Expression) -> bool:
     """Whether `evaluate_expression` gives the kernels' values, in bounded memory."""
     return not any(
-        isinstance(item, Tiled)
+        isinstance(item, Series | Tiled)
         or math.prod(item.shape) > MAX_DECODED_ELEMENTS
         or (isinstance(item, Source) and item.stored.has_missing_chunks)
         for item in iterate_expressions([expression])
@@ -110,6 +111,8 @@ class Comparer:
                     parts.append(expression.operator)
                 case Reduction():
                     parts += [expression.axes, expression.reducer]
+                case Series():
+                    parts.append(id(expression))
                 case CallResult():
                     parts += [id(expression.call), expression.index]
             parts += [(item.shape, hashlib.sha256(item.tobytes()).digest()) for item in arrays]

@@ -1,32 +1,28 @@
 """Opens NetCDF and Zarr files as lazy xarray datasets."""
 
 import contextlib
-import functools
-import importlib.metadata
-import io
-import os
 import pickle
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from glob import has_magic
-from pathlib import Path
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, cast
 
-import fsspec
 import pandas as pd
 import xarray as xr
-from fsspec import AbstractFileSystem
 
 from hashfold import _native
-from hashfold.arrays import kernels, xarray_hooks, xclim_hooks  # noqa: F401 (installs its hook)
-from hashfold.arrays.cache import FileCache, open_cache
+from hashfold.arrays import kernels, series, xarray_hooks, xclim_hooks  # noqa: F401 (installs its hook)
+from hashfold.arrays.cache import FileCache, describe_libraries, open_cache
 from hashfold.arrays.combining import Combiner, Part
 from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.decoding import decode_dataset
+from hashfold.arrays.file_systems import NodeFileSystem
 from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
+from hashfold.arrays.listing import Match, expand_paths
 from hashfold.arrays.netcdf import open_netcdf
-from hashfold.arrays.remote import add_fingerprint, describe_file, get_content_hash, hash_file
 from hashfold.arrays.storage import StoredFile
+from hashfold.arrays.versions import add_fingerprints, get_content_hash
 from hashfold.arrays.zarr_store import open_zarr
+from hashfold.client import Client
 from hashfold.errors import InvalidInputError
 from hashfold.graph import StrPath
 
@@ -50,22 +46,6 @@ OPTION_CHOICES = {
     "data_vars": ("all", "different", "minimal"),
     "join": ("exact", "inner", "left", "outer", "override", "right"),
 }
-
-
-class DatasetPickler(pickle.Pickler):
-    """Leaves out the file, whose file system may hold credentials."""
-
-    def persistent_id(self, value: Any) -> bool | None:
-        return isinstance(value, StoredFile) or None
-
-
-class DatasetUnpickler(pickle.Unpickler):
-    def __init__(self, contents: bytes, file: StoredFile) -> None:
-        super().__init__(io.BytesIO(contents))
-        self._file = file
-
-    def persistent_load(self, _id: Any) -> StoredFile:
-        return self._file
 
 
 def select_options(options: Mapping[str, Any], names: Iterable[str]) -> dict[str, Any]:
@@ -114,83 +94,87 @@ def name_file(path: str) -> Iterator[None]:
 def open_file(file: StoredFile, options: Mapping[str, Any], cache: FileCache) -> xr.Dataset:
     """Opening a NetCDF-4 file takes about 15 ms, and loading its cached dataset about 0.5 ms."""
     if contents := cache.find_value(file):
-        return cast(xr.Dataset, DatasetUnpickler(contents, file).load())
+        return cast(xr.Dataset, series.decode_value(contents, [file]))
     with open_netcdf(file, options.get("group", "").strip("/")) as container:
         dataset = decode_dataset(container, select_options(options, DECODING_OPTIONS))
-    if (content_hash := get_content_hash(file)) and content_hash != hash_file(file.path):
+    if (content_hash := get_content_hash(file)) and content_hash != _native.hash_file(file.path):
         raise InvalidInputError(f"{file.path} changed while it was opened; open it again")
-    stream = io.BytesIO()
-    DatasetPickler(stream).dump(dataset)
-    cache.store_value(file, stream.getvalue())
+    cache.store_value(file, series.encode_value(dataset, [file]))
     return dataset
 
 
 def cache_files(
-    files: Iterable[StoredFile], options: dict[str, Any], topic: str, kernels_hash: str
+    files: Iterable[StoredFile],
+    options: dict[str, Any],
+    topic: str,
+    kernels_hash: str,
+    client_arguments: dict[str, Any] | None,
 ) -> None:
     """The work of one process of `index_files`."""
     kernels.pin_kernels(kernels_hash)
+    if client_arguments is not None:
+        Client(**client_arguments)
     with open_cache(topic) as cache:
         for file in files:
             open_file(file, options, cache)
 
 
-def open_parts(
-    matches: list[tuple[AbstractFileSystem, str]], options: dict[str, Any]
-) -> Iterator[Part]:
-    options_hash = _native.hash_blob(pickle.dumps(options))
-    topic = f"{describe_libraries()} {kernels.get_pinned_hash()} {options_hash}"
-    with open_cache(topic) as cache:
-        files = [
-            None if system.isdir(path) else add_fingerprint(describe_file(system, path), cache)
-            for system, path in matches
-        ]
+@dataclass(frozen=True)
+class Opener:
+    """Opens single files and Zarr stores. The topic of `cache` covers `options`."""
+
+    options: dict[str, Any]
+    cache: FileCache
+    chunks: Any
+    preprocess: Callable[[xr.Dataset], xr.Dataset] | None
+
+    def index_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
+        """Returns `files` with their fingerprints. If many are new, it caches them in parallel."""
+        files = add_fingerprints(files, self.cache)
         uncached_files = [
             file
-            for file in files
-            if file and file.file_system is None and file.fingerprint and not cache.find_value(file)
+            for file in (files if len(files) > MIN_PARALLEL_FILE_COUNT else ())
+            if isinstance(file.file_system, NodeFileSystem | None)
+            and file.fingerprint
+            and not self.cache.find_value(file)
         ]
         # The first file shows whether the cache takes entries of this kind.
         if len(uncached_files) > MIN_PARALLEL_FILE_COUNT:
             with name_file(uncached_files[0].path):
-                open_file(uncached_files[0], options, cache)
-            if cache.find_value(uncached_files[0]):
-                index_files(uncached_files[1:], options, topic)
-        for (file_system, path), file in zip(matches, files, strict=True):
-            with name_file(path):
-                if file is not None:
-                    dataset = open_file(file, options, cache)
-                else:
-                    with open_zarr(
-                        file_system, path, select_options(options, ZARR_OPTIONS)
-                    ) as store:
-                        dataset = decode_dataset(store, select_options(options, DECODING_OPTIONS))
-            is_local = "local" in file_system.protocol
-            dataset.encoding["source"] = path if is_local else file_system.unstrip_protocol(path)
-            yield Part(path, dataset)
+                open_file(uncached_files[0], self.options, self.cache)
+            if self.cache.find_value(uncached_files[0]):
+                index_files(uncached_files[1:], self.options, self.cache.topic)
+        return files
 
+    def _prepare_part(self, file_system: Any, path: str, dataset: xr.Dataset) -> Part:
+        is_local = file_system is None or "local" in file_system.protocol
+        dataset.encoding["source"] = path if is_local else file_system.unstrip_protocol(path)
+        if (chunks := self.chunks) and xarray_hooks.is_lazy(dataset):
+            requests = (
+                chunks if isinstance(chunks, Mapping) else dict.fromkeys(dataset.dims, chunks)
+            )
+            dataset = dataset.chunk({dim: requests[dim] for dim in dataset.dims if dim in requests})
+        result: Any = self.preprocess(dataset) if self.preprocess else dataset
+        return Part(path, result.to_dataset() if isinstance(result, xr.DataArray) else result)
 
-@functools.cache
-def describe_libraries() -> str:
-    """Identifies the code that a cached dataset depends on, including edits to this package."""
-    versions = [
-        importlib.metadata.version(name) for name in ("cftime", "numpy", "pandas", "xarray")
-    ]
-    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
-    return " ".join([*versions, _native.hash_blob(sources)])
+    def open_netcdf_part(self, file: StoredFile) -> Part:
+        with name_file(file.path):
+            dataset = open_file(file, self.options, self.cache)
+            return self._prepare_part(file.file_system, file.path, dataset)
 
+    def open_zarr_part(self, match: Match) -> Part:
+        file_system, path, _ = match
+        with name_file(path):
+            with open_zarr(file_system, path, select_options(self.options, ZARR_OPTIONS)) as store:
+                dataset = decode_dataset(store, select_options(self.options, DECODING_OPTIONS))
+            return self._prepare_part(file_system, path, dataset)
 
-def expand_paths(
-    paths: Iterable[StrPath], storage_options: Mapping[str, Any]
-) -> Iterator[tuple[AbstractFileSystem, str]]:
-    for pattern in (os.fspath(path) for path in paths):
-        file_system, path = fsspec.url_to_fs(pattern, **storage_options)
-        file_system.invalidate_cache()
-        is_pattern = has_magic(path) and not file_system.exists(path)
-        matches = sorted(file_system.glob(path)) if is_pattern else [path.rstrip("/")]
-        if not matches:
-            raise FileNotFoundError(f"no file matches {pattern!r}")
-        yield from ((file_system, match) for match in matches)
+    def open_parts(self, matches: list[Match]) -> list[Part]:
+        files = iter(self.index_files([match.file for match in matches if match.file]))
+        return [
+            self.open_netcdf_part(next(files)) if match.file else self.open_zarr_part(match)
+            for match in matches
+        ]
 
 
 def open_dataset(
@@ -204,7 +188,8 @@ def open_dataset(
 ) -> xr.Dataset:
     """Opens NetCDF-3, NetCDF-4, Zarr v2 or Zarr v3 data, given as paths, URLs or glob patterns.
 
-    It contacts no cluster. Each file is decoded by its own CF attributes and passed to
+    A hash, or `hashfold://HASH/PATTERN`, names stored files. Local files are opened without a
+    cluster. Each file is decoded by its own CF attributes and passed to
     `preprocess`. Files are then combined by their coordinates, or stacked in order along
     `concat_dim`. A variable without the combined dimension gains it if it differs between files.
 
@@ -213,23 +198,34 @@ def open_dataset(
     """
     options = normalize_options(options)
     concat_dim = normalize_concat_dim(concat_dim)
-    patterns = [paths] if isinstance(paths, str | os.PathLike) else paths
-    matches = list(expand_paths(patterns, storage_options or {}))
-    if not matches:
-        raise FileNotFoundError("paths is empty")
+    matches = expand_paths(paths, storage_options)
     file_options = select_options(options, (*DECODING_OPTIONS, *ZARR_OPTIONS))
-    parts = []
-    for path, dataset in open_parts(matches, file_options):
-        if chunks and xarray_hooks.is_lazy(dataset):
-            requests = (
-                chunks if isinstance(chunks, Mapping) else dict.fromkeys(dataset.dims, chunks)
-            )
-            dataset = dataset.chunk({dim: requests[dim] for dim in dataset.dims if dim in requests})
-        with name_file(path):
-            result: Any = preprocess(dataset) if preprocess else dataset
-        parts.append(
-            Part(path, result.to_dataset() if isinstance(result, xr.DataArray) else result)
+    combining_options = select_options(options, COMBINING_OPTIONS)
+    options_hash = _native.hash_blob(pickle.dumps(file_options))
+    topic = _native.hash_blob(
+        f"{describe_libraries()} {kernels.get_pinned_hash()} {options_hash}".encode()
+    )
+    is_nested = options.get("combine") == "nested"
+    with open_cache(topic) as cache, open_cache("chunks") as chunk_cache:
+        opener = Opener(file_options, cache, chunks, preprocess)
+        combiner = Combiner(Comparer(chunk_cache), **combining_options)
+
+        def combine_parts(parts: list[Part]) -> xr.Dataset:
+            return combiner.combine_parts(parts, concat_dim, is_nested)
+
+        files = [match.file for match in matches if match.file]
+        # Other arguments have no description that a cache could compare, or depend on all files.
+        is_cacheable = (
+            len(files) == len(matches) >= series.MIN_FILE_COUNT
+            and preprocess is None
+            and isinstance(concat_dim, str | None)
+            and combiner.combine_attrs in ("drop", "override")
         )
-    with open_cache("chunks") as cache:
-        combiner = Combiner(Comparer(cache), **select_options(options, COMBINING_OPTIONS))
-        return combiner.combine_parts(parts, concat_dim, options.get("combine") == "nested")
+        if is_cacheable:
+            arguments = pickle.dumps((chunks, concat_dim, is_nested, combining_options))
+            segment_cache = cache.select_subtopic(_native.hash_blob(arguments))
+            keeps_order = concat_dim is not None
+            combined = series.open_series(files, opener, combine_parts, segment_cache, keeps_order)
+            if combined is not None:
+                return combined
+        return combine_parts(opener.open_parts(matches))

@@ -6,7 +6,7 @@ step reads only the chunks that it needs, and no view is ever materialized.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays import blocks
 from hashfold.arrays.blocks import Boundaries, Index
-from hashfold.arrays.storage import StoredArray
+from hashfold.arrays.storage import StoredArray, StoredFile
 from hashfold.errors import UnsupportedOperationError
 
 # A variant of `Reducer` in `procedures/arrays/src/program.rs`.
@@ -50,6 +50,7 @@ class Expression:
         self.dtype = dtype.newbyteorder("=")
         self.operands = tuple(operands)
         self.reads_files: bool = any(operand.reads_files for operand in operands)
+        self.reads_series: bool = any(operand.reads_series for operand in operands)
         # Whether all stored data is read from the tiles of `rechunking.stage_axes`.
         self.is_staged: bool = not is_origin or isinstance(self, View)
         self.is_staged &= all(item.is_staged or not item.origins for item in operands)
@@ -167,6 +168,40 @@ class Concatenation(Expression):
         )
         super().__init__(boundaries, operands[0].dtype, operands)
 
+    def get_part(self, index: int) -> Expression:
+        return self.operands[index]
+
+
+class Series(Expression):
+    """Stands for `original`, a concatenation of one expression for each of `files`.
+
+    Those parts are not its operands. Each stays encoded in `contents` until a block that reads it
+    is lowered. `identity` and a file's fingerprint together determine the file's part.
+    """
+
+    def __init__(
+        self,
+        original: Expression,
+        axis: int,
+        offsets: Index,
+        identity: str,
+        files: list[StoredFile],
+        contents: list[bytes],
+        decode_part: Callable[[bytes, StoredFile], Expression],
+    ) -> None:
+        super().__init__(original.boundaries, original.dtype, is_origin=True)
+        self.reads_files = self.reads_series = True
+        self.has_inexact_integers = original.has_inexact_integers
+        self.axis, self.offsets, self.identity = axis, offsets, identity
+        self.files, self.contents, self._decode_part = files, contents, decode_part
+        self._parts: dict[int, Expression] = {}
+
+    def get_part(self, index: int) -> Expression:
+        if index not in self._parts:
+            part = self._decode_part(self.contents[index], self.files[index])
+            self._parts.setdefault(index, part)
+        return self._parts[index]
+
 
 class Tiled(Expression):
     """An expression that steps compute, one *tile* for each of its own blocks."""
@@ -175,7 +210,7 @@ class Tiled(Expression):
         self, boundaries: Boundaries, dtype: np.dtype[Any], operands: Sequence[Expression]
     ) -> None:
         super().__init__(boundaries, dtype, operands, is_origin=True)
-        self.reads_files = self.has_inexact_integers = False
+        self.reads_files = self.reads_series = self.has_inexact_integers = False
 
 
 class Reduction(Tiled):

@@ -1,4 +1,4 @@
-"""Fills the metadata cache for many local files in parallel.
+"""Fills the metadata cache for many files in parallel.
 
 HDF5 has a global lock, so the work needs processes. They are new interpreters: a fork would inherit
 the client's threads, and `multiprocessing` would import the user's script again. Their failures are
@@ -10,12 +10,12 @@ import os
 import pickle
 import subprocess
 import sys
-import tempfile
 from collections.abc import Sequence
 from typing import Any
 
 from hashfold.arrays.kernels import get_pinned_hash
 from hashfold.arrays.storage import StoredFile
+from hashfold.client import get_default_client
 
 # A process imports its libraries in the time that about this many files take.
 MIN_FILES_PER_PROCESS = 32
@@ -41,15 +41,18 @@ def index_files(files: Sequence[StoredFile], options: dict[str, Any], topic: str
         return
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         processes = []
+        is_remote = any(file.file_system is not None for file in files)
+        client_arguments = get_default_client()._arguments if is_remote else None
         for index in range(process_count):
-            request = pickle.dumps((files[index::process_count], options, topic, get_pinned_hash()))
-            with tempfile.TemporaryFile() as stream:
-                pickle.dump((sys.path, request), stream)
-                stream.seek(0)
-                command = [sys.executable, "-P", "-c", WORKER_CODE]
-                output = subprocess.DEVNULL
-                process = subprocess.Popen(command, stdin=stream, stdout=output, stderr=output)
+            arguments = (options, topic, get_pinned_hash(), client_arguments)
+            request = pickle.dumps((files[index::process_count], *arguments))
+            command, output = [sys.executable, "-P", "-c", WORKER_CODE], subprocess.DEVNULL
+            # A pipe keeps the request's credentials off the disk.
+            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, stderr=output)
             processes.append(stack.enter_context(process))
             stack.callback(process.kill)
+            assert process.stdin is not None
+            with process.stdin:
+                pickle.dump((sys.path, request), process.stdin)
         for process in processes:
             process.wait()

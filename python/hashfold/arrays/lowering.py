@@ -22,6 +22,7 @@ from hashfold.arrays.expressions import (
     Constant,
     Elementwise,
     Expression,
+    Series,
     Source,
     Tiled,
     View,
@@ -121,6 +122,22 @@ def describe_access(boundary_bytes: bytes, key: ArrayKey) -> AxisAccess:
     return AxisAccess(touched.tolist(), lengths.tolist(), extents, start, strides, table)
 
 
+def split_concatenation(
+    expression: Concatenation | Series, indexes: Indexes
+) -> tuple[Index, list[tuple[int, Indexes]]]:
+    """The part that each position reads, and each of those parts with its own indexes."""
+    axis, arrays = expression.axis, indexes.arrays
+    labels = np.asarray(find_blocks(expression.offsets, arrays[axis]))
+    parts, pieces = np.unique(labels).tolist(), []
+    for part in parts:
+        local = np.asarray(arrays[axis] - expression.offsets[part])
+        if len(parts) > 1:
+            # Positions in other parts repeat an index, so they touch no further chunk.
+            local = np.where(labels == part, local, local[labels == part][0])
+        pieces.append((part, Indexes([*arrays[:axis], local, *arrays[axis + 1 :]])))
+    return labels, pieces
+
+
 def format_number(value: Any) -> str:
     return repr(float(value))
 
@@ -197,7 +214,7 @@ class ProgramBuilder:
                 register = yield operand, Indexes(keys)
             case Constant():
                 register = self._lower_values(indexes.gather_values(expression.values))
-            case Concatenation():
+            case Concatenation() | Series():
                 register = yield from self._lower_concatenation(expression, indexes)
             case Source(stored=stored):
                 register = self._lower_read(
@@ -245,20 +262,16 @@ class ProgramBuilder:
             self._registers[key] = self._append_instruction("read", array)
         return self._registers[key]
 
-    def _lower_concatenation(self, expression: Concatenation, indexes: Indexes) -> Lowering:
-        axis, arrays = expression.axis, indexes.arrays
-        labels = np.asarray(find_blocks(expression.offsets, arrays[axis]))
-        parts = np.unique(labels)
+    def _lower_concatenation(
+        self, expression: Concatenation | Series, indexes: Indexes
+    ) -> Lowering:
+        labels, pieces = split_concatenation(expression, indexes)
         registers = []
-        for part in parts.tolist():
-            local = np.asarray(arrays[axis] - expression.offsets[part])
-            if len(parts) > 1:
-                # Positions in other parts repeat an index, so they touch no further chunk.
-                local = np.where(labels == part, local, local[labels == part][0])
-            part_indexes = Indexes([*arrays[:axis], local, *arrays[axis + 1 :]])
-            registers.append((yield expression.operands[part], part_indexes))
-        if len(parts) == 1:
+        for part, part_indexes in pieces:
+            registers.append((yield expression.get_part(part), part_indexes))
+        if len(pieces) == 1:
             return registers[0]
+        parts = [part for part, _ in pieces]
         selector = self._lower_values(np.searchsorted(parts, labels).astype(np.uint32))
         return self._share_instruction("choose", (selector, tuple(registers)))
 
@@ -310,8 +323,8 @@ class ProgramBuilder:
                 self.variable_names.setdefault(chunk.blob, {})[name] = None
         return self._append_instruction("read", describe_array(encoding, axes, entries))
 
-    def resolve_inputs(self) -> list[Node]:
-        """Selects the byte ranges that hold the chunks, and returns all inputs. Call it once."""
+    def resolve_inputs(self) -> None:
+        """Selects the byte ranges that hold the chunks. Call it once, after lowering."""
         for blob, entries in self.chunk_entries.items():
             ranges: list[tuple[int, int, list[list[int]]]] = []
             for entry in sorted(entries):
@@ -332,4 +345,6 @@ class ProgramBuilder:
                 )
                 for entry in members:
                     entry[:2] = self._add_input(node), entry[1] - start
+
+    def list_inputs(self) -> list[Node]:
         return list(self._inputs)

@@ -4,12 +4,12 @@ Planning is driven by demand: a tile of a reduction gets steps only when an outp
 tile, reads it. Each block along the reduced axes is one step, and a tree of merges combines them.
 """
 
+import contextlib
 import itertools
 import json
 import math
-import os
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,22 +20,33 @@ from hashfold.arrays.expressions import Expression, Reduction, Tiled
 from hashfold.arrays.kernels import add_kernels, has_line_functions
 from hashfold.arrays.labels import Labeler, describe_reducer, describe_sources
 from hashfold.arrays.lowering import Indexes, ProgramBuilder
+from hashfold.arrays.recipes import RecipeBook
 from hashfold.arrays.remote import (
     find_stored_hashes,
-    get_content_hash,
-    is_version_final,
     save_hashes,
     upload_remote_files,
 )
 from hashfold.arrays.storage import Blob, Chunk, Coordinates, StepResult, StoredFile
+from hashfold.arrays.versions import get_content_hash, select_final_files
 from hashfold.arrays.views import orient_key
 from hashfold.client import Client, Job
-from hashfold.errors import InvalidInputError
 from hashfold.functions.runtime import use_stored_runtime
 from hashfold.graph import Graph, Node
 
 PROGRAM_VERSION = 1
 MERGE_FAN_IN = 16
+# Results are downloaded in batches of about this size.
+DOWNLOAD_BYTES = 32 << 20
+
+
+class Tile(NamedTuple):
+    """A byte range of a step's result, which holds one tile of one of a plan's expressions."""
+
+    root_index: int
+    coordinates: Coordinates
+    hash: str
+    offset: int
+    size: int
 
 
 def iterate_expressions(roots: Sequence[Expression]) -> Iterator[Expression]:
@@ -84,6 +95,12 @@ def describe_group(group: list[Reduction]) -> str:
     return ", ".join(dict.fromkeys(describe_reducer(item.reducer) for item in group))
 
 
+def encode_program(group: list[Reduction], task: dict[str, Any], is_final: bool) -> str:
+    outputs = [{"reducer": item.reducer, "dtype": item.dtype.name} for item in group]
+    program = {"version": PROGRAM_VERSION, "task": task, "outputs": outputs, "is_final": is_final}
+    return json.dumps(program, separators=(",", ":"))
+
+
 class Plan:
     """The graph that computes `expressions`.
 
@@ -106,16 +123,26 @@ class Plan:
         self._labeler = Labeler()
         # The variable and file in which each step's data starts.
         self._first_sources: dict[Node, str] = {}
-        self._roots = [
+        self.roots = [
             item if isinstance(item, Tiled) else Reduction(item, (), "copy", item.dtype)
             for item in expressions
         ]
         names = [item.name for item in descriptions] or ["array"] * len(expressions)
-        self._root_names = dict(zip(self._roots, names, strict=True))
-        self._groups = group_reductions(self._roots)
-        self._outputs: list[tuple[int, Coordinates, Node, int]] = []
+        self._root_names = dict(zip(self.roots, names, strict=True))
+        self._groups = group_reductions(self.roots)
+        self._outputs: list[tuple[int, Coordinates, Node, Chunk]] = []
         self._trees: dict[int, Node] = {}
-        for index, root in enumerate(self._roots):
+        self._bytes_nodes: dict[bytes, Node] = {}
+        with contextlib.closing(RecipeBook()) as self._recipes:
+            self._add_outputs(descriptions)
+        if self._call_tiles:
+            use_stored_runtime(self.graph, client)
+        remote_files = [file for file in self._files if file.file_system is not None]
+        for file, hash in upload_remote_files(remote_files, client).items():
+            self.graph._replace_object(self._files[file], hash)
+
+    def _add_outputs(self, descriptions: Sequence[results.Description]) -> None:
+        for index, root in enumerate(self.roots):
             tile_counts = [len(axis) - 1 for axis in root.boundaries]
             tiles = {
                 coordinates: self.find_tile(root, coordinates)
@@ -124,29 +151,26 @@ class Plan:
             for coordinates, tile in tiles.items():
                 node = self.add_blob(tile.blob)
                 self.graph.mark_output(node)
-                self._outputs.append((index, coordinates, node, tile.offset))
+                self._outputs.append((index, coordinates, node, tile))
             if descriptions and tiles and has_line_functions():
                 self._trees[index] = self._add_tree(root, tiles, descriptions[index])
-        if self._call_tiles:
-            use_stored_runtime(self.graph, client)
-        remote_files = [file for file in self._files if file.file_system is not None]
-        for file, hash in upload_remote_files(remote_files, client).items():
-            self.graph._replace_object(self._files[file], hash)
 
     def add_bytes(self, contents: bytes) -> Node:
-        return self.graph.add_bytes(contents)
+        if contents not in self._bytes_nodes:
+            self._bytes_nodes[contents] = self.graph.add_bytes(contents)
+        return self._bytes_nodes[contents]
 
     def add_blob(self, blob: Blob) -> Node:
         if isinstance(blob, StepResult):
             return blob.node
-        if blob not in self._files:
-            name = self._labeler.create_name(f"file {os.path.basename(blob.path)}")
-            self._files[blob] = (
-                self.graph.add_file(blob.path, name=name, version=blob.version)
+        if (node := self._files.get(blob)) is None:
+            name = self._labeler.create_name(f"file {blob.path.rpartition('/')[2]}")
+            node = self._files[blob] = (
+                self.graph._add_absolute_file(blob.path, name, blob.version, get_content_hash(blob))
                 if blob.file_system is None
                 else self.graph.add_object("", name=name)
             )
-        return self._files[blob]
+        return node
 
     def select_range(self, blob: Blob, start: int, stop: int) -> Node:
         key = (blob, start, stop)
@@ -219,7 +243,7 @@ class Plan:
         inputs = [self._add_call_input(call, index, position) for index in range(len(call.inputs))]
         input_types = [layout.get_block_type(position) for _, layout in call.inputs]
         output_types = [layout.get_block_type(position) for layout in call.outputs]
-        roots = [item for item in self._roots if isinstance(item, CallResult) and item.call is call]
+        roots = [item for item in self.roots if isinstance(item, CallResult) and item.call is call]
         tile_label = roots and self._label_tile(
             roots, call.outputs[roots[0].index].find_block(position)
         )
@@ -254,7 +278,8 @@ class Plan:
 
         def merge_steps(inputs: list[Node], label: str, is_final: bool) -> Node:
             task = {"merge": {"length": length, "input_count": len(inputs)}}
-            return self._add_step(group, task, inputs, is_final, *self._name_step(label, inputs))
+            program = encode_program(group, task, is_final)
+            return self._add_step(program, inputs, *self._name_step(label, inputs))
 
         for depth in itertools.count(1):
             label = f"merge {depth} of {describe_group(group)}"
@@ -269,6 +294,27 @@ class Plan:
     def _add_block_step(
         self, group: list[Reduction], block: Coordinates, is_final: bool, label: str | None
     ) -> Node:
+        label = label or describe_group(group)
+        run, index = self._recipes.find_run(group, block, is_final)
+        recipe = run.recipes.get(index) if run else None
+        if run and recipe and (inputs := run.add_inputs(recipe, self)) is not None:
+            program, sources = recipe.program, recipe.sources
+        else:
+            recorder = self._recipes.create_recorder(self, run) if run else None
+            builder = ProgramBuilder(recorder or self)
+            program = encode_program(group, self._lower_block(builder, group, block), is_final)
+            inputs, sources = builder.list_inputs(), describe_sources(builder.variable_names)
+            if not sources:
+                predecessors = map(self.add_blob, builder.chunk_entries)
+                return self._add_step(program, inputs, *self._name_step(label, predecessors))
+            if recorder:
+                recorder.save_recipe(index, program, sources, inputs)
+        name = self._labeler.create_name(f"{label} ({'; '.join(sources)})")
+        return self._add_step(program, inputs, name, sources[0])
+
+    def _lower_block(
+        self, builder: ProgramBuilder, group: list[Reduction], block: Coordinates
+    ) -> dict[str, Any]:
         first = group[0]
         pairs = zip(first.input_boundaries, block, strict=True)
         ranges = [np.arange(axis[index], axis[index + 1]) for axis, index in pairs]
@@ -278,78 +324,71 @@ class Plan:
             reduced_axes = (len(ranges) - 1,)
         shape = [len(indexes) for indexes in ranges]
         indexes = Indexes([orient_key(item, axis, len(shape)) for axis, item in enumerate(ranges)])
-        builder = ProgramBuilder(self)
         registers = [
             builder.lower_expression(item.operands[0], indexes) for item in group if 0 not in shape
         ]
-        inputs = builder.resolve_inputs()
+        builder.resolve_inputs()
         task = {
             "shape": shape,
             "reduced_axes": reduced_axes,
             "instructions": builder.instructions,
             "results": registers,
         }
-        label = label or describe_group(group)
-        if sources := describe_sources(builder.variable_names):
-            name, source = self._labeler.create_name(f"{label} ({'; '.join(sources)})"), sources[0]
-        else:
-            name, source = self._name_step(label, map(self.add_blob, builder.chunk_entries))
-        return self._add_step(group, {"evaluate": task}, inputs, is_final, name, source)
+        return {"evaluate": task}
 
-    def _add_step(
-        self,
-        group: list[Reduction],
-        task: dict[str, Any],
-        inputs: list[Node],
-        is_final: bool,
-        name: str,
-        first_source: str,
-    ) -> Node:
-        outputs = [{"reducer": item.reducer, "dtype": item.dtype.name} for item in group]
-        program = {
-            "version": PROGRAM_VERSION,
-            "task": task,
-            "outputs": outputs,
-            "is_final": is_final,
-        }
-        arguments = [json.dumps(program, separators=(",", ":"))]
-        node = self.graph.add_step(self._kernels, inputs, args=arguments, name=name)
+    def _add_step(self, program: str, inputs: list[Node], name: str, first_source: str) -> Node:
+        node = self.graph.add_step(self._kernels, inputs, args=[program], name=name)
         self._first_sources[node] = first_source
         return node
 
     def _run_graph(self, client: Client) -> Job:
         """Does not read a local file that an earlier run has hashed and stored."""
         files = [file for file in self._files if file.file_system is None]
-        hashes = find_stored_hashes(files, client)
+        hashes = find_stored_hashes([file for file in files if not get_content_hash(file)], client)
         for file, hash in hashes.items():
             self.graph._replace_object(self._files[file], hash)
-        new_files = [file for file in files if file not in hashes and is_version_final(file)]
+        final_files = select_final_files([file for file in files if file not in hashes])
         job = client.run_graph(self.graph)
-        for file in files:
-            if file not in hashes:
-                hashes[file] = self.graph._file_hashes[os.path.abspath(file.path)]
-            if get_content_hash(file) not in (None, hashes[file]):
-                raise InvalidInputError(f"{file.path} changed after it was opened; open it again")
-        save_hashes({file: hashes[file] for file in new_files})
+        save_hashes({file: self.graph._file_hashes[file.path] for file in final_files})
         return job
 
+    def compute_tiles(self, client: Client) -> tuple[list[Tile], dict[int, str]]:
+        """Runs the job. Also returns the computation hash of each described expression."""
+        outputs = self._run_graph(client).get_results() if self._outputs else {}
+        tiles = [
+            Tile(index, coordinates, outputs[node.name].hash, chunk.offset, chunk.size)
+            for index, coordinates, node, chunk in self._outputs
+        ]
+        return tiles, {index: outputs[tree.name].computation for index, tree in self._trees.items()}
+
+    def download_tiles(
+        self, tiles: Sequence[Tile], client: Client
+    ) -> Iterator[tuple[Tile, NDArray[Any]]]:
+        """Holds only one batch of results in memory."""
+        tiles_by_hash: dict[str, list[Tile]] = {}
+        for tile in tiles:
+            tiles_by_hash.setdefault(tile.hash, []).append(tile)
+        batches: dict[int, list[str]] = {}
+        total_size = 0
+        for hash, members in tiles_by_hash.items():
+            batches.setdefault(total_size // DOWNLOAD_BYTES, []).append(hash)
+            total_size += max(tile.offset + tile.size for tile in members)
+        for hashes in batches.values():
+            for hash, blob in zip(hashes, client.read_blobs(hashes), strict=True):
+                for tile in tiles_by_hash[hash]:
+                    root = self.roots[tile.root_index]
+                    shape, dtype = (
+                        get_tile_shape(root, tile.coordinates),
+                        root.dtype.newbyteorder("<"),
+                    )
+                    values = np.frombuffer(blob, dtype, math.prod(shape), tile.offset)
+                    yield tile, values.reshape(shape)
+
     def compute_arrays(self, client: Client) -> list[NDArray[Any]]:
-        arrays = [np.empty(root.shape, root.dtype) for root in self._roots]
-        if not self._outputs:
-            return arrays
-        outputs = self._run_graph(client).get_results()
-        hashes = list({outputs[node.name].hash: None for _, _, node, _ in self._outputs})
-        blobs = dict(zip(hashes, client.read_blobs(hashes), strict=True))
-        for index, coordinates, node, offset in self._outputs:
-            root = self._roots[index]
-            shape = get_tile_shape(root, coordinates)
-            tile = np.frombuffer(
-                blobs[outputs[node.name].hash],
-                root.dtype.newbyteorder("<"),
-                math.prod(shape),
-                offset,
-            )
-            arrays[index][get_tile_slices(root, coordinates)] = tile.reshape(shape)
-        for index, tree in self._trees.items():
-            results.record_computation(arrays[index], outputs[tree.name].computation)
+        arrays = [np.empty(root.shape, root.dtype) for root in self.roots]
+        tiles, computations = self.compute_tiles(client)
+        for (index, coordinates, *_), values in self.download_tiles(tiles, client):
+            arrays[index][get_tile_slices(self.roots[index], coordinates)] = values
+        for index, computation in computations.items():
+            results.record_computation(arrays[index], computation)
         return arrays

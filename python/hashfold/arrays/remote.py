@@ -1,84 +1,41 @@
-"""Finds files through fsspec, remembers their hashes, and copies remote ones into the cluster."""
+"""Stores datasets' files in the cluster, and remembers their hashes."""
 
-import contextlib
-import functools
 import os
+import posixpath
 import tempfile
-import time
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import replace
-from pathlib import Path
+import warnings
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-from fsspec import AbstractFileSystem
-from fsspec.implementations.local import LocalFileSystem
+import fsspec
 
 from hashfold import _native
-from hashfold.arrays.cache import FileCache, open_cache
+from hashfold.arrays.cache import open_cache
+from hashfold.arrays.file_systems import (
+    BucketFileSystem,
+    TreeFileSystem,
+    create_bucket_file_system,
+    describe_bucket_object,
+)
+from hashfold.arrays.listing import expand_paths, find_entry, find_local_entry, list_files
 from hashfold.arrays.storage import StoredFile
+from hashfold.arrays.versions import is_version_final, select_final_files
 from hashfold.client import Client, get_default_client
-from hashfold.errors import InvalidInputError
-from hashfold.graph import get_file_version
+from hashfold.errors import ForbiddenError, InvalidInputError
+from hashfold.graph import StrPath
 
-# Objects pass through the temporary directory in batches of about this size.
+# Objects that the nodes cannot read pass through the temporary directory in batches of this size.
 BATCH_BYTES = 1 << 30
 BATCH_LENGTH = 1024
-# A file can change again without a new version while its timestamp is current. FAT's unit is 2 s.
-MIN_FILE_AGE_SECONDS = 3.0
-# A write to a mapped page that is still dirty changes no timestamp. Linux cleans one within 35 s.
-MAX_DIRTY_AGE_SECONDS = 60.0
-# These never clean a page, so no write through a mapping is sure to change a timestamp.
-MEMORY_FILE_SYSTEMS = ("devtmpfs", "hugetlbfs", "ramfs", "rootfs", "tmpfs")
-# A file whose version is not final is identified by its hash, if it has at most this size.
-MAX_FINGERPRINTED_BYTES = 256 << 20
-
-
-def get_remote_version(details: dict[str, Any]) -> str:
-    tags = (details.get(key) for key in ("ETag", "etag", "LastModified", "mtime", "created"))
-    tag = next((tag for tag in tags if tag), None)
-    if tag is None:
-        raise InvalidInputError(
-            f"{details['name']} has no ETag or modification time to detect changes by"
-        )
-    # Servers differ in whether a listing quotes the ETag as a HEAD response does.
-    return f"{details['size']}:{tag}".replace('"', "")
-
-
-def describe_file(
-    file_system: AbstractFileSystem, path: str, details: dict[str, Any] | None = None
-) -> StoredFile:
-    if isinstance(file_system, LocalFileSystem):
-        return StoredFile(path, os.path.getsize(path), get_file_version(path))
-    details = details or file_system.info(path)
-    return StoredFile(path, details["size"], get_remote_version(details), file_system)
-
-
-def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFile]:
-    """Yields every file under `path`, or raises.
-
-    fsspec's generic `find` omits a directory that it cannot list, and follows no symbolic link.
-    An object store, which has `split_path`, replaces it with one flat listing.
-    """
-    if hasattr(file_system, "split_path"):
-        for name, details in file_system.find(path, detail=True).items():
-            yield describe_file(file_system, name, details)
-        return
-    for details in file_system.ls(path, detail=True):
-        name = details["name"].rstrip("/")
-        is_link = details["type"] not in ("file", "directory")
-        if details["type"] == "directory" or (is_link and file_system.isdir(name)):
-            yield from list_files(file_system, name) if name != path else ()
-        else:
-            yield describe_file(file_system, name, details)
+# Hashes are saved, and credentials renewed, after this many objects.
+INGEST_LENGTH = 8192
 
 
 def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]]:
-    """Each batch is from one file system."""
     batch: list[StoredFile] = []
     size = 0
     for file in files:
-        is_full = size + file.size > BATCH_BYTES or len(batch) == BATCH_LENGTH
-        if batch and (is_full or file.file_system is not batch[0].file_system):
+        if batch and (size + file.size > BATCH_BYTES or len(batch) == BATCH_LENGTH):
             yield batch
             batch, size = [], 0
         batch.append(file)
@@ -87,17 +44,51 @@ def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]
         yield batch
 
 
-def copy_batch(files: list[StoredFile], client: Client) -> list[str]:
+def create_change_error(file: StoredFile) -> InvalidInputError:
+    return InvalidInputError(f"{file.path} changed after it was opened; open it again")
+
+
+def copy_batch(files: list[StoredFile], client: Client, is_input: bool) -> list[str]:
+    """`files` are of one remote file system."""
     file_system = files[0].file_system
     assert file_system is not None
+    if isinstance(file_system, BucketFileSystem):
+        file_system = fsspec.filesystem("s3", **file_system.storage_options)
     with tempfile.TemporaryDirectory(prefix="hashfold-") as directory:
         paths = [os.path.join(directory, str(index)) for index in range(len(files))]
         file_system.get([file.path for file in files], paths)
         file_system.invalidate_cache()
         for file in files:
-            if describe_file(file_system, file.path) != file:
-                raise InvalidInputError(f"{file.path} changed after it was opened; open it again")
-        return client._connection.put_paths(paths, is_input=True)
+            current = find_entry(file_system, file.path)
+            if current is None or current.version != file.version:
+                raise create_change_error(file)
+        return client._connection.put_paths(paths, is_input)
+
+
+def ingest_batch(
+    files: Sequence[StoredFile], file_system: BucketFileSystem, client: Client, is_input: bool
+) -> list[str]:
+    """`files` are of one bucket."""
+    buckets, objects = zip(*map(describe_bucket_object, files), strict=True)
+    with client._create_progress_bars() as bars:
+        connection = file_system.connect_bucket(buckets[0], client._connection)
+        return connection.ingest_objects(list(objects), is_input, bars)
+
+
+def transfer_files(
+    files: Sequence[StoredFile], client: Client, is_input: bool
+) -> Iterator[tuple[Sequence[StoredFile], list[str]]]:
+    """Stores `files` of one bucket or other file system, and yields batches with their hashes."""
+    source: Any = files[0].file_system
+    is_s3 = isinstance(source.protocol, tuple) and "s3" in source.protocol
+    if is_s3 and (file_system := create_bucket_file_system(source.storage_options)):
+        try:
+            while batch := files[:INGEST_LENGTH]:
+                yield batch, ingest_batch(batch, file_system, client, is_input)
+                files = files[INGEST_LENGTH:]
+        except ForbiddenError as error:
+            warnings.warn(f"objects pass through this client, because {error}", stacklevel=2)
+    yield from ((batch, copy_batch(batch, client, is_input)) for batch in split_into_batches(files))
 
 
 def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
@@ -105,83 +96,73 @@ def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[Stor
     if not files:
         return {}
     with open_cache("hash") as cache:
-        values = {file: cache.find_value(trust_version(file)) for file in files}
-    hashes = {file: value.decode() for file, value in values.items() if value}
-    missing_hashes = client.find_missing_objects(hashes.values(), counts_inputs=True)
-    return {file: hash for file, hash in hashes.items() if hash not in missing_hashes}
+        values = cache.find_version_values(files)
+    pairs = [(file, value.decode()) for file, value in zip(files, values, strict=True) if value]
+    missing_hashes = client.find_missing_objects([hash for _, hash in pairs], counts_inputs=True)
+    return {file: hash for file, hash in pairs if hash not in missing_hashes}
 
 
 def save_hashes(hashes: Mapping[StoredFile, str]) -> None:
     if hashes:
         with open_cache("hash") as cache:
-            for file, hash in hashes.items():
-                cache.store_value(trust_version(file), hash.encode())
-
-
-@functools.cache
-def is_memory_device(device: int) -> bool:
-    try:
-        lines = Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
-    except OSError:
-        return False
-    number = f"{os.major(device)}:{os.minor(device)}"
-    types = (line.partition(" - ")[2].split()[0] for line in lines if line.split()[2] == number)
-    return any(name in MEMORY_FILE_SYSTEMS for name in types)
-
-
-def sync_file(path: str) -> None:
-    """Cleans the file's pages, so that the next write through a mapping changes its timestamps."""
-    with open(path, "rb") as stream:
-        os.fsync(stream.fileno())
-
-
-def is_version_final(file: StoredFile) -> bool:
-    """Whether any later change to the local `file` will give it another version. It may sync it."""
-    try:
-        status = os.stat(file.path)
-        age_seconds = time.time() - status.st_ctime
-        if MIN_FILE_AGE_SECONDS <= age_seconds < MAX_DIRTY_AGE_SECONDS:
-            sync_file(file.path)
-        return age_seconds >= MIN_FILE_AGE_SECONDS and not is_memory_device(status.st_dev)
-    except OSError:
-        return False
-
-
-def trust_version(file: StoredFile) -> StoredFile:
-    return replace(file, fingerprint=file.version)
-
-
-def hash_file(path: str) -> str:
-    return _native.hash_blob(Path(path).read_bytes())
-
-
-def add_fingerprint(file: StoredFile, cache: FileCache) -> StoredFile:
-    """Call it before reading the file. An entry for its version proves that it is final."""
-    trusted = trust_version(file)
-    if file.file_system is not None or cache.find_value(trusted) or is_version_final(file):
-        return trusted
-    if file.size <= MAX_FINGERPRINTED_BYTES:
-        return replace(file, fingerprint=hash_file(file.path))
-    with contextlib.suppress(OSError):
-        sync_file(file.path)
-    return file
-
-
-def get_content_hash(file: StoredFile) -> str | None:
-    """The hash that the file had when it was opened, if its version could not identify it."""
-    return None if file.fingerprint == file.version else file.fingerprint
+            cache.store_version_values((file, hash.encode()) for file, hash in hashes.items())
 
 
 def upload_remote_files(
-    files: Sequence[StoredFile], client: Client | None
+    files: Sequence[StoredFile], client: Client | None, is_input: bool = True
 ) -> dict[StoredFile, str]:
-    """Stores those of `files` that the tenant lacks, and returns the hashes of all."""
+    """Stores those of `files` that the tenant lacks, and returns the hashes of all.
+
+    With `is_input`, the release of the last job that reads them removes them.
+    """
+    hashes = {file: file.version for file in files if type(file.file_system) is TreeFileSystem}
+    files = [file for file in files if type(file.file_system) is not TreeFileSystem]
     if not files:
-        return {}
+        return hashes
     client = client or get_default_client()
-    hashes = find_stored_hashes(files, client)
-    for batch in split_into_batches([file for file in files if file not in hashes]):
-        new_hashes = dict(zip(batch, copy_batch(batch, client), strict=True))
-        save_hashes(new_hashes)
-        hashes |= new_hashes
+    hashes |= find_stored_hashes(files, client)
+    groups: dict[object, list[StoredFile]] = {}
+    for file in files:
+        if file not in hashes:
+            groups.setdefault((file.file_system, file.path.partition("/")[0]), []).append(file)
+    for group in groups.values():
+        for batch, new_hashes in transfer_files(group, client, is_input):
+            hashes.update(zip(batch, new_hashes, strict=True))
+            save_hashes({file: hashes[file] for file in batch if is_version_final(file)})
     return hashes
+
+
+def upload_local_files(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
+    hashes = find_stored_hashes(files, client)
+    new_files = [file for file in files if file not in hashes]
+    final_files = select_final_files(new_files)
+    hashes.update(zip(new_files, client.put_paths(file.path for file in new_files), strict=True))
+    for file in new_files:
+        if find_local_entry(file.path) != file:
+            raise create_change_error(file)
+    save_hashes({file: hashes[file] for file in final_files})
+    return hashes
+
+
+def store_dataset(
+    paths: StrPath | Iterable[StrPath], *, storage_options: Mapping[str, Any] | None = None
+) -> str:
+    """Stores the files that `open_dataset(paths)` would open, and returns the hash of their tree.
+
+    `open_dataset(hash)` then needs only the cluster. The tree has the paths of the files and Zarr
+    stores below their common directory, so its hash does not depend on where they were.
+    """
+    matches, client = expand_paths(paths, storage_options), get_default_client()
+    directories = {posixpath.dirname("/" + match.path.lstrip("/")) for match in matches}
+    root = posixpath.commonpath(list(directories))
+    files: dict[str, StoredFile] = {}
+    for file_system, path, match in matches:
+        for file in [match] if match else list_files(file_system, path):
+            name = file.path.lstrip("/")[len(root) - 1 :].lstrip("/")
+            if files.setdefault(name, file) != file:
+                raise InvalidInputError(f"two different files have the path {file.path}")
+    hashes = upload_local_files([file for file in files.values() if not file.file_system], client)
+    remote_files = [file for file in files.values() if file.file_system]
+    hashes |= upload_remote_files(remote_files, client, is_input=False)
+    entries = [(name, file.size, hashes[file]) for name, file in files.items()]
+    return _native.TreeConnection(client._connection).put_tree(entries)

@@ -4,7 +4,7 @@ import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import IO, Any, NamedTuple, TypeAlias
+from typing import IO, Any, NamedTuple, TypeAlias, cast
 
 import numpy as np
 from fsspec import AbstractFileSystem
@@ -34,9 +34,16 @@ class StoredFile:
     # `None`, nothing is cached.
     fingerprint: str | None = field(default=None, compare=False)
 
+    def __hash__(self) -> int:
+        """A file system is slow to hash, and a plan hashes each of its files many times."""
+        return hash(self.path)
+
     def open_stream(self) -> IO[bytes]:
-        return (
-            open(self.path, "rb") if self.file_system is None else self.file_system.open(self.path)
+        if self.file_system is None:
+            return open(self.path, "rb")
+        open_version = getattr(self.file_system, "open_file", None)
+        return cast(
+            IO[bytes], open_version(self) if open_version else self.file_system.open(self.path)
         )
 
 

@@ -13,9 +13,12 @@ import numpy as np
 import xarray as xr
 import zarr
 from fsspec import AbstractFileSystem
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from numpy.typing import NDArray
 
-from hashfold.arrays.remote import list_files
+from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.file_systems import NodeFileSystem
+from hashfold.arrays.listing import list_files
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -32,6 +35,8 @@ PLAIN_CODECS = ("blosc", "crc32c", "fletcher32", "gzip", "lz4", "zlib", "zstd")
 ROUNDING_CODECS = ("bitround", "numcodecs.bitround")
 # Of the temporary files that zarr-python and copying programs rename when they are complete.
 PARTIAL_SUFFIXES = (".part", ".partial", ".tmp")
+# In an array's directory. It lists the regions of which this package wrote every chunk.
+MANIFEST_NAME = "hashfold.json"
 ABSENT_SHARD_ENTRY = (1 << 64) - 1
 
 
@@ -106,7 +111,8 @@ def create_shard_reader(
 class ChunkListing:
     """A chunk is absent only if a successful listing lacks it. A read error is never absence.
 
-    Writers omit a chunk that holds only the fill value, so an absent chunk is normally data.
+    Writers omit a chunk that holds only the fill value, so an absent chunk is data unless the store
+    itself shows that it cannot be. `ambiguity` then says why.
     """
 
     def __init__(self, file_system: AbstractFileSystem, path: str, array: Any) -> None:
@@ -119,14 +125,51 @@ class ChunkListing:
         self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
         is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
         self.has_missing_chunks = bool(self.absent) and is_interrupted
-        # xarray gives integers no fill value, and zarr-python then omits their chunks of zeros.
-        is_undefined = bool(self.absent) and array.fill_value is None and array.dtype.kind == "f"
-        self.ambiguity = None
-        if is_undefined:
-            self.ambiguity = (
-                f"{self.summary}, and fill_value is null, so they may be lost or hold zeros; set "
-                "fill_value in its .zarray file"
+        reason = self._find_evidence_of_loss(file_system, array) if self.absent else None
+        self.ambiguity = reason and f"{self.summary}, and {reason}"
+
+    def _find_lost_chunk(self, file_system: AbstractFileSystem) -> Coordinates | None:
+        if MANIFEST_NAME not in self.files:
+            return None
+        manifest = json.loads(file_system.cat_file(self.files[MANIFEST_NAME].path))
+        starts = np.array(self.absent, int).reshape(len(self.absent), -1) * self.chunk_shape
+        for region in manifest["written_regions"]:
+            low, high = np.reshape(region, (-1, 2)).T
+            is_lost = ((starts < high) & (starts + self.chunk_shape > low) & (low < high)).all(1)
+            if is_lost.any():
+                return self.absent[int(is_lost.argmax())]
+        return None
+
+    def _find_evidence_of_loss(self, file_system: AbstractFileSystem, array: Any) -> str | None:
+        if (lost := self._find_lost_chunk(file_system)) is not None:
+            return (
+                f"{MANIFEST_NAME} lists chunk {array.metadata.encode_chunk_key(lost)} as written, "
+                "so it is lost or its write was interrupted; write it again, or delete that file "
+                "if another program has since filled the chunk with the fill value"
             )
+        # xarray gives integers no fill value, and zarr-python then omits their chunks of zeros.
+        if array.fill_value is None and array.dtype.kind == "f":
+            return (
+                "fill_value is null, so they may be lost or hold zeros; set fill_value in its "
+                ".zarray file"
+            )
+        if not self.has_missing_chunks and is_fill_value_impossible(array):
+            return "its actual_range excludes the fill value 0, so they are lost"
+        return None
+
+
+def is_fill_value_impossible(array: Any) -> bool:
+    """Whether an absent chunk would read as a number that the variable says it does not contain."""
+    attributes = array.attrs.asdict()
+    limits = np.ravel(attributes.get("actual_range", []))
+    if array.dtype.kind not in "iuf" or limits.size != 2 or limits.dtype.kind not in "iuf":
+        return False
+    value = float(array.fill_value or 0)
+    # Any fill value but the default of 0 may be meant to mark missing data.
+    is_marker = array.metadata.zarr_format == 2 and array.fill_value is not None
+    is_marker |= value != 0 or any(attributes.get(name) == 0 for name in MARKER_ATTRIBUTES)
+    is_transformed = attributes.keys() & {"add_offset", *RANGE_ATTRIBUTES}
+    return not (is_marker or is_transformed or limits.min() <= value <= limits.max())
 
 
 def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> StoredArray:
@@ -210,10 +253,19 @@ class ZarrContainer:
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         listing = ChunkListing(self._file_system, f"{self.path}/{name}", self._group[name])
         raw = self.dataset.variables[name]
-        if listing.absent and raw.dims == (name,):
-            if len(np.unique(raw.to_numpy())) < raw.size:
+        is_dimension = raw.dims == (name,)
+        if listing.absent and is_dimension:
+            values = raw.to_numpy()
+            is_ordered = (values[1:] > values[:-1]).all() or (values[1:] < values[:-1]).all()
+            is_nan = values.dtype.kind == "f" and np.isnan(values).any()
+            if is_nan or not (is_ordered or values.dtype.kind not in "iuf"):
+                raise UnsupportedFormatError(
+                    f"{listing.summary}, so the coordinate is not monotonic"
+                )
+            if len(np.unique(values)) < raw.size:
                 raise UnsupportedFormatError(f"{listing.summary}, so the coordinate repeats values")
-        elif listing.ambiguity:
+        # A coordinate in order confirms that its absent chunk held the fill value.
+        if listing.ambiguity and (not is_dimension or MANIFEST_NAME in listing.files):
             raise UnsupportedFormatError(listing.ambiguity)
         if not listing.has_missing_chunks:
             return None
@@ -232,12 +284,13 @@ def open_zarr(
     options = dict(options)
     if group_path := (options.pop("group", None) or "").strip("/"):
         path = f"{path}/{group_path}"
-    url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
-    store: Any = (
-        path
-        if "local" in file_system.protocol
-        else zarr.storage.FsspecStore.from_url(url, storage_options, read_only=True)
-    )
+    store: Any = path
+    if isinstance(file_system, NodeFileSystem):
+        wrapper = AsyncFileSystemWrapper(file_system, asynchronous=True)
+        store = zarr.storage.FsspecStore(wrapper, read_only=True, path=path)
+    elif "local" not in file_system.protocol:
+        url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
+        store = zarr.storage.FsspecStore.from_url(url, storage_options, read_only=True)
     # Consolidated metadata is stale after an append that did not update it.
     group = zarr.open_group(store, mode="r", use_consolidated=False)
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}

@@ -71,16 +71,15 @@ impl BucketConnection {
         &self,
         python: Python<'_>,
         objects: Vec<ObjectTuple>,
+        is_input: bool,
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Vec<String>> {
         let objects: Vec<_> = objects.into_iter().map(decode_object).collect();
         let hashes = vec![OnceLock::new(); objects.len()];
         let record_hash = |index: usize, hash: Hash| _ = hashes[index].set(hash.to_string());
         self.connection.get().run_request(python, on_progress, async |client| {
-            client
-                .for_job_inputs()
-                .ingest_bucket_objects(&self.bucket, &objects, &record_hash)
-                .await
+            let client = if is_input { client.for_job_inputs() } else { client };
+            client.ingest_bucket_objects(&self.bucket, &objects, &record_hash).await
         })?;
         Ok(hashes.into_iter().filter_map(OnceLock::into_inner).collect())
     }

@@ -4,7 +4,7 @@
 //! its log and its errors. So only the error's code passes this layer.
 
 use super::BucketEndpoint;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::CONTENT_RANGE};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_client::{ClientOptions, create_tls_configuration};
@@ -82,9 +82,14 @@ impl Connector {
         let duration = IDLE_TIMEOUT + Duration::from_secs(send_seconds);
         let response = timeout(duration, self.0.request(request)).await;
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?;
-        let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
+        let mut response =
+            response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let status = response.status();
         if status.is_success() {
+            // rclone answers a request for a range with status 200.
+            if response.headers().contains_key(CONTENT_RANGE) {
+                *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+            }
             return Ok(response.map(limit_idle_time));
         }
         let code = read_error_code(response.into_body()).await;

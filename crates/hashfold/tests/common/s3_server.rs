@@ -7,10 +7,17 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::{fs, thread};
+use std::{fs, thread, time::Duration};
 
 pub const ACCESS_KEY_ID: &str = "test-key-id";
 pub const SECRET_ACCESS_KEY: &str = "test-secret-key";
+/// With 0, rclone expires its cache in a busy loop, which starves requests.
+const DIRECTORY_CACHE_TIME: Duration = Duration::from_millis(100);
+
+/// Returns once every server shows the earlier changes to its files.
+pub fn wait_for_cache_expiry() {
+    thread::sleep(DIRECTORY_CACHE_TIME);
+}
 
 pub enum Fault {
     /// Answers with this status line, these headers and this body.
@@ -66,7 +73,8 @@ impl S3Server {
         fs::create_dir_all(root).unwrap();
         let log_path = root.with_extension("log");
         let process = Command::new("rclone")
-            .args(["serve", "s3", "--addr=127.0.0.1:0", "--dir-cache-time=0", "--config="])
+            .args(["serve", "s3", "--addr=127.0.0.1:0", "--config="])
+            .arg(format!("--dir-cache-time={}ms", DIRECTORY_CACHE_TIME.as_millis()))
             .arg(format!("--auth-key={ACCESS_KEY_ID},{SECRET_ACCESS_KEY}"))
             .arg(root)
             .stdin(Stdio::null())

@@ -1,7 +1,9 @@
 //! `s3://` URLs, which the nodes read and write.
 
 use crate::common::graph::GraphText;
-use crate::common::s3_server::{ACCESS_KEY_ID, Fault, S3Server, SECRET_ACCESS_KEY};
+use crate::common::s3_server::{
+    ACCESS_KEY_ID, Fault, S3Server, SECRET_ACCESS_KEY, wait_for_cache_expiry,
+};
 use crate::common::{
     Cluster, CommandOutput, Workspace, generate_bytes, get_count, get_text, hash_blob, run_command,
     send_request,
@@ -35,6 +37,7 @@ impl Fixture {
     }
 
     fn run_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> CommandOutput {
+        wait_for_cache_expiry();
         let mut command = self.cluster.create_command(arguments);
         command.env("XDG_CACHE_HOME", self.cluster.workspace.get_path("cache")).envs([
             ("AWS_ENDPOINT_URL_S3", &*self.server.endpoint),
@@ -159,11 +162,11 @@ fn failures_are_retried_and_an_object_that_changes_midway_is_refused() {
     for (seed, limit) in [(1, 2 << 20), (3, u64::MAX)] {
         storage.write_file("root/data/large", generate_bytes(5 << 20, seed));
         let path = storage.get_path("root/data/large");
-        let replace = move || fs::write(&path, generate_bytes(5 << 20, seed + 1)).unwrap();
-        let mut has_read = false;
+        let (mut path, mut has_read) = (Some(path), false);
         server.inject_faults(move |head| {
             if has_read {
-                replace();
+                fs::write(path.take()?, generate_bytes(5 << 20, seed + 1)).unwrap();
+                wait_for_cache_expiry();
                 return None;
             }
             has_read = head.starts_with("GET");
@@ -209,6 +212,8 @@ fn a_node_contacts_only_allowed_endpoints_with_only_the_tenants_credentials_and_
     let objects = post("list", json!({"bucket": bucket})).parse_json()["objects"].take();
     let records = post("ingest", json!({"bucket": bucket, "objects": objects})).parse_json();
     assert_eq!(get_text(&records[0], "hash"), hash_blob("7777"));
+    let range = json!({"bucket": bucket, "object": objects[0], "offset": 1, "length": 9});
+    assert_eq!(post("read", range).expect_status(200).body, b"777");
     post("describe", json!({"bucket": bucket, "keys": ["../other/key"]})).expect_status(400);
     for (pointer, value) in [("/name", "data/../x"), ("/credentials/access_key_id", "a\nb")] {
         let mut bucket = bucket.clone();

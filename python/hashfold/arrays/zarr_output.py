@@ -1,0 +1,216 @@
+"""Writes results to Zarr stores without holding them in the client's memory.
+
+xarray writes the metadata and the coordinates, and hands each lazy variable's encoded expression
+to a `ZarrWriter`. The nodes write whole chunks to a bucket themselves. Other chunks pass through
+the client, a batch of tiles at a time.
+"""
+
+import contextlib
+import json
+import warnings
+from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
+from typing import Any, NamedTuple
+
+import numcodecs
+import numpy as np
+from zarr.codecs import GzipCodec
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.sync import sync
+
+from hashfold.arrays import blocks, views
+from hashfold.arrays.array import LazyArray
+from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
+from hashfold.arrays.file_systems import create_bucket_file_system
+from hashfold.arrays.planner import Plan, Tile, get_tile_slices
+from hashfold.arrays.rechunking import set_boundaries
+from hashfold.arrays.zarr_store import MANIFEST_NAME
+from hashfold.client import Client, get_default_client
+from hashfold.errors import ForbiddenError, InvalidInputError
+
+# Smaller results are computed into memory, and written by xarray alone.
+MIN_STREAMED_BYTES = 64 << 20
+# Higher levels take several times as long, and gain little on floating-point data.
+GZIP_LEVEL = 1
+LITTLE_ENDIAN_CODECS = ({"name": "bytes"}, {"name": "bytes", "configuration": {"endian": "little"}})
+
+
+class Write(NamedTuple):
+    expression: Expression
+    target: Any
+    # The index in `target` of the expression's first element.
+    start: list[int]
+
+
+def record_region(target: Any, start: list[int], shape: tuple[int, ...]) -> None:
+    """Notes that each chunk of a region is about to be written, so that none may be absent."""
+    path = target.store_path / MANIFEST_NAME
+    stored = sync(path.get())
+    regions = json.loads(stored.to_bytes())["written_regions"] if stored else []
+    region = [[index, index + length] for index, length in zip(start, shape, strict=True)]
+    if region not in regions:
+        contents = json.dumps({"written_regions": [*regions, region]}).encode()
+        sync(path.set(default_buffer_prototype().buffer.from_bytes(contents)))
+
+
+def find_gzip_levels(target: Any) -> list[int] | None:
+    """Returns `None` unless a chunk is its values in a tile's layout, under at most one gzip."""
+    metadata = target.metadata.to_dict()
+    if target.metadata.zarr_format == 2:
+        is_plain = metadata["order"] == "C" and not metadata["filters"]
+        is_plain &= not target.dtype.str.startswith(">")
+        codecs = [(item["id"], item) for item in filter(None, [metadata["compressor"]])]
+    else:
+        is_plain = metadata["codecs"][0] in LITTLE_ENDIAN_CODECS
+        codecs = [(item["name"], item.get("configuration")) for item in metadata["codecs"][1:]]
+    levels = [options["level"] for name, options in codecs if name == "gzip"]
+    is_supported = is_plain and len(levels) == len(codecs) <= 1
+    return levels if is_supported and all(0 <= level <= 9 for level in levels) else None
+
+
+def cut_axes(write: Write, lengths: Any) -> blocks.Boundaries:
+    """Cuts the expression wherever its index in the target is a multiple of `lengths`."""
+    axes = zip(write.start, write.expression.shape, lengths, strict=True)
+    return tuple(
+        np.unique([0, *range(-start % step, length, step), length]) for start, length, step in axes
+    )
+
+
+def create_tiles(expression: Expression, boundaries: blocks.Boundaries) -> Tiled:
+    if isinstance(expression, Tiled) and all(
+        map(np.array_equal, expression.boundaries, boundaries)
+    ):
+        return expression
+    return Reduction(
+        set_boundaries(expression, boundaries), (), "copy", expression.dtype, boundaries
+    )
+
+
+def plan_whole_chunks(write: Write) -> Tiled | None:
+    """One padded tile for each chunk, or `None` if the nodes cannot write the chunks."""
+    expression, target, start = write
+    axes = list(zip(start, expression.shape, target.chunks, target.shape, strict=True))
+    is_aligned = all(
+        index % step == 0 and (length % step == 0 or index + length == end)
+        for index, length, step, end in axes
+    )
+    is_small = np.prod(target.chunks, dtype=float) <= blocks.MAX_BLOCK_RESULTS * 4
+    is_same_type = expression.dtype == target.dtype
+    if not (is_aligned and is_small and is_same_type) or find_gzip_levels(target) is None:
+        return None
+    fill_value = np.array(target.fill_value or 0, expression.dtype)
+    if Constant(fill_value).has_inexact_integers:
+        return None
+    for axis, (_, length, step, _) in enumerate(axes):
+        shape = (*expression.shape[:axis], -length % step, *expression.shape[axis + 1 :])
+        padding = Constant(np.broadcast_to(fill_value, shape))
+        expression = views.concatenate_expressions([expression, padding], axis)
+    return create_tiles(expression, cut_axes(Write(expression, target, start), target.chunks))
+
+
+def plan_client_tiles(write: Write) -> Tiled:
+    """Tiles of whole chunks where possible, so that no chunk is read back and written again."""
+    expression, target, _ = write
+    chunk_shape = target.shards or target.chunks
+    is_large = np.prod(chunk_shape, dtype=float) > blocks.MAX_BLOCK_RESULTS * 4
+    own = Reduction(expression, (), "copy", expression.dtype)
+    own_tiles = expression if isinstance(expression, Tiled) else own
+    pairs = zip(own_tiles.boundaries, cut_axes(write, chunk_shape), strict=True)
+    if is_large or all(np.isin(*pair).all() for pair in pairs):
+        return own_tiles
+    groups = blocks.group_chunks(target.shape, chunk_shape)
+    return create_tiles(expression, cut_axes(write, blocks.get_block_shape(groups)))
+
+
+class ZarrWriter:
+    """Takes the writes of the `to_zarr` call in its `with` block. `url` is that of a bucket."""
+
+    def __init__(
+        self, url: str | None, storage_options: Mapping[str, Any], records_regions: bool
+    ) -> None:
+        self._records_regions = records_regions
+        self._writes: list[Write] = []
+        # Of the lazy arrays that the call creates.
+        self.new_paths: list[Any] = []
+        self._bucket, _, self._prefix = (url or "").removeprefix("s3://").partition("/")
+        self._file_system = create_bucket_file_system(storage_options) if url else None
+        try:
+            if self._file_system is not None:
+                self._connect_bucket().describe_object(MANIFEST_NAME)
+        except ForbiddenError as error:
+            warnings.warn(f"chunks pass through this client, because {error}", stacklevel=2)
+            self._file_system = None
+        except InvalidInputError:
+            # The credentials need not allow reading that key.
+            pass
+
+    def __enter__(self) -> None:
+        self._token = current_writer.set(self)
+
+    def __exit__(self, *_: object) -> None:
+        current_writer.reset(self._token)
+
+    def _connect_bucket(self) -> Any:
+        assert self._file_system is not None
+        return self._file_system.connect_bucket(self._bucket)
+
+    def choose_encoding(self, zarr_format: int) -> dict[str, Any]:
+        """The defaults of a new lazy array."""
+        if self._file_system is None:
+            return {}
+        gzip = GzipCodec if zarr_format == 3 else numcodecs.GZip
+        return {"compressors": (gzip(level=GZIP_LEVEL),)}
+
+    def add_write(self, source: Any, target: Any, region: Any) -> bool:
+        """Returns whether `finish_writes` will write `source`."""
+        keys = zip(region or (), target.shape, strict=True)
+        start = [key.indices(length)[0] for key, length in keys]
+        if self._records_regions:
+            record_region(target, start, source.shape)
+        if isinstance(source, LazyArray) and source.size > 0:
+            self._writes.append(Write(source.expression, target, start))
+        return isinstance(source, LazyArray)
+
+    def _list_chunk_writes(self, tiles: list[Tile], is_direct: list[bool]) -> Iterator[Any]:
+        levels = [find_gzip_levels(write.target) or [] for write in self._writes]
+        for index, coordinates, hash, offset, size in tiles:
+            if is_direct[index]:
+                _, target, start = self._writes[index]
+                axes = zip(coordinates, start, target.chunks, strict=True)
+                name = target.metadata.encode_chunk_key(tuple(i + at // n for i, at, n in axes))
+                key = "/".join(filter(None, [self._prefix.strip("/"), target.path, name]))
+                yield key, hash, offset, size, next(iter(levels[index]), None)
+
+    def finish_writes(self) -> None:
+        """After a failure, a new array is removed, since other readers would find fill values."""
+        try:
+            if self._writes:
+                self._write_tiles(get_default_client())
+        except BaseException:
+            for path in self.new_paths:
+                with contextlib.suppress(Exception):
+                    sync(path.delete_dir())
+            raise
+
+    def _write_tiles(self, client: Client) -> None:
+        chunk_roots = [self._file_system and plan_whole_chunks(write) for write in self._writes]
+        is_direct = [root is not None for root in chunk_roots]
+        pairs = zip(chunk_roots, self._writes, strict=True)
+        roots = [root or plan_client_tiles(write) for root, write in pairs]
+        plan = Plan(roots, client)
+        tiles, _ = plan.compute_tiles(client)
+        if any(is_direct):
+            self._connect_bucket().write_objects(list(self._list_chunk_writes(tiles, is_direct)))
+            # s3fs would take the new chunks for absent if it has listed their directories.
+            self._writes[0].target.store.fs.invalidate_cache()
+        client_tiles = [tile for tile in tiles if not is_direct[tile.root_index]]
+        for tile, values in plan.download_tiles(client_tiles, client):
+            _, target, start = self._writes[tile.root_index]
+            keys = zip(
+                get_tile_slices(roots[tile.root_index], tile.coordinates), start, strict=True
+            )
+            target[tuple(slice(key.start + at, key.stop + at) for key, at in keys)] = values
+
+
+# The writer of the `to_zarr` call that is running, if that call writes results.
+current_writer: ContextVar[ZarrWriter | None] = ContextVar("current_writer", default=None)
