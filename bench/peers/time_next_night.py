@@ -28,7 +28,8 @@ def create_field(day: int) -> np.ndarray:
 
 def write_day(directory: Path, day: int) -> None:
     with netCDF4.Dataset(directory / f"tas_{day:05}.nc", "w") as file:
-        coordinates = {"time": [day], "lat": np.linspace(-80, 80, SHAPE[0]), "lon": range(SHAPE[1])}
+        latitudes, longitudes = np.linspace(-80, 80, SHAPE[0]), np.arange(SHAPE[1])
+        coordinates = {"time": np.array([day]), "lat": latitudes, "lon": longitudes}
         for name, values in coordinates.items():
             file.createDimension(name, None if name == "time" else len(values))
             file.createVariable(name, "f8", name)[:] = values
