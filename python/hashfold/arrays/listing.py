@@ -14,6 +14,7 @@ import fsspec
 from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
+from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.file_systems import (
     BucketFileSystem,
     NodeFileSystem,
@@ -173,6 +174,7 @@ class Matcher:
         return match_pattern(file_system, path.rstrip("/"))
 
 
+@pause_collector()
 def expand_paths(
     paths: StrPath | Iterable[StrPath], storage_options: Mapping[str, Any] | None
 ) -> list[Match]:

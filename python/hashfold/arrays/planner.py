@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays import results
 from hashfold.arrays.calls import Call, CallResult, Invocation, Layout
+from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.expressions import Expression, Reduction, Tiled
 from hashfold.arrays.kernels import add_kernels, has_line_functions
 from hashfold.arrays.labels import Labeler, describe_reducer, describe_sources
@@ -133,7 +134,7 @@ class Plan:
         self._outputs: list[tuple[int, Coordinates, Node, Chunk]] = []
         self._trees: dict[int, Node] = {}
         self._bytes_nodes: dict[bytes, Node] = {}
-        with contextlib.closing(RecipeBook()) as self._recipes:
+        with pause_collector(), contextlib.closing(RecipeBook()) as self._recipes:
             self._add_outputs(descriptions)
         if self._call_tiles:
             use_stored_runtime(self.graph, client)

@@ -153,6 +153,7 @@ class RecipeBook:
         for run in self._runs.values():
             if run is not None and run.is_modified:
                 self._cache.store_entry(run.key, "", pickle.dumps(run.recipes), MAX_ENTRY_BYTES)
+        self._runs.clear()
         self._context.__exit__(None, None, None)
 
     def create_recorder(self, resolver: Resolver, run: Run) -> Recorder:

@@ -47,7 +47,7 @@ def describe_variable(variable: xr.Variable) -> dict[str, Any]:
 
 def describe_coordinate(variable: xr.Variable) -> dict[str, Any]:
     """Values that are not finite numbers are written as text, which JSON requires."""
-    values, description = variable.to_numpy().ravel(), describe_variable(variable)
+    values, description = variable.values.ravel(), describe_variable(variable)
     if values.size > 0 and hasattr(values[0], "calendar"):
         description["calendar"] = values[0].calendar
     is_json = values.dtype.kind in "biuf" and np.isfinite(values).all()

@@ -12,7 +12,7 @@ import itertools
 import pickle
 import zlib
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 import numpy as np
 import xarray as xr
@@ -20,6 +20,7 @@ import xarray as xr
 from hashfold import _native
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.cache import FileCache, get_location
+from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.combining import INTERPRETING_ATTRIBUTES, Part, find_differing_dims, get_index
 from hashfold.arrays.expressions import Concatenation, Expression, Series, Source, Tiled
 from hashfold.arrays.planner import iterate_expressions
@@ -169,7 +170,7 @@ def join_parts(
             if not expressions.issuperset(expression.operands if is_joined else [expression]):
                 raise IrregularFilesError
             series = convert_to_series(expression, variable.dims.index(dim), f"{topic} {name}")
-            variable.data = LazyArray(series)
+            variable._data = cast(Any, LazyArray(series))
     return combined
 
 
@@ -188,14 +189,19 @@ def open_series(
         text = "\0".join([f"{file.path}\0{file.version}" for file in segment])
         return get_location(segment[0]), _native.hash_blob(text.encode(errors="surrogateescape"))
 
-    entries = [cache.find_entry(*describe_segment(segment)) for segment in segments]
+    def load_segment(segment: list[StoredFile]) -> Part | None:
+        contents = cache.find_entry(*describe_segment(segment))
+        return decode_value(contents, list(map(trust_version, segment))) if contents else None
+
+    with pause_collector():
+        entries = list(map(load_segment, segments))
     uncached = (segment for segment, entry in zip(segments, entries, strict=True) if not entry)
     indexed = iter(opener.index_files(list(itertools.chain.from_iterable(uncached))))
     parts = []
     with contextlib.suppress(IrregularFilesError):
         for segment, entry in zip(segments, entries, strict=True):
             if entry:
-                parts.append(decode_value(entry, list(map(trust_version, segment))))
+                parts.append(entry)
                 continue
             segment = list(itertools.islice(indexed, len(segment)))
             part, *others = map(opener.open_netcdf_part, segment)

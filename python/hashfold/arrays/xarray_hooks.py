@@ -8,6 +8,7 @@ or writes a computed one.
 import functools
 import importlib
 import inspect
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -16,6 +17,7 @@ import xarray as xr
 from xarray.computation import computation, fit
 from xarray.computation.rolling import DataArrayRolling
 from xarray.core import _aggregations, dtypes, duck_array_ops, groupby, indexing, missing, parallel
+from xarray.namedarray.pycompat import is_chunked_array
 
 from hashfold.arrays import scans, zarr_output
 from hashfold.arrays.array import (
@@ -65,6 +67,25 @@ def install_hook(name: str, *owners: Any) -> Callable[[Original], Original]:
         return hook
 
     return install
+
+
+@install_hook("array_type", importlib.import_module("xarray.core.variable"))
+def find_array_types(original: Original, library: str) -> Any:
+    """xarray would spend half a second importing Dask, only to check for an instance of it."""
+    return () if library == "dask" and "dask.array" not in sys.modules else original(library)
+
+
+def list_importers(name: str) -> list[Any]:
+    """xarray's modules that have their own reference to the function `name`."""
+    modules = [module for path, module in [*sys.modules.items()] if path.startswith("xarray.")]
+    return [module for module in modules if name in vars(module)]
+
+
+@install_hook("get_chunked_array_type", *list_importers("get_chunked_array_type"))
+def find_chunk_manager(original: Original, /, *arrays: Any) -> Any:
+    """xarray would create every installed manager, and Dask's imports it too."""
+    chunked_types = {type(array) for array in arrays if is_chunked_array(array)}
+    return ChunkManager() if chunked_types == {LazyArray} else original(*arrays)
 
 
 @install_hook("chunk", xr.Dataset, xr.Variable)
