@@ -17,6 +17,7 @@ import numpy as np
 from zarr.codecs import GzipCodec
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import sync
+from zarr.storage import FsspecStore, LocalStore
 
 from hashfold.arrays import blocks, views
 from hashfold.arrays.array import LazyArray
@@ -165,7 +166,8 @@ class ZarrWriter:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        if self._records_regions:
+        # Other stores may refuse a key that Zarr does not define.
+        if self._records_regions and isinstance(target.store, FsspecStore | LocalStore):
             record_region(target, start, source.shape)
         if isinstance(source, LazyArray) and source.size > 0:
             self._writes.append(Write(source.expression, target, start))
