@@ -5,7 +5,7 @@
 use super::steps::Availability;
 use super::{Progress, StepError};
 use crate::{MissingInput, ValueId};
-use hashfold_model::{Edge, Hash, NodeIndex, Selector, Set, StepIndex};
+use hashfold_model::{Edge, Hash, Kind, NodeIndex, Selector, Set, StepIndex};
 use std::{collections::BTreeMap, time::Duration};
 
 /// Ends the error of a step that needs a lost object, and of its dependents.
@@ -81,9 +81,26 @@ impl Progress {
     pub(super) fn handle_missing_output(&mut self, step: StepIndex, object: Hash) {
         let is_value = self.find_value(step).is_some_and(|value| value.handle.hash == object);
         let attempt = self.attempts.open_attempt(step);
-        attempt.requires_bytes |= attempt.count_miss(object) > 1 || !is_value;
+        let is_repeated = attempt.count_miss(object) > 1;
+        attempt.requires_bytes |= is_repeated || !is_value;
+        if is_repeated {
+            self.doubt_referenced_values(step);
+        }
         self.objects.missing.insert(object);
         self.mark_value_lost(step);
+    }
+
+    /// A tree can name its inputs without reading them, so no worker reports one that was durable or
+    /// borrowed, and that a removal has taken since.
+    fn doubt_referenced_values(&mut self, step: StepIndex) {
+        let (mut trees, mut visited) = (vec![step], Set::default());
+        while let Some(tree) = trees.pop() {
+            for input in self.graph.clone().iterate_demands(tree).filter(|i| visited.insert(*i)) {
+                self.set_availability(input, Availability::Doubtful);
+                let is_tree = self.find_value(input).is_some_and(|v| v.handle.kind == Kind::Tree);
+                trees.extend(is_tree.then_some(input));
+            }
+        }
     }
 
     fn mark_value_lost(&mut self, step: StepIndex) {

@@ -111,3 +111,24 @@ fn value_is_borrowed_until_its_consumers_finish() {
     progress.release_dead_values();
     assert!(!progress.is_borrowed(20));
 }
+
+#[test]
+fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
+    let mut scenario = Scenario::default();
+    let entry = scenario.add_step("entry", &[]);
+    let tree = scenario.add_step("tree", &[Edge::Shallow(entry)]);
+    let mut progress = scenario.start_run(3);
+    progress.report_execution(progress.get_assignee(entry), entry);
+    progress.handle_persistence(entry, None);
+    let removed_hash = progress.find_value(entry).unwrap().handle.hash;
+    for _ in 0..2 {
+        progress.report_execution(progress.get_assignee(tree), tree);
+        progress.handle_persistence(tree, Some(removed_hash));
+        progress.update_plan();
+        while progress.take_value_requests().is_some() {
+            progress.handle_lenders(std::iter::empty());
+            progress.update_plan();
+        }
+    }
+    assert!(progress.dispatcher.find_worker(entry).is_some());
+}
