@@ -69,10 +69,10 @@ pub struct LentValue {
     pub has_closure: bool,
 }
 
-/// The sender has steps that will wait this long for a slot.
+/// The sender has steps that will wait this long for a slot, or with `None` no longer has any.
 #[derive(Serialize, Deserialize)]
 pub struct Advertise {
-    pub wait: Duration,
+    pub wait: Option<Duration>,
 }
 define_rpc!(Advertise, 462, ());
 

@@ -21,7 +21,8 @@ pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, Loan, MissingInput,
-    Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, ValueId, WorkerStatus,
+    Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES,
+    ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{

@@ -109,12 +109,17 @@ impl ValueId {
     }
 }
 
+/// A value of up to this size always travels with its bytes: asking for it would cost as much.
+pub const TINY_VALUE_BYTES: u64 = 2 << 10;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownValue {
     pub id: ValueId,
     pub location: Location,
     /// Many steps read the value, so it is fetched early and never streamed.
     pub is_shared: bool,
+    /// Only its holders and the receiver can have the bytes, since no other node has a consumer.
+    pub is_exclusive: bool,
     /// The prefix of the resolved key that yielded the value, if the producer sent it.
     pub key_prefix: Option<u64>,
     /// The bytes of a small blob.
@@ -268,6 +273,8 @@ pub struct StepRequest {
     pub bytes_per_second: u64,
     /// Otherwise it asks only for steps whose missing inputs are cheap to send.
     pub accepts_any_transfer: bool,
+    /// It has recently had a straggler, so it gets steps only from other slow workers, and no copy.
+    pub is_slow: bool,
     /// The hash prefixes of large shared inputs that it has fetched.
     pub shared_inputs: Vec<u64>,
 }
@@ -304,7 +311,7 @@ pub struct MissingInput {
 #[expect(clippy::large_enum_variant, reason = "nearly every result is `Finished`")]
 pub enum StepResult {
     Finished(FinishedStep),
-    /// The step has not started, and now belongs to this worker.
+    /// The step now belongs to this worker. It has not started, or is a straggler.
     HandedOver(NodeIndex),
     /// The step exceeded a limit of its job, or an awaited thunk has no outcome.
     Aborted(String, Spending),

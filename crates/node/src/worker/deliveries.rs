@@ -9,15 +9,13 @@ use super::{Arrival, Delivery, WorkerRun};
 use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
-use hashfold_scheduler::{KnownValue, RunId, ValueId};
+use hashfold_scheduler::{KnownValue, RunId, TINY_VALUE_BYTES, ValueId};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
 /// A value is pushed if all its copies together fit in this many bytes. A larger broadcast is
 /// fetched down a tree.
 const MAX_PUSHED_BYTES: u64 = CHUNK_BYTES;
-/// A value of up to this size always is: asking for it would cost as much.
-const TINY_VALUE_BYTES: u64 = 2 << 10;
 /// Bounds the bytes that are on their way to one node.
 const CREDIT_BYTES: u64 = 8 << 20;
 /// A message that completes this many bytes is acknowledged, which returns their credit.

@@ -25,9 +25,11 @@ fn select_peers(view: &ClusterView, local_node: NodeIndex) -> Vec<NodeIndex> {
     nodes.into_iter().enumerate().filter(|(offset, _)| is_peer(*offset)).map(|(_, n)| n).collect()
 }
 
-fn trace_handover(assignment: &Assignment) {
+fn trace_handover(assignment: &Assignment, receiver: NodeIndex) {
     if tracing::enabled!(target: "mechanism", tracing::Level::TRACE) {
-        tracing::trace!(target: "mechanism", "handover");
+        for assigned in &assignment.steps {
+            tracing::trace!(target: "mechanism", step = assigned.step, receiver, "handover");
+        }
         let is_moved = |edge: &Edge| assignment.steps.iter().any(|s| Edge::Strict(s.step) == *edge);
         if assignment.steps.iter().flat_map(|assigned| &assigned.edges).any(is_moved) {
             tracing::trace!(target: "mechanism", "moved successors");
@@ -42,7 +44,7 @@ impl State {
 }
 
 impl Worker {
-    pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Duration)) {
+    pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Option<Duration>)) {
         self.transport.multicast(&nodes, Advertise { wait });
     }
 
@@ -64,16 +66,17 @@ impl Worker {
         // If a reply with steps is lost, their coordinator finds this node idle and sends them.
         let Some(StepReply { handover, wait }) = reply else {
             return self.update_worker(|state| {
-                state.queue.handle_request_reply((from, &request), false, None)
+                state.queue.handle_request_reply((from, &request), 0, None)
             });
         };
-        let (round_trip, has_steps) = (start_time.elapsed(), handover.is_some());
+        let round_trip = start_time.elapsed();
+        let step_count = handover.as_ref().map_or(0, |assign| assign.assignment.steps.len() as u32);
         if let Some(Assign { run, context, assignment }) = handover {
             self.take_assignment(run, &context, assignment);
         }
         self.update_worker(|state| {
             state.queue.record_round_trip(round_trip);
-            state.queue.handle_request_reply((from, &request), has_steps, wait);
+            state.queue.handle_request_reply((from, &request), step_count, wait);
         });
     }
 
@@ -83,17 +86,17 @@ impl Worker {
             true => state.queue.handle_step_request(to, request, state.count_free_slots()),
             false => (None, None),
         });
+        departure.iter().for_each(|departure| trace_handover(&departure.assignment, to));
         StepReply { handover: departure.map(|departure| self.pack_departure(departure)), wait }
     }
 
     fn pack_departure(&self, departure: Departure) -> Assign {
         let Departure { run, context, attachment, mut assignment, holds } = departure;
-        trace_handover(&assignment);
         let mut remaining_bytes = MAX_INLINE_BYTES;
         for (value, hold) in assignment.values.iter_mut().zip(holds) {
-            let Some((hold, is_read)) = hold else { continue };
+            let Some((hold, is_sent)) = hold else { continue };
             let handle = value.location.handle;
-            if is_read && is_pushed(&handle, 1) && handle.size <= remaining_bytes {
+            if is_sent && is_pushed(&handle, 1) && handle.size <= remaining_bytes {
                 remaining_bytes -= handle.size;
                 value.bytes = self.read_small_blob(&handle);
             }

@@ -9,6 +9,10 @@ use super::{State, Task};
 use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord};
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
+use std::{pin::pin, time::Duration};
+
+/// A lookup only saves work, so no step waits longer for a replica that is paused.
+const MAX_LOOKUP_WAIT: Duration = Duration::from_millis(200);
 
 pub(super) struct Hit {
     pub evidence: Evidence,
@@ -88,7 +92,17 @@ impl Worker {
     pub(super) async fn look_up_steps(self, tasks: Vec<Task>) {
         let continuations: Vec<Continuation> = tasks.iter().map(Continuation::new).collect();
         let keys: Vec<Hash> = continuations.iter().map(|continuation| continuation.key).collect();
-        let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+        let mut reading = pin!(self.replication.read_step_records(&keys, Effort::Fast));
+        let records = match tokio::time::timeout(MAX_LOOKUP_WAIT, &mut reading).await {
+            Ok(records) => records,
+            Err(_) => {
+                // A late hit still cancels the execution.
+                self.update_worker(|state| {
+                    tasks.iter().for_each(|task| _ = state.queue.handle_lookup(task.ticket, false));
+                });
+                reading.await
+            }
+        };
         let mut hits = Vec::with_capacity(tasks.len());
         for (task, record) in tasks.iter().zip(records) {
             hits.push(self.find_usable_hit(task, record).await);

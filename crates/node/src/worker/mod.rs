@@ -25,6 +25,7 @@ mod runs;
 mod sharing;
 mod single_flight;
 mod slots;
+mod stalls;
 mod tree_cache;
 
 use crate::Services;
@@ -43,10 +44,14 @@ pub(crate) use holds::{Hold, Loans, Release};
 use parking_lot::{Condvar, Mutex};
 use recording::CompletedStep;
 pub(crate) use runs::{WorkerJob, WorkerRun};
+use stalls::STALL_CHECK_INTERVAL;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout_at};
+
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(crate) struct WorkerData;
 
@@ -83,8 +88,8 @@ struct State {
     /// No completed step may stop its run.
     may_batch_grow: bool,
     wakes_recorder: bool,
-    /// The task that polls the queue as time passes is awake.
-    is_timer_set: bool,
+    /// When the task that polls the queue as time passes wakes next.
+    next_poll_time: Option<Instant>,
     /// Checks have their own entry, so that they count toward no limit of the job.
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
     executions: running::RunningExecutions,
@@ -174,7 +179,7 @@ impl Worker {
                 is_batch_awaited: false,
                 may_batch_grow: true,
                 wakes_recorder: false,
-                is_timer_set: false,
+                next_poll_time: None,
                 jobs: Map::default(),
                 slot_count: options.slot_count,
                 executions: Default::default(),
@@ -212,7 +217,20 @@ impl State {
     /// `None` while the passing of time alone causes no effect.
     fn get_poll_interval(&self) -> Option<Duration> {
         let tenant_interval = self.has_waiting_tenant().then_some(sharing::QUANTUM / 2);
-        self.queue.get_poll_interval().into_iter().chain(tenant_interval).min()
+        let queue_interval = self.queue.get_poll_interval(self.count_free_slots());
+        let stall_interval = (self.executions.iter().len() > 0).then_some(STALL_CHECK_INTERVAL);
+        let intervals = [tenant_interval, queue_interval, stall_interval].into_iter().flatten();
+        Some(intervals.min()?.max(TIMER_RESOLUTION))
+    }
+
+    fn handle_timer(&mut self) {
+        self.executions.interrupt_due_executions();
+        let lateness = self.next_poll_time.take().map(|time| time.elapsed());
+        if let Some(lateness) = lateness.filter(|lateness| *lateness >= STALL_CHECK_INTERVAL) {
+            for (ticket, elapsed) in self.executions.add_stall(lateness) {
+                self.queue.offer_copy(ticket, elapsed);
+            }
+        }
     }
 }
 
@@ -281,8 +299,10 @@ impl Worker {
         if std::mem::take(&mut state.wakes_recorder) {
             self.completed_available.notify_one();
         }
-        if !state.is_timer_set && state.get_poll_interval().is_some() {
-            state.is_timer_set = true;
+        if let Some(time) = state.get_poll_interval().map(|interval| Instant::now() + interval)
+            && state.next_poll_time.is_none_or(|next_time| time + TIMER_RESOLUTION < next_time)
+        {
+            state.next_poll_time = Some(time);
             self.timer_needed.notify_one();
         }
         Effects { queue, cancellation_groups: state.executions.take_cancellations() }
@@ -313,15 +333,12 @@ impl Worker {
     /// Notices the steps that wait or run for long.
     async fn poll_periodically(self) {
         loop {
-            let interval = self.update_worker(|state| {
-                state.executions.interrupt_due_executions();
-                let interval = state.get_poll_interval();
-                state.is_timer_set = interval.is_some();
-                interval
-            });
-            match interval {
-                Some(interval) => tokio::time::sleep(interval).await,
-                None => self.timer_needed.notified().await,
+            let next_time = self.state.lock().next_poll_time;
+            let change = self.timer_needed.notified();
+            match next_time {
+                Some(time) if time <= Instant::now() => self.update_worker(State::handle_timer),
+                Some(time) => drop(timeout_at(time, change).await),
+                None => change.await,
             }
         }
     }

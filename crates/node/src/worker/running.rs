@@ -8,6 +8,7 @@
 use super::Worker;
 use super::lookups::Hit;
 use super::sharing::MIN_PROTECTED_TIME;
+use super::stalls::Stalls;
 use super::{Task, WorkerRun};
 use hashfold_model::{Limits, Map, TenantId};
 use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
@@ -70,6 +71,7 @@ pub(super) struct RunningExecution {
     /// The time for which it has waited for data or thunks, apart from a current wait of any kind.
     blocked_time: Duration,
     blocked_since: Option<Instant>,
+    stalls: Stalls,
     timeout: Duration,
     pub phase: Phase,
     pub reserved_bytes: u64,
@@ -123,6 +125,7 @@ impl RunningExecutions {
             start_time: Instant::now(),
             blocked_time: Duration::ZERO,
             blocked_since: None,
+            stalls: Stalls::default(),
             timeout,
             phase: Phase::Running,
             reserved_bytes: 0,
@@ -268,6 +271,16 @@ impl RunningExecutions {
                 self.cancellations.push(entry.cancellation_group);
             }
         }
+    }
+
+    /// Notes that the node did not run for `lateness`. Returns the stragglers, with their times so far.
+    pub fn add_stall(&mut self, lateness: Duration) -> Vec<(Ticket, Duration)> {
+        let running = self.entries.iter_mut().filter(|entry| entry.phase == Phase::Running);
+        let find_straggler = |entry: &mut RunningExecution| {
+            let elapsed = entry.start_time.elapsed();
+            entry.stalls.add_stall(lateness, elapsed).then_some((entry.ticket, elapsed))
+        };
+        running.filter_map(find_straggler).collect()
     }
 
     pub fn take_cancellations(&mut self) -> Vec<u64> {

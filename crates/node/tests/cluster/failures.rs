@@ -13,7 +13,10 @@ async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
     let mut prices = Vec::new();
     for crashed_nodes in [&[][..], &[0, 3]] {
         let mut cluster = Cluster::start(5).await;
-        let mut lines = create_reduction(256, |index| format!("spin 2000000 sum {index}"));
+        // Workers report when their steps stop finishing, so one step must outlast the others.
+        let get_fuel = |index| if index == 0 { 200_000_000 } else { 2_000_000 };
+        let mut lines =
+            create_reduction(256, |index| format!("spin {} sum {index}", get_fuel(index)));
         lines.push(cluster.upload_module("toolbox").await);
         let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
         let node = cluster.get_gateway();

@@ -182,7 +182,16 @@ impl AssignmentBuilder {
             ValueId::Step(_) => None,
         };
         let (location, is_shared) = (location.clone(), progress.topology.is_shared(id));
-        let value = KnownValue { id, location, is_shared, key_prefix: None, bytes, loan: None };
+        let is_exclusive = progress.topology.count_consumers(id) == 1;
+        let value = KnownValue {
+            id,
+            location,
+            is_shared,
+            is_exclusive,
+            key_prefix: None,
+            bytes,
+            loan: None,
+        };
         self.assignment.values.push(value);
     }
 

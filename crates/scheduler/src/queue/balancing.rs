@@ -1,31 +1,35 @@
 //! Pairs idle workers with busy ones, without their coordinator.
 //!
-//! A worker whose steps wait *advertises* that to its peers, once. A worker with an idle slot asks the
-//! advertiser with the longest wait for steps. So workers that are all busy or all idle send nothing.
+//! A worker whose steps wait *advertises* that to its peers, and retracts it when none is left. A worker
+//! with an idle slot asks an advertiser for steps. So workers that stay busy or idle send nothing.
 
 use super::{Queue, QueueData};
 use crate::StepRequest;
 use hashfold_model::NodeIndex;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, time::Duration};
 
 /// A handover takes an advertisement, a request and its reply, and the result must come back.
 const ROUND_TRIPS_PER_HANDOVER: u32 = 2;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_micros(300);
 /// An advertisement may be lost, or its receiver restarted.
 const ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(1);
-/// The longest time for which a peer is not told again, after its request got nothing.
-const MAX_REFUSAL_PAUSE: Duration = Duration::from_millis(100);
+/// The holders of the waiting steps' inputs change as the queue advances.
+const MAX_ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A request that is unanswered for this many round trips does not delay the next one.
 const REQUEST_TIMEOUT_ROUND_TRIPS: u32 = 16;
 /// A handover should last for this many round trips, so that asking costs little of a slot's time.
 const BATCH_ROUND_TRIPS: u32 = 32;
 const BATCH_GROWTH_FACTOR: u32 = 4;
 const MAX_BATCH_STEP_COUNT: u32 = 2048;
+/// The longest time for which an announced assignment keeps a worker from asking for steps.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node counts as slow for this long after it had a straggler.
+const SLOWNESS_LIFETIME: Duration = Duration::from_secs(10);
 /// The steps whose inputs' holders are told too, at each end of the queue.
 const SAMPLED_STEP_COUNT: usize = 4;
 
-/// The greatest is asked first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 struct Advertisement {
     /// The worker may have steps whose inputs this one holds.
     may_need_no_transfer: bool,
@@ -38,13 +42,18 @@ pub(super) struct Balancer {
     round_trip: Duration,
     /// The time from which each node may be told again that steps wait here.
     quiet_until: BTreeMap<NodeIndex, Duration>,
+    /// The nodes that believe it.
+    informed_nodes: BTreeSet<NodeIndex>,
     next_advertisement: Duration,
     advertisements: BTreeMap<NodeIndex, Advertisement>,
     /// When the unanswered request times out.
     request_deadline: Option<Duration>,
+    /// Until then, this worker's own steps are still arriving.
+    assignment_deadline: Option<Duration>,
     /// When steps arrived, unless this worker has asked for more since.
     last_handover: Option<Duration>,
     batch_step_count: u32,
+    pub last_straggler: Option<Duration>,
 }
 
 impl Default for Balancer {
@@ -53,11 +62,14 @@ impl Default for Balancer {
             peers: Vec::new(),
             round_trip: INITIAL_ROUND_TRIP,
             quiet_until: BTreeMap::new(),
+            informed_nodes: BTreeSet::new(),
             next_advertisement: Duration::ZERO,
             advertisements: BTreeMap::new(),
             request_deadline: None,
+            assignment_deadline: None,
             last_handover: None,
             batch_step_count: 0,
+            last_straggler: None,
         }
     }
 }
@@ -71,23 +83,30 @@ impl Balancer {
         ROUND_TRIPS_PER_HANDOVER * self.round_trip
     }
 
-    pub fn has_advertisements(&self) -> bool {
-        self.request_deadline.is_some() && !self.advertisements.is_empty()
+    pub fn is_slow(&self, now: Duration) -> bool {
+        self.last_straggler.is_some_and(|time| now < time + SLOWNESS_LIFETIME)
     }
 
-    /// Notes that `node` asked for steps, and now expects more only if `has_advertisement`. A wait
-    /// that was too short to share must about double before it is advertised again.
-    pub fn record_request(
-        &mut self,
-        node: NodeIndex,
-        now: Duration,
-        wait: Duration,
-        has_advertisement: bool,
-    ) {
-        let pause =
-            if has_advertisement { ADVERTISEMENT_LIFETIME } else { wait.min(MAX_REFUSAL_PAUSE) };
-        self.quiet_until.insert(node, now + pause);
-        self.next_advertisement = self.next_advertisement.min(now + pause.max(self.round_trip));
+    /// A worker that runs out of steps before its next assignment would only take those of others.
+    pub fn record_assignment(&mut self, now: Duration, has_more_steps: bool) {
+        self.assignment_deadline = has_more_steps.then(|| now + ASSIGNMENT_TIMEOUT);
+    }
+
+    /// The time before which this worker asks for no steps, if that is after `now`.
+    fn find_request_time(&self, now: Duration) -> Option<Duration> {
+        self.request_deadline.max(self.assignment_deadline).filter(|time| *time > now)
+    }
+
+    /// Notes that `node` asked for steps. It is told again after `pause`, or else keeps the advertisement
+    /// in the reply.
+    pub fn record_request(&mut self, node: NodeIndex, now: Duration, pause: Option<Duration>) {
+        match pause {
+            Some(_) => self.informed_nodes.remove(&node),
+            None => self.informed_nodes.insert(node),
+        };
+        let time = now + pause.unwrap_or(Duration::MAX).min(ADVERTISEMENT_LIFETIME);
+        self.quiet_until.insert(node, time);
+        self.next_advertisement = self.next_advertisement.min(time);
     }
 }
 
@@ -98,10 +117,14 @@ impl<D: QueueData> Queue<D> {
         self.balancer.next_advertisement = self.shared.now;
     }
 
-    pub fn handle_advertisement(&mut self, node: NodeIndex, wait: Duration) {
-        let start_time = self.shared.now + wait;
-        let advertisement = Advertisement { may_need_no_transfer: true, start_time };
-        self.balancer.advertisements.insert(node, advertisement);
+    /// `wait` is `None` in a retraction.
+    pub fn handle_advertisement(&mut self, node: NodeIndex, wait: Option<Duration>) {
+        let (advertisements, now) = (&mut self.balancer.advertisements, self.shared.now);
+        match wait.map(|wait| Advertisement { may_need_no_transfer: true, start_time: now + wait })
+        {
+            Some(advertisement) => advertisements.insert(node, advertisement),
+            None => advertisements.remove(&node),
+        };
     }
 
     /// Load only adds to a round trip, so the estimate falls quickly and rises slowly.
@@ -118,12 +141,14 @@ impl<D: QueueData> Queue<D> {
     pub fn handle_request_reply(
         &mut self,
         (node, request): (NodeIndex, &StepRequest),
-        has_steps: bool,
+        step_count: u32,
         wait: Option<Duration>,
     ) {
         self.balancer.request_deadline = None;
+        let has_steps = step_count > 0;
         if has_steps {
             self.balancer.last_handover = Some(self.shared.now);
+            self.balancer.batch_step_count = step_count.min(request.max_step_count);
         }
         if let Some(wait) = wait {
             let may_need_no_transfer = has_steps && !request.accepts_any_transfer;
@@ -134,18 +159,54 @@ impl<D: QueueData> Queue<D> {
     }
 
     pub(super) fn balance_load(&mut self, free_slot_count: u32) {
-        self.advertise_steps();
+        if self.shared.movable.is_empty() {
+            self.retract_advertisements();
+        } else if self.shared.now >= self.balancer.next_advertisement {
+            self.advertise_steps(free_slot_count);
+        }
         if free_slot_count > self.shared.ready_count {
             self.request_steps(free_slot_count - self.shared.ready_count);
         }
     }
 
-    fn advertise_steps(&mut self) {
-        let now = self.shared.now;
-        if now < self.balancer.next_advertisement {
-            return;
+    /// When the passing of time alone next causes an advertisement or a request.
+    pub(super) fn find_balancing_time(&self, free_slot_count: u32) -> Option<Duration> {
+        let (balancer, now) = (&self.balancer, self.shared.now);
+        let advertisement = self.predict_last_wait(free_slot_count).map(|wait| {
+            let delay = self.get_advertised_wait(free_slot_count).saturating_sub(wait);
+            balancer.next_advertisement.max(now + delay)
+        });
+        let request =
+            balancer.find_request_time(now).filter(|_| !balancer.advertisements.is_empty());
+        advertisement.into_iter().chain(request).min()
+    }
+
+    /// Otherwise an idle worker would spend a round trip on each advertiser that has nothing left.
+    fn retract_advertisements(&mut self) {
+        let balancer = &mut self.balancer;
+        if !balancer.quiet_until.is_empty() {
+            balancer.quiet_until.clear();
+            balancer.next_advertisement = self.shared.now;
+            let nodes = Vec::from_iter(std::mem::take(&mut balancer.informed_nodes));
+            self.shared.effects.advertisement = (!nodes.is_empty()).then_some((nodes, None));
         }
-        let Some(wait) = self.find_shareable_wait() else { return };
+    }
+
+    /// The least wait that is advertised. The request arrives a round trip later, when a step without
+    /// a slot is worth a handover. A step with a slot usually has its inputs by then.
+    fn get_advertised_wait(&self, free_slot_count: u32) -> Duration {
+        match self.shared.ready_count > free_slot_count {
+            true => self.balancer.get_handover_time() - self.balancer.round_trip,
+            false => self.balancer.get_handover_time(),
+        }
+    }
+
+    fn advertise_steps(&mut self, free_slot_count: u32) {
+        let (now, min_wait) = (self.shared.now, self.get_advertised_wait(free_slot_count));
+        let Some(wait) = self.predict_last_wait(free_slot_count).filter(|wait| *wait >= min_wait)
+        else {
+            return;
+        };
         let movable = self.shared.movable.iter();
         let sample = (movable.clone().take(SAMPLED_STEP_COUNT))
             .chain(movable.rev().take(SAMPLED_STEP_COUNT));
@@ -160,34 +221,36 @@ impl<D: QueueData> Queue<D> {
             }
             is_due
         });
-        // The holders change as the queue advances.
-        let next_time =
-            balancer.quiet_until.values().copied().fold(now + MAX_REFUSAL_PAUSE, Ord::min);
-        balancer.next_advertisement = next_time.max(now + balancer.get_handover_time());
+        let times = balancer.quiet_until.values().copied();
+        let next_time = times.fold(now + MAX_ADVERTISEMENT_INTERVAL, Ord::min);
+        balancer.next_advertisement = next_time.max(now + balancer.round_trip);
         if !nodes.is_empty() {
-            self.shared.effects.advertisement = Some((nodes, wait));
+            balancer.informed_nodes.extend(&nodes);
+            self.shared.effects.advertisement = Some((nodes, Some(wait)));
         }
     }
 
-    /// The wait of the last movable step, if a handover could shorten it.
-    pub(super) fn find_shareable_wait(&self) -> Option<Duration> {
-        let last = self.shared.movable.last()?;
-        let wait = self.predict_wait(last.ticket.run, self.shared.movable.len() - 1);
-        (wait > self.balancer.get_handover_time()).then_some(wait)
+    /// The longest wait of a movable step.
+    pub(super) fn predict_last_wait(&self, free_slot_count: u32) -> Option<Duration> {
+        let (movable, stragglers) = (&self.shared.movable, &self.shared.stragglers);
+        let turns = movable.last().into_iter().chain(stragglers.keys());
+        turns.map(|turn| self.predict_wait(turn, movable.len() - 1, free_slot_count)).max()
     }
 
     fn request_steps(&mut self, idle_slot_count: u32) {
         let (balancer, now) = (&mut self.balancer, self.shared.now);
-        if balancer.advertisements.is_empty()
-            || balancer.request_deadline.is_some_and(|deadline| now < deadline)
-        {
+        if balancer.advertisements.is_empty() || balancer.find_request_time(now).is_some() {
             return;
         }
-        // Each advertiser believes that this node will ask, so even an old advertisement counts.
-        let advertisements = balancer.advertisements.iter();
-        let Some((&node, &advertisement)) = advertisements.max_by_key(|(_, entry)| **entry) else {
-            return;
+        // Of advertisers with similar waits, each idle worker asks its own next one.
+        let local_node = self.shared.options.local_node;
+        let get_priority = |(node, entry): &(&NodeIndex, &Advertisement)| {
+            let wait = entry.start_time.saturating_sub(now);
+            let magnitude = (wait.as_nanos() / balancer.round_trip.as_nanos()).max(1).ilog(4);
+            (entry.may_need_no_transfer, magnitude, Reverse(node.wrapping_sub(local_node)))
         };
+        let advertisements = balancer.advertisements.iter();
+        let Some((&node, &advertisement)) = advertisements.max_by_key(get_priority) else { return };
         balancer.advertisements.remove(&node);
         balancer.request_deadline = Some(now + REQUEST_TIMEOUT_ROUND_TRIPS * balancer.round_trip);
         if let Some(time) = balancer.last_handover.take() {
@@ -206,6 +269,7 @@ impl<D: QueueData> Queue<D> {
             max_step_count: balancer.batch_step_count,
             bytes_per_second: rate,
             accepts_any_transfer,
+            is_slow: balancer.is_slow(now),
             shared_inputs: self.shared.fetcher.list_shared_inputs(),
         };
         self.shared.effects.step_request = Some((node, request));

@@ -84,6 +84,8 @@ pub(super) struct Fetcher {
     window_bytes: u64,
     measured_bytes: u64,
     measured_time: Duration,
+    /// The periods of `measured_time`. Each begins with a round trip in which no byte arrives.
+    measured_period_count: u32,
     prepared_modules: Set<Hash>,
     /// The hash prefixes of the large shared inputs that were fetched last.
     shared_inputs: VecDeque<u64>,
@@ -138,12 +140,15 @@ impl Fetcher {
         }
     }
 
-    fn record_arrival(&mut self, size_bytes: u64) {
+    fn record_arrival(&mut self, size_bytes: u64, weight: u64) {
         if self.window_bytes >= MIN_MEASURED_BYTES {
             self.measured_bytes += size_bytes;
+            self.measured_period_count +=
+                u32::from(self.window_bytes - weight < MIN_MEASURED_BYTES);
             if self.measured_time > LINK_HISTORY {
                 (self.measured_bytes, self.measured_time) =
                     (self.measured_bytes / 2, self.measured_time / 2);
+                self.measured_period_count /= 2;
             }
         }
     }
@@ -151,7 +156,8 @@ impl Fetcher {
     /// The rate at which this node has recently received inputs.
     pub fn estimate_bytes_per_second(&self, round_trip: Duration) -> u64 {
         let prior_time = MAX_PRIOR_TIME.min(round_trip * (PRIOR_BYTES / BYTES_PER_ROUND_TRIP));
-        let seconds = (prior_time + self.measured_time.min(2 * LINK_HISTORY)).as_secs_f64();
+        let link_time = self.measured_time.saturating_sub(round_trip * self.measured_period_count);
+        let seconds = (prior_time + link_time.min(2 * LINK_HISTORY)).as_secs_f64();
         ((u64::from(PRIOR_BYTES) + self.measured_bytes) as f64 / seconds) as u64
     }
 }
@@ -172,7 +178,7 @@ impl<D: QueueData> Queue<D> {
             }
             fetcher.prepared_modules.insert(handle.hash);
         } else if result.is_ok() {
-            fetcher.record_arrival(handle.size);
+            fetcher.record_arrival(handle.size, fetch.get_weight());
             if fetch.is_shared && handle.size >= MIN_LISTED_SHARED_BYTES {
                 fetcher.shared_inputs.push_front(handle.hash.get_prefix());
                 fetcher.shared_inputs.truncate(MAX_LISTED_SHARED_COUNT);

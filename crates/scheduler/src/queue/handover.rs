@@ -2,12 +2,16 @@
 //!
 //! The busy worker decides, and removes the steps before it sends them, so none runs twice. They
 //! carry their arguments and the homes of their consumers, so the coordinator is only told.
+//! Only a straggler keeps running: its one copy leaves instead, and the first result is used.
 
 use super::fetching::Locality;
 use super::steps::{QueuedStep, Stage};
 use super::values::{SlotIndex, ValueSlot};
-use super::{Queue, QueueData, Run, RunEditor, Ticket};
-use crate::{Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult};
+use super::{Queue, QueueData, Run, RunEditor, Shared, Ticket, Turn};
+use crate::{
+    AssignedStep, Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult,
+    TINY_VALUE_BYTES,
+};
 use hashfold_model::{CHUNK_BYTES, Edge, NodeIndex, Selector, Set, StepIndex};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::{cmp::Reverse, time::Duration};
@@ -16,8 +20,11 @@ use std::{cmp::Reverse, time::Duration};
 const MAX_SCANNED_STEP_COUNT: usize = 4096;
 /// Sending takes a busy holder's time too, and the result must usually come back.
 const TRANSFER_FACTOR: f64 = 2.0;
-/// A transfer below this share of its step's time is not worth asking another worker first.
+/// A transfer below this share of its step's time, or below a round trip, is not worth asking another
+/// worker first.
 const CHEAP_TRANSFER_DIVISOR: u32 = 4;
+/// Steps that are cheaper to move may become ready at any time.
+const MAX_REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_MOVED_STEP_COUNT: usize = 8192;
 /// A shared input that is smaller reaches a worker about as soon as a step does.
 pub(super) const MIN_LISTED_SHARED_BYTES: u64 = 64 << 10;
@@ -28,7 +35,7 @@ pub struct Departure<D: QueueData> {
     pub context: RunContext,
     pub attachment: D::Run,
     pub assignment: Assignment,
-    /// For each of the assignment's values that the receiver lacks, its hold and whether it is read.
+    /// For each of the assignment's values, its hold and whether to send its bytes.
     pub holds: Vec<Option<(D::Hold, bool)>>,
 }
 
@@ -37,6 +44,8 @@ struct Receiver<'a> {
     request: &'a StepRequest,
     /// The inputs of the steps that were chosen so far.
     inputs: Set<SlotIndex>,
+    /// How much longer the first of the refused steps must wait to be worth its transfer.
+    shortfall: Duration,
 }
 
 impl Receiver<'_> {
@@ -86,7 +95,31 @@ fn count_covering_bytes(offset: u64, length: u64, size: u64) -> u64 {
         - offset / CHUNK_BYTES * CHUNK_BYTES
 }
 
+impl<D: QueueData> Shared<D> {
+    pub fn remove_straggler(&mut self, turn: &Turn) {
+        if self.stragglers.remove(turn).is_some() {
+            self.movable.remove(turn);
+        }
+    }
+}
+
 impl<D: QueueData> Queue<D> {
+    /// Lets an idle worker take a copy of a step that has been executing slowly for `elapsed`.
+    pub fn offer_copy(&mut self, ticket: Ticket, elapsed: Duration) {
+        self.balancer.last_straggler = Some(self.shared.now);
+        self.edit_run(ticket.run, |editor| {
+            if let Some(queued) = editor.run.steps.get(&ticket.step)
+                && queued.stage == Stage::Executing
+                && queued.assigned.is_movable
+                && !queued.assigned.mode.is_background()
+            {
+                let turn = editor.get_turn(ticket.step, queued.assigned.rank);
+                editor.shared.stragglers.insert(turn, editor.shared.now.saturating_sub(elapsed));
+                editor.shared.movable.insert(turn);
+            }
+        });
+    }
+
     /// Returns the steps for `node`, and the wait that this worker advertises afterwards.
     pub fn handle_step_request(
         &mut self,
@@ -94,7 +127,8 @@ impl<D: QueueData> Queue<D> {
         request: &StepRequest,
         free_slot_count: u32,
     ) -> (Option<Departure<D>>, Option<Duration>) {
-        let mut receiver = Receiver { node, request, inputs: Set::default() };
+        let mut receiver =
+            Receiver { node, request, inputs: Set::default(), shortfall: MAX_REFUSAL_PAUSE };
         // Steps whose inputs the receiver holds come first.
         let chosen = [false, true]
             .into_iter()
@@ -105,20 +139,25 @@ impl<D: QueueData> Queue<D> {
                 editor.remove_departing_steps(steps, &receiver)
             })?
         });
-        let wait = self.find_shareable_wait();
-        let advertised_wait = wait.filter(|_| departure.is_some() || !request.accepts_any_transfer);
-        let (now, has_advertisement) = (self.shared.now, advertised_wait.is_some());
-        self.balancer.record_request(node, now, wait.unwrap_or_default(), has_advertisement);
-        (departure, advertised_wait)
+        let last_wait = self.predict_last_wait(free_slot_count);
+        let wait = last_wait.filter(|_| departure.is_some() || !request.accepts_any_transfer);
+        // The next request arrives a round trip after the advertisement.
+        let shortfall = receiver.shortfall.saturating_sub(self.balancer.round_trip());
+        let pause = wait.is_none().then(|| shortfall.min(last_wait.unwrap_or_default()));
+        self.balancer.record_request(node, self.shared.now, pause);
+        (departure, wait)
     }
 
-    /// How long the movable step at `index`, which belongs to `run`, will wait for a slot. Steps that
-    /// have taken long are expected to take as long again, so their times need not be known.
-    pub(super) fn predict_wait(&self, run: RunId, index: usize) -> Duration {
-        let step_time = self.runs.get(&run).map_or(Duration::ZERO, |run| run.step_time);
+    /// How long the movable step at `index` will wait for a slot, for its inputs or for a slow execution.
+    /// What has taken long is expected to take as long again, so step times need not be known.
+    pub(super) fn predict_wait(&self, turn: &Turn, index: usize, free_slot_count: u32) -> Duration {
+        if let Some(start_time) = self.shared.stragglers.get(turn) {
+            return self.shared.now - *start_time;
+        }
+        let step_time = self.runs[&turn.ticket.run].step_time;
         let slot_count = self.shared.options.slot_count.max(1);
-        self.shared.now - self.shared.last_start
-            + step_time * (2 * index as u32 + 1) / (2 * slot_count)
+        let half_step_count = (2 * index as u32 + 1).saturating_sub(2 * free_slot_count);
+        self.shared.now - self.shared.last_start + step_time * half_step_count / (2 * slot_count)
     }
 
     /// The holders of the largest input of a step.
@@ -155,9 +194,13 @@ impl<D: QueueData> Queue<D> {
                 continue;
             }
             let queued = &run.steps[&step];
+            let is_copy = queued.stage == Stage::Executing;
+            if request.is_slow && (is_copy || !self.balancer.is_slow(self.shared.now)) {
+                continue;
+            }
             let missing_bytes = receiver.count_missing_bytes(run, queued);
             // A step that has a slot waits only for its inputs, which must not be far from the receiver too.
-            let has_slot = index < free_slot_count as usize;
+            let has_slot = !is_copy && index < free_slot_count as usize;
             let lacks_data = |index| {
                 let slot: &ValueSlot<D> = &run.values[index];
                 !slot.is_module && slot.locality != Locality::Local
@@ -168,8 +211,9 @@ impl<D: QueueData> Queue<D> {
                 continue;
             }
             let step_time = run.step_time.max(self.shared.now - self.shared.last_start);
+            let cheap_time = self.balancer.round_trip().max(step_time / CHEAP_TRANSFER_DIVISOR);
             if !request.accepts_any_transfer
-                && receiver.predict_transfer(missing_bytes) > step_time / CHEAP_TRANSFER_DIVISOR
+                && receiver.predict_transfer(missing_bytes) > cheap_time
             {
                 continue;
             }
@@ -177,7 +221,9 @@ impl<D: QueueData> Queue<D> {
             let delay = receiver
                 .predict_transfer(total_bytes)
                 .saturating_add(self.balancer.get_handover_time());
-            if delay < self.predict_wait(id, index) {
+            let shortfall = delay.saturating_sub(self.predict_wait(turn, index, free_slot_count));
+            receiver.shortfall = receiver.shortfall.min(shortfall);
+            if shortfall.is_zero() {
                 receiver.inputs.extend(queued.iterate_readable_inputs());
                 (chosen_run, moved_bytes) = (Some(id), total_bytes);
                 steps.push(step);
@@ -240,6 +286,16 @@ impl<D: QueueData> RunEditor<'_, D> {
         steps
     }
 
+    /// The original of a copy keeps running, and is not copied again.
+    fn give_up_step(&mut self, &AssignedStep { step, rank, .. }: &AssignedStep, is_copy: bool) {
+        if is_copy {
+            self.shared.remove_straggler(&self.get_turn(step, rank));
+            self.run.steps.entry(step).and_modify(|queued| queued.assigned.is_movable = false);
+        } else {
+            self.remove_step(step);
+        }
+    }
+
     fn remove_departing_steps(
         &mut self,
         steps: BTreeSet<StepIndex>,
@@ -250,19 +306,28 @@ impl<D: QueueData> RunEditor<'_, D> {
         let (mut assignment, mut holds) = (Assignment::default(), Vec::new());
         let inputs = steps.iter().flat_map(|step| &self.run.steps[step].inputs);
         for index in inputs.copied().collect::<BTreeSet<_>>() {
-            let slot = &self.run.values[index];
+            let slot = &mut self.run.values[index];
             let Some(mut value) = slot.describe() else { continue };
+            let (is_exclusive, size) =
+                (std::mem::take(&mut slot.is_exclusive), value.location.handle.size);
             if slot.locality == Locality::Local && !value.location.holders.contains(&local_node) {
                 value.location.holders.push(local_node);
             }
             assignment.values.push(value);
-            let is_read = receiver.inputs.contains(&index) && !slot.is_module && !slot.is_shared;
-            holds.push(slot.hold.clone().map(|hold| (hold, is_read && !receiver.has_value(slot))));
+            // The receiver fetches any other input, unless it has that for another consumer.
+            let is_sent = receiver.inputs.contains(&index)
+                && !slot.is_module
+                && !receiver.has_value(slot)
+                && (is_exclusive || size <= TINY_VALUE_BYTES);
+            holds.push(slot.hold.clone().map(|hold| (hold, is_sent)));
         }
         // Consumers leave first, so that a producer's references are those that stay.
         for step in steps.into_iter().rev() {
-            let QueuedStep { mut assigned, operation, limits, output, .. } =
-                *self.remove_step(step)?;
+            let queued = self.run.steps.get(&step)?;
+            let (mut assigned, operation) = (queued.assigned.clone(), queued.operation.clone());
+            let (limits, output, is_copy) =
+                (queued.limits, queued.output, queued.stage == Stage::Executing);
+            self.give_up_step(&assigned, is_copy);
             let slot = &mut self.run.values[output];
             slot.ended_binding = assigned.binding;
             if slot.reference_count == 0 && !self.run.has_more_steps {

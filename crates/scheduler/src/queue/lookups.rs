@@ -5,8 +5,10 @@
 //! lookups miss: some executions are looked up while they run, ever more rarely, and a hit cancels one.
 
 use super::steps::Stage;
-use super::{Queue, QueueData, RunEditor, Ticket};
+use super::{Queue, QueueData, Run, RunEditor, Ticket};
+use crate::RunId;
 use hashfold_model::StepIndex;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// After a hit, steps wait for their lookups until this many in a row have missed.
@@ -40,6 +42,13 @@ impl LookupPolicy {
     }
 }
 
+fn get_lookup_time<D: QueueData>(
+    runs: &BTreeMap<RunId, Run<D>>,
+    (ticket, start_time): &(Ticket, Duration),
+) -> Duration {
+    *start_time + runs.get(&ticket.run).map_or(Duration::ZERO, |run| run.lookups.get_interval())
+}
+
 impl<D: QueueData> Queue<D> {
     /// Returns whether the step waited for the lookup. After a hit, the driver then finishes it.
     pub fn handle_lookup(&mut self, ticket: Ticket, is_hit: bool) -> bool {
@@ -56,15 +65,14 @@ impl<D: QueueData> Queue<D> {
         is_waiting == Some(true)
     }
 
+    /// When the next running step is due a lookup.
+    pub(super) fn find_lookup_time(&self) -> Option<Duration> {
+        self.shared.unchecked.iter().map(|entry| get_lookup_time(&self.runs, entry)).min()
+    }
+
     pub(super) fn look_up_long_steps(&mut self) {
         let now = self.shared.now;
-        let is_due = |(ticket, start_time): &mut (Ticket, Duration)| {
-            now >= *start_time + INTERVAL_BOUNDS.0
-                && self
-                    .runs
-                    .get(&ticket.run)
-                    .is_none_or(|run| now >= *start_time + run.lookups.get_interval())
-        };
+        let is_due = |entry: &mut (Ticket, Duration)| now >= get_lookup_time(&self.runs, entry);
         let due: Vec<_> = self.shared.unchecked.extract_if(.., is_due).collect();
         for (ticket, _) in due {
             self.edit_run(ticket.run, |editor| editor.request_lookup(ticket.step));

@@ -116,8 +116,8 @@ pub struct Effects<D: QueueData> {
     pub losses: Vec<(Task<D>, Hash)>,
     /// Send each to its coordinator, then call `acknowledge_reports`.
     pub reports: Vec<(RunId, StepReport)>,
-    /// The workers to tell that steps wait here, and for how long.
-    pub advertisement: Option<(Vec<NodeIndex>, Duration)>,
+    /// The workers to tell that steps wait here, and for how long, or that none does.
+    pub advertisement: Option<(Vec<NodeIndex>, Option<Duration>)>,
     /// Answer it with `handle_request_reply`.
     pub step_request: Option<(NodeIndex, StepRequest)>,
     /// The holds of dead values. Dropping them may be slow, so it is left to the driver.
@@ -175,8 +175,10 @@ struct Shared<D: QueueData> {
     options: QueueOptions,
     now: Duration,
     runnable: FairQueue,
-    /// The steps that have their arguments, have not started, and may be handed over.
+    /// The steps that have their arguments and may be handed over: ready ones, and `stragglers`.
     movable: BTreeSet<Turn>,
+    /// The start times of the executions that may be copied, because this node is slow.
+    stragglers: BTreeMap<Turn, Duration>,
     /// The steps that have their arguments and have not started, other than sampled checks.
     ready_count: u32,
     /// When a step last started, or `ready_count` last became positive.
@@ -211,6 +213,7 @@ impl<D: QueueData> Queue<D> {
             now: Duration::ZERO,
             runnable: FairQueue::new(options.slot_count),
             movable: BTreeSet::new(),
+            stragglers: BTreeMap::new(),
             ready_count: 0,
             last_start: Duration::ZERO,
             unchecked: Vec::new(),
@@ -245,14 +248,9 @@ impl<D: QueueData> Queue<D> {
     }
 
     /// `None` while the passing of time alone causes no effect.
-    pub fn get_poll_interval(&self) -> Option<Duration> {
-        const BOUNDS: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(100));
-        let shared = &self.shared;
-        let is_timed = !shared.movable.is_empty()
-            || !shared.unchecked.is_empty()
-            || self.balancer.has_advertisements();
-        let interval = ((shared.now - shared.last_start) / 2).max(2 * self.balancer.round_trip());
-        is_timed.then(|| interval.clamp(BOUNDS.0, BOUNDS.1))
+    pub fn get_poll_interval(&self, free_slot_count: u32) -> Option<Duration> {
+        let times = self.find_balancing_time(free_slot_count).into_iter();
+        Some(times.chain(self.find_lookup_time()).min()?.saturating_sub(self.shared.now))
     }
 
     fn open_run(&mut self, id: RunId) -> &mut Run<D> {
@@ -303,6 +301,9 @@ impl<D: QueueData> Queue<D> {
     ) {
         let Assignment { revoked, operations, limits, values, lazy_thunks, steps, .. } = assignment;
         let operations: Vec<_> = operations.into_iter().map(ShippedOperation::into_owned).collect();
+        if let Some(has_more_steps) = assignment.has_more_steps {
+            self.balancer.record_assignment(self.shared.now, has_more_steps);
+        }
         let run = self.open_run(id);
         run.header.get_or_insert_with(|| (context.clone(), create_attachment()));
         run.is_confirmed |= !assignment.is_provisional;

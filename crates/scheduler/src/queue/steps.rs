@@ -152,7 +152,7 @@ impl<D: QueueData> Queue<D> {
         self.edit_run(ticket.run, |editor| {
             if let Some(queued) = editor.run.steps.get_mut(&ticket.step) {
                 queued.continuation = Some(continuation);
-                (queued.may_hit, queued.assigned.is_movable) = (false, false);
+                queued.may_hit = false;
                 editor.make_runnable(ticket.step);
             }
         });
@@ -164,7 +164,8 @@ impl<D: QueueData> RunEditor<'_, D> {
         let Some(queued) = self.run.steps.get_mut(&step) else { return };
         let previous = std::mem::replace(&mut queued.stage, stage);
         queued.cursor = (0, 0);
-        let AssignedStep { rank, is_movable, mode, .. } = queued.assigned;
+        let AssignedStep { rank, mode, .. } = queued.assigned;
+        let is_movable = queued.assigned.is_movable && queued.continuation.is_none();
         // Only a step that needs nothing else to start may hold the budget, or it could deadlock.
         if previous.is_ready()
             && !stage.is_ready()
@@ -180,6 +181,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let shared = &mut *self.shared;
         if previous == Stage::Executing {
             shared.unchecked.retain(|(ticket, _)| *ticket != turn.ticket);
+            shared.remove_straggler(&turn);
         }
         if previous.is_ready() == stage.is_ready() || mode.is_background() {
             return;
@@ -319,11 +321,22 @@ impl<D: QueueData> RunEditor<'_, D> {
         let (id, is_shared, key_prefix) = (slot.id, slot.is_shared, Some(key_prefix));
         let local_node = self.shared.options.local_node;
         let mut readers = NodeList::new();
-        if assigned.destinations.iter().any(|node| *node != local_node) {
+        let remote_count = assigned.destinations.iter().filter(|node| **node != local_node).count();
+        slot.is_exclusive = remote_count == 0;
+        if remote_count > 0 {
             let is_reader = |node: &&u32| assigned.pushes_bytes && **node != local_node;
             readers.extend(assigned.destinations.iter().filter(is_reader).copied());
             let location = location.clone();
-            let value = KnownValue { id, location, is_shared, key_prefix, bytes: None, loan: None };
+            let is_exclusive = assigned.destinations.len() == 1;
+            let value = KnownValue {
+                id,
+                location,
+                is_shared,
+                is_exclusive,
+                key_prefix,
+                bytes: None,
+                loan: None,
+            };
             let hold = arrival.hold.clone();
             self.deliver_value(value, hold, assigned.destinations, assigned.pushes_bytes);
         }

@@ -24,7 +24,15 @@ fn create_location(id: ValueId, size: u64, holders: &[NodeIndex]) -> Location {
 
 fn create_value(id: ValueId, size: u64, holders: &[NodeIndex]) -> KnownValue {
     let location = create_location(id, size, holders);
-    KnownValue { id, location, is_shared: false, key_prefix: None, bytes: None, loan: None }
+    KnownValue {
+        id,
+        location,
+        is_shared: false,
+        is_exclusive: true,
+        key_prefix: None,
+        bytes: None,
+        loan: None,
+    }
 }
 
 /// The steps are numbered in order, and each reads the module before its `inputs`.
@@ -137,7 +145,11 @@ impl Worker {
         receiver.queue.handle_advertisement(0, wait);
         let (_, request) = receiver.poll_at(time_ms).step_request.expect("the receiver is idle");
         let (departure, wait) = self.queue.handle_step_request(1, &request, self.free_slot_count);
-        receiver.queue.handle_request_reply((0, &request), departure.is_some(), wait);
+        receiver.queue.handle_request_reply(
+            (0, &request),
+            departure.iter().map(|d| d.assignment.steps.len() as u32).sum(),
+            wait,
+        );
         let Some(Departure { assignment, .. }) = departure else { return Vec::new() };
         let steps = assignment.steps.iter().map(|assigned| assigned.step).collect();
         receiver.take_assignment(assignment);
@@ -305,4 +317,40 @@ fn value_that_precedes_its_consumer_is_live_until_that_finishes() {
     assert!(is_live(&hold));
     worker.run_next_step();
     assert!(!is_live(&hold));
+}
+
+#[test]
+fn straggler_is_copied_once_and_keeps_running() {
+    let (mut slow, mut idle) = (Worker::new(0), Worker::new(1));
+    slow.take_assignment(create_assignment(&[&[]], Vec::new()));
+    let ticket = Ticket { run: RUN, step: slow.start_step().unwrap() };
+    assert_eq!(slow.offer_steps(&mut idle, 1000), []);
+    for (time_ms, expected_steps) in [(2000, &[0][..]), (4000, &[])] {
+        slow.queue.offer_copy(ticket, Duration::from_secs(1));
+        assert_eq!(slow.offer_steps(&mut idle, time_ms), expected_steps);
+    }
+    assert_eq!(idle.start_step(), Some(0));
+    assert_eq!(slow.queue.get_status(RUN).unwrap().0.active_count, 2, "the step and its handover");
+}
+
+#[test]
+fn advertisement_is_retracted_when_the_last_waiting_step_starts() {
+    let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+    busy.take_assignment(create_assignment(&[&[], &[]], Vec::new()));
+    let first = busy.start_step().unwrap();
+    idle.queue.handle_advertisement(0, busy.poll_at(10).advertisement.unwrap().1);
+    busy.finish_step(first);
+    busy.start_step();
+    idle.queue.handle_advertisement(0, busy.poll_at(11).advertisement.unwrap().1);
+    assert!(idle.poll_at(12).step_request.is_none());
+}
+
+#[test]
+fn worker_asks_for_no_steps_while_its_assignments_arrive() {
+    let (mut worker, mut first) = (Worker::new(1), create_assignment(&[], Vec::new()));
+    first.has_more_steps = Some(true);
+    worker.take_assignment(first);
+    worker.queue.handle_advertisement(0, Some(Duration::from_secs(1)));
+    assert!(worker.poll_at(100).step_request.is_none());
+    assert!(worker.take_assignment(create_assignment(&[], Vec::new())).step_request.is_some());
 }

@@ -34,6 +34,8 @@ pub(super) struct ValueSlot<D: QueueData> {
     /// The lowest rank of a step that reads the bytes, or `u32::MAX` if none does.
     pub reader_rank: u32,
     pub is_shared: bool,
+    /// See [`KnownValue::is_exclusive`].
+    pub is_exclusive: bool,
     pub is_module: bool,
     /// An output of the run, which is live until the run ends.
     pub is_output: bool,
@@ -82,6 +84,7 @@ impl<D: QueueData> ValueTable<D> {
                 reference_count: 0,
                 reader_rank: u32::MAX,
                 is_shared: false,
+                is_exclusive: false,
                 is_module: false,
                 is_output: false,
                 awaits_consumer: false,
@@ -139,7 +142,15 @@ impl<D: QueueData> ValueSlot<D> {
     pub fn describe(&self) -> Option<KnownValue> {
         let Self { id, is_shared, key_prefix, .. } = *self;
         let location = self.location.clone()?;
-        Some(KnownValue { id, location, is_shared, key_prefix, bytes: None, loan: None })
+        Some(KnownValue {
+            id,
+            location,
+            is_shared,
+            is_exclusive: false,
+            key_prefix,
+            bytes: None,
+            loan: None,
+        })
     }
 }
 
@@ -153,10 +164,11 @@ impl<D: QueueData> RunEditor<'_, D> {
     }
 
     pub fn set_value(&mut self, value: KnownValue, arrival: Arrival<D>) {
-        let KnownValue { id, location, is_shared, key_prefix, .. } = value;
+        let KnownValue { id, location, is_shared, is_exclusive, key_prefix, .. } = value;
         let index = self.run.values.open_slot(id);
         let slot = &mut self.run.values[index];
         slot.is_shared |= is_shared;
+        slot.is_exclusive = is_exclusive;
         let is_different = |known: &Location| known.handle != location.handle;
         // The coordinator's value is the recorded one, so it wins over a producer's.
         if key_prefix.is_some() && slot.location.as_ref().is_some_and(is_different) {

@@ -2,20 +2,27 @@
 
 use super::cluster::Settings;
 use super::graphs::{Step, TimedGraph};
-use super::trace::{Attempt, Trace};
+use super::trace::{Attempt, Handover, Insertion, Trace};
 use super::{Finding, Statement};
 use hashfold_model::{Hash, NodeIndex};
 use hashfold_node::{AnswerStatus, JobReport};
+use hashfold_scheduler::TINY_VALUE_BYTES;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// The network has no bandwidth, so this is the rate that a worker assumes until it has measured one.
-const LINK_BYTES_PER_SECOND: f64 = 400e6;
+const LINK_BYTES_PER_SECOND: f64 = 100e6;
 /// Within this time of a step's end, its record is written.
 const RECORDING_TIME: Duration = Duration::from_secs(1);
 /// Workers collect releases for 25 ms, and a handover passes a loan on.
 const RELEASE_TIME: Duration = Duration::from_millis(100);
+/// A slow node notices three stalls, and each message to it waits for the end of another.
+const COPY_DELAY: Duration = Duration::from_millis(800);
+/// A step may be handed to a worker that has just got another one, and idle workers may ask the same
+/// busy one. Each costs the round trips of one more handover.
+const IDLE_ROUND_TRIPS: (u32, u32) = (3, 15);
+const MAX_LATE_STEP_SHARE: f64 = 0.05;
 
 /// What the nodes' stores held while the job ran.
 #[derive(Default)]
@@ -58,14 +65,23 @@ impl<'a> Checks<'a> {
         self.trace.attempts[0].start
     }
 
-    /// One round trip and the bytes. The simulation fetches the inputs of a step that exceeds the
-    /// prefetch budget one by one.
-    fn compute_transfer_time(&self, step: &Step) -> Duration {
-        let size_bytes: u64 = self.graph.iterate_inputs(step).map(|input| input.size).sum();
+    fn count_input_bytes(&self, step: &Step) -> u64 {
+        self.graph.iterate_inputs(step).map(|input| input.size).sum()
+    }
+
+    /// One round trip. The simulation fetches the inputs of a step that exceeds the prefetch budget
+    /// one by one.
+    fn compute_fetch_time(&self, step: &Step) -> Duration {
         let Settings { prefetch_budget_bytes, memory_cache_bytes, latency, .. } = *self.settings;
-        let is_streamed = size_bytes > prefetch_budget_bytes.min(memory_cache_bytes / 2);
-        let fetch_count = if is_streamed { self.graph.iterate_inputs(step).count() } else { 1 };
-        2 * latency * fetch_count as u32
+        let budget_bytes = prefetch_budget_bytes.min(memory_cache_bytes / 2);
+        let is_streamed = self.count_input_bytes(step) > budget_bytes;
+        2 * latency * if is_streamed { self.graph.iterate_inputs(step).count() as u32 } else { 1 }
+    }
+
+    /// A worker counts the inputs twice, for the holder's time and for the result's way back.
+    fn compute_transfer_time(&self, step: &Step) -> Duration {
+        let size_bytes = 2 * self.count_input_bytes(step);
+        2 * self.settings.latency
             + Duration::from_secs_f64(size_bytes as f64 / LINK_BYTES_PER_SECOND)
     }
 
@@ -81,9 +97,7 @@ impl<'a> Checks<'a> {
     }
 
     pub fn check_resident_bytes(&self, samples: &StoreSamples) -> Finding {
-        let count_bytes = |step: &Step| {
-            self.graph.iterate_inputs(step).map(|input| input.size).sum::<u64>() + step.result.size
-        };
+        let count_bytes = |step: &Step| self.count_input_bytes(step) + step.result.size;
         let step_bytes = self.graph.steps.iter().map(count_bytes).max().unwrap_or(0);
         let (peak, bound) =
             (samples.peak_resident_bytes, self.settings.memory_cache_bytes + step_bytes);
@@ -103,11 +117,11 @@ impl<'a> Checks<'a> {
         Finding::new(Statement::DeadValues, delay.div_duration_f64(bound), description)
     }
 
-    /// The periods in which `node` has a free slot.
+    /// The periods in which `node` has a free slot. A step takes its slot when it fetches its inputs.
     fn list_idle_periods(&self, node: NodeIndex) -> Vec<(Instant, Instant)> {
         let mut changes = BTreeMap::from([(self.get_start(), 0), (Instant::now(), i32::MAX / 2)]);
         for attempt in self.attempts.iter().flatten().filter(|attempt| attempt.node == node) {
-            *changes.entry(attempt.start).or_default() += 1;
+            *changes.entry(attempt.start - 2 * self.settings.latency).or_default() += 1;
             *changes.entry(attempt.end).or_default() -= 1;
         }
         let (mut periods, mut idle_since, mut busy_count) = (Vec::new(), None, 0);
@@ -122,45 +136,72 @@ impl<'a> Checks<'a> {
         periods
     }
 
-    pub fn check_idle_slots(&self) -> Finding {
+    /// For each step, the longest time for which one node has an idle slot while the step waits.
+    fn list_idle_times(&self) -> Vec<(Duration, usize, NodeIndex)> {
         let nodes = 0..self.settings.slot_counts.len() as NodeIndex;
-        let periods: Vec<_> = nodes.map(|node| (node, self.list_idle_periods(node))).collect();
-        let mut worst = Finding::new(Statement::IdleSlots, 0.0, String::new());
-        for (index, step, attempts) in self.iterate_steps() {
-            let Some(Attempt { start, node: executor, .. }) = attempts.first() else { continue };
+        let list_periods = |node| self.list_idle_periods(node).into_iter().map(move |p| (node, p));
+        let periods: Vec<_> = nodes.flat_map(list_periods).collect();
+        let find_longest = |(index, step, _): (usize, &Step, _)| {
+            let start = *self.trace.start_times.get(&index)?;
             let ready = self.find_end(&step.producers).unwrap_or(self.get_start());
             // The step's node learns of its last argument after one latency.
             let due = ready + self.settings.latency + self.compute_transfer_time(step);
-            for (node, (idle_start, idle_end)) in
-                periods.iter().flat_map(|(node, list)| list.iter().map(move |p| (node, *p)))
-            {
-                let overlap = idle_end.min(*start).saturating_duration_since(idle_start.max(due));
-                let ratio = overlap.div_duration_f64(6 * self.settings.latency);
-                if ratio > worst.ratio {
-                    let (ready, start) = (ready - self.get_start(), *start - self.get_start());
-                    worst.ratio = ratio;
-                    worst.description = format!(
-                        "node {node} has an idle slot for {overlap:?} while step {index} waits, which \
-                         is ready at {ready:?} and starts at {start:?} on node {executor}"
-                    );
-                }
-            }
-        }
-        worst
+            let compute_overlap = |&(node, (idle_start, idle_end)): &(_, (Instant, Instant))| {
+                (idle_end.min(start).saturating_duration_since(idle_start.max(due)), index, node)
+            };
+            periods.iter().map(compute_overlap).max()
+        };
+        self.iterate_steps().filter_map(find_longest).collect()
     }
 
-    fn list_insertions(&self, hash: &Hash) -> &[NodeIndex] {
+    pub fn check_idle_slots(&self) -> Finding {
+        let (times, round_trip) = (self.list_idle_times(), 2 * self.settings.latency);
+        let (usual_count, max_count) = IDLE_ROUND_TRIPS;
+        let late_count = times.iter().filter(|(time, ..)| *time > usual_count * round_trip).count();
+        let (time, step, node) = times.iter().copied().max().unwrap_or_default();
+        // One idle slot makes every waiting step late, so each slot may account for one more.
+        let max_late_count =
+            MAX_LATE_STEP_SHARE * times.len() as f64 + self.settings.count_slots() as f64;
+        let ratio =
+            time.div_duration_f64(max_count * round_trip).max(late_count as f64 / max_late_count);
+        let description = format!(
+            "{late_count} of {} steps wait beside an idle slot for over {usual_count} round trips; \
+             step {step} waits for {time:?} beside node {node}",
+            times.len()
+        );
+        Finding::new(Statement::IdleSlots, ratio, description)
+    }
+
+    fn list_insertions(&self, hash: &Hash) -> &[Insertion] {
         self.trace.insertions.get(&hash.to_string()).map_or(&[], |nodes| nodes)
     }
 
+    /// A node frees a value after its last consumer there, so a handover may bring it back.
     pub fn check_single_arrival(&self) -> Finding {
-        let is_repeated = |(_, nodes): &(usize, &[NodeIndex])| {
-            BTreeSet::from_iter(nodes.iter()).len() < nodes.len()
+        let find_repetition = |(index, step, _): (usize, &Step, _)| {
+            let arrivals = self.list_insertions(&step.result.hash);
+            let is_repeated = |Insertion { node, was_present }: &&Insertion| {
+                let has_moved =
+                    |h: &&Handover| h.receiver == *node && step.consumers.contains(&h.step);
+                let handover_count = self.trace.handovers.iter().filter(has_moved).count();
+                *was_present && step.result.size > TINY_VALUE_BYTES
+                    || arrivals.iter().filter(|other| other.node == *node).count()
+                        > 1 + handover_count
+            };
+            Some((index, *arrivals.iter().find(is_repeated)?))
         };
-        let insertions =
-            self.iterate_steps().map(|(i, s, _)| (i, self.list_insertions(&s.result.hash)));
-        let description = "steps with the nodes that produced or received their values";
-        Finding::forbid(Statement::SingleArrival, description, insertions.filter(is_repeated))
+        let repetitions = self.iterate_steps().filter_map(find_repetition);
+        Finding::forbid(Statement::SingleArrival, "steps whose values arrive again", repetitions)
+    }
+
+    /// Whether every slot of the sender was taken by another step.
+    fn is_sender_busy(&self, &Handover { sender, time, .. }: &Handover) -> bool {
+        let is_running = |attempt: &&Attempt| {
+            let fetch_time = self.compute_fetch_time(&self.graph.steps[attempt.step]);
+            attempt.node == sender && attempt.start - fetch_time <= time && time <= attempt.end
+        };
+        let busy_count = self.attempts.iter().flatten().filter(is_running).count();
+        busy_count >= self.settings.slot_counts[sender as usize] as usize
     }
 
     pub fn check_moved_bytes(&self) -> Finding {
@@ -177,11 +218,17 @@ impl<'a> Checks<'a> {
             }
             largest_bytes = largest_bytes.max(step.result.size);
         }
-        // The reference placement does not balance uneven steps, so each slot may take one value more.
+        // The reference placement leaves slots idle while steps wait, which `IdleSlots` forbids.
+        let count_bytes = |step: &Step| self.count_input_bytes(step) + step.result.size;
+        let handovers =
+            self.trace.handovers.iter().filter(|handover| self.is_sender_busy(handover));
+        let balancing_bytes: u64 = handovers.map(|h| count_bytes(&self.graph.steps[h.step])).sum();
         let bound = 1.25 * reference_bytes as f64
-            + (self.settings.count_slots() as u64 * largest_bytes) as f64;
-        let description =
-            format!("{moved_bytes} bytes move; {reference_bytes} do in the reference placement");
+            + (balancing_bytes + self.settings.count_slots() as u64 * largest_bytes) as f64;
+        let description = format!(
+            "{moved_bytes} bytes move; {reference_bytes} do in the reference placement, and the steps \
+             that busy workers hand over have {balancing_bytes}"
+        );
         Finding::new(Statement::MovedBytes, moved_bytes as f64 / bound, description)
     }
 
@@ -191,7 +238,7 @@ impl<'a> Checks<'a> {
         for step in &self.graph.steps {
             let ready = step.producers.iter().map(|producer| ends[*producer]).max();
             let arrival = ready.unwrap_or_default() + self.settings.latency;
-            ends.push(arrival + self.compute_transfer_time(step) + step.duration);
+            ends.push(arrival + self.compute_fetch_time(step) + step.duration);
         }
         let work: Duration = self.graph.steps.iter().map(|step| step.duration).sum();
         work / self.settings.count_slots() as u32 + ends.into_iter().max().unwrap_or_default()
@@ -208,6 +255,30 @@ impl<'a> Checks<'a> {
         let missing = self.iterate_steps().filter(|(_, _, attempts)| attempts.is_empty());
         let description = "steps that wait for their paused coordinator";
         Finding::forbid(Statement::NoCoordinator, description, missing.map(|(step, ..)| step))
+    }
+
+    pub fn check_stragglers(&self, slow_node: NodeIndex) -> Finding {
+        let nodes = (0..self.settings.slot_counts.len() as NodeIndex).filter(|n| *n != slow_node);
+        let periods: Vec<_> = nodes.flat_map(|node| self.list_idle_periods(node)).collect();
+        let find_reason = |(index, _, attempts): (usize, _, &[Attempt])| {
+            let reason = match attempts {
+                [only] if only.node == slow_node => {
+                    let allows_copy = |(start, end): &(Instant, Instant)| {
+                        only.start.max(*start) + COPY_DELAY < only.end.min(*end)
+                    };
+                    periods.iter().any(allows_copy).then_some("is not copied to an idle slot")?
+                }
+                [_] => return None,
+                [first, copy] if first.node == slow_node && copy.node != slow_node => return None,
+                _ => "is executed again, but not as one copy of a straggler",
+            };
+            Some((index, reason))
+        };
+        Finding::forbid(
+            Statement::Stragglers,
+            "steps",
+            self.iterate_steps().filter_map(find_reason),
+        )
     }
 
     pub fn check_recomputation(&self, lost_node: NodeIndex, loss_time: Instant) -> Finding {

@@ -120,12 +120,17 @@ impl Cluster {
         self.get_coordinator().control().propose(command).await.expect("the cluster is healthy");
     }
 
-    /// Places each blob on the node of its reader in the reference placement.
+    /// Places each blob on the node of its reader in the reference placement. The coordinator gets
+    /// no replica, so that pausing it pauses no transfer.
     pub async fn upload_inputs(&self, tenant: TenantId, graph: &TimedGraph) {
         let uploads = graph.steps.iter().filter_map(|s| Some((s.upload.clone()?, s.position)));
+        let view = self.get_coordinator().control().subscribe_view().borrow().clone();
         let place_object = |(object, position)| {
             let node = self.settings.find_reference_node(position);
-            (object, ClusterView::find_owned_position(node, 0))
+            let mut positions =
+                (0..1024).map(|index| ClusterView::find_owned_position(node, index));
+            let avoids_coordinator = |at: &u64| !view.select_holders(*at).contains(&COORDINATOR);
+            (object, positions.find(avoids_coordinator).expect("a cluster has four workers"))
         };
         let objects = uploads.chain([(graph.module.clone(), 0.0)]).map(place_object).collect();
         let result = self.get_coordinator().retention.upload_objects(tenant, objects).await;

@@ -33,6 +33,7 @@ pub enum Statement {
     NoCoordinator,
     Results,
     Recomputation,
+    Stragglers,
     Tenants,
 }
 
@@ -71,6 +72,8 @@ enum Situation {
     EarlyCutoff,
     PausedCoordinator,
     LostWorker,
+    /// One worker is paused for nine tenths of the time.
+    SlowWorker,
     /// Other tenants have an endless step for every slot, twice over.
     EndlessSteps,
 }
@@ -97,11 +100,18 @@ pub fn run_seed(seed: u64, log: Option<Targets>) -> Report {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build().expect("it needs no resources");
 
-    use Situation::{EarlyCutoff, EndlessSteps, LostWorker, NoFault, PausedCoordinator};
+    use Situation::{
+        EarlyCutoff, EndlessSteps, LostWorker, NoFault, PausedCoordinator, SlowWorker,
+    };
     let mut random = Random::new(seed);
     let situations = [NoFault, NoFault, EarlyCutoff, PausedCoordinator, LostWorker, LostWorker];
-    let situation = if seed % 16 == 15 { EndlessSteps } else { random.choose_value(situations) };
+    let situation = match seed % 16 {
+        15 => EndlessSteps,
+        11 => SlowWorker,
+        _ => random.choose_value(situations),
+    };
     let shape = random.choose_value([Shape::Deep, Shape::Wide, Shape::TwoPass, Shape::LongSteps]);
+    let shape = if situation == SlowWorker { Shape::LongSteps } else { shape };
     let settings = Settings::draw(&mut random);
     // The steps must end before a paused coordinator is marked down.
     let is_short = situation == PausedCoordinator;

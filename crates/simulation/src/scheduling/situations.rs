@@ -38,6 +38,7 @@ impl Run {
         let report = match situation {
             Situation::PausedCoordinator => self.run_with_paused_coordinator(job).await,
             Situation::LostWorker => self.run_with_lost_worker(job).await,
+            Situation::SlowWorker => self.run_with_slow_worker(job).await,
             _ => self.run_without_faults(job).await,
         };
         self.findings.push(check_report(&self.graph, report.as_ref(), |_| true));
@@ -124,12 +125,37 @@ impl Run {
     async fn run_with_lost_worker(&mut self, job: JobId) -> Option<JobReport> {
         self.wait_for_first_execution().await;
         let makespan = self.apply_checks(|checks| checks.compute_reference_makespan());
-        sleep(makespan * self.random.draw_count(1..6) as u32 / 10).await;
+        let delay = makespan * self.random.draw_count(1..6) as u32 / 10;
+        // Sampled checks follow the job, and would look like recomputations.
+        if let Ok(report) = timeout(delay, self.cluster.wait_for_report(TENANT, job)).await {
+            return report;
+        }
         let node = self.random.draw_count(1..self.cluster.nodes.len()) as NodeIndex;
         let loss_time = Instant::now();
         self.cluster.destroy_node(node);
         let report = self.cluster.wait_for_report(TENANT, job).await;
         self.findings.push(self.apply_checks(|c| c.check_recomputation(node, loss_time)));
+        report
+    }
+
+    async fn run_with_slow_worker(&mut self, job: JobId) -> Option<JobReport> {
+        let node = self.random.draw_count(1..self.cluster.nodes.len());
+        let tasks = self.cluster.nodes[node].tasks();
+        let throttle_node = async {
+            loop {
+                tasks.pause();
+                sleep(9 * POLL_INTERVAL).await;
+                tasks.resume();
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let report = tokio::select! {
+            biased;
+            report = self.cluster.wait_for_report(TENANT, job) => report,
+            never = throttle_node => never,
+        };
+        tasks.resume();
+        self.findings.push(self.apply_checks(|c| c.check_stragglers(node as NodeIndex)));
         report
     }
 

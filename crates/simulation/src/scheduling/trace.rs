@@ -17,6 +17,22 @@ use tracing_subscriber::{Layer, layer::Context, registry::LookupSpan};
 pub const MECHANISM_TARGET: &str = "mechanism";
 /// The event of each object that a node produces or receives.
 const INSERTION: &str = "insertion";
+const HANDOVER: &str = "handover";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Insertion {
+    pub node: NodeIndex,
+    /// The node already had the object.
+    pub was_present: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Handover {
+    pub step: usize,
+    pub sender: NodeIndex,
+    pub receiver: NodeIndex,
+    pub time: Instant,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Attempt {
@@ -34,9 +50,12 @@ pub struct Trace {
     /// The running nodes.
     pub nodes: BTreeMap<NodeIndex, Node>,
     pub attempts: Vec<Attempt>,
+    /// When each step first had a slot. One that streams its inputs then gives the slot up again.
+    pub start_times: BTreeMap<usize, Instant>,
+    pub handovers: Vec<Handover>,
     pub mechanism_counts: BTreeMap<String, u64>,
-    /// For each object's hash in hexadecimal, the nodes that inserted it, with repetitions.
-    pub insertions: BTreeMap<String, Vec<NodeIndex>>,
+    /// For each object's hash in hexadecimal, its insertions on all nodes.
+    pub insertions: BTreeMap<String, Vec<Insertion>>,
 }
 
 pub type SharedTrace = Arc<Mutex<Trace>>;
@@ -51,6 +70,7 @@ impl TracingEngine {
     fn run_procedure(&self, request: &Request, host: &mut dyn Host) -> Result<Execution, Abort> {
         let [step, size_bytes, fuel] = [0, 1, 2]
             .map(|index| request.application.args[index].parse::<u64>().expect("an integer"));
+        self.trace.lock().start_times.entry(step as usize).or_insert_with(Instant::now);
         let mut inputs = Vec::new();
         for input in request.arguments[1..].iter().filter_map(Value::get_handle) {
             let bytes = hashfold_model::rules::read_range(&input, 0, input.size, host)?;
@@ -134,9 +154,19 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TraceLayer {
         let name = find_value("message").filter(|_| event.metadata().target() == MECHANISM_TARGET);
         let mut spans = context.event_scope(event).into_iter().flatten();
         let node = spans.find_map(|span| span.extensions().get::<NodeIndex>().copied());
+        if name.as_deref() == Some(HANDOVER) {
+            let [step, receiver] = ["step", "receiver"]
+                .map(|name| find_value(name).and_then(|text| text.parse().ok()).expect("an index"));
+            let (step, sender) = (step as usize, node.expect("a node hands steps over"));
+            self.0.lock().handovers.push(Handover { step, sender, receiver, time: Instant::now() });
+        }
         match (name, find_value("hash").zip(node)) {
             (Some(name), Some((hash, node))) if name == INSERTION => {
-                self.0.lock().insertions.entry(hash).or_default().push(node);
+                let mut trace = self.0.lock();
+                let object = hash.parse().expect("a hash in hexadecimal");
+                let store = trace.nodes.get(&node).map(|node| node.store());
+                let was_present = store.is_some_and(|store| store.find_handle(&object).is_some());
+                trace.insertions.entry(hash).or_default().push(Insertion { node, was_present });
             }
             (Some(name), _) => *self.0.lock().mechanism_counts.entry(name).or_default() += 1,
             (None, _) => {}
