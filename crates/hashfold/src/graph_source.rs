@@ -48,6 +48,10 @@ impl GraphSource {
     pub fn build_offline(&self, retention: Retention) -> anyhow::Result<Graph> {
         let mut file = self.parse_with_steps()?;
         let files = file.list_files();
+        if let Some(url) = files.iter().find(|file| hashfold_client::is_bucket_url(file.path)) {
+            let message = "only the nodes can hash a bucket's object; `hashfold upload` stores it";
+            return Err(self.explain_error(file.create_error(url.line, message).into()));
+        }
         let paths: Vec<_> = files.iter().map(|file| self.directory.join(file.path)).collect();
         resolve_files(&mut file, hash_paths(&paths, &|_| {}))
             .map_err(|error| self.explain_error(error))?;

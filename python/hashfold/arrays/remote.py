@@ -11,6 +11,7 @@ import fsspec
 
 from hashfold import _native
 from hashfold.arrays.cache import open_cache
+from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.file_systems import (
     BucketFileSystem,
     TreeFileSystem,
@@ -91,6 +92,7 @@ def transfer_files(
     yield from ((batch, copy_batch(batch, client, is_input)) for batch in split_into_batches(files))
 
 
+@pause_collector()
 def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
     """The hashes of those of `files` that were hashed in this version, and that the tenant has."""
     if not files:

@@ -134,6 +134,7 @@ def convert_to_series(expression: Expression, axis: int, identity: str) -> Serie
     return Series(expression, axis, offsets, identity, files, contents, decode_part)
 
 
+@pause_collector()
 def join_parts(
     parts: list[Part], combine: Callable[[list[Part]], xr.Dataset], topic: str
 ) -> xr.Dataset:

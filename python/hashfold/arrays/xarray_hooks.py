@@ -75,6 +75,11 @@ def find_array_types(original: Original, library: str) -> Any:
     return () if library == "dask" and "dask.array" not in sys.modules else original(library)
 
 
+@install_hook("is_dask_collection", importlib.import_module("xarray.namedarray.utils"))
+def is_dask_collection(original: Original, item: Any) -> bool:
+    return hasattr(item, "__dask_graph__") and original(item)
+
+
 def list_importers(name: str) -> list[Any]:
     """xarray's modules that have their own reference to the function `name`."""
     modules = [module for path, module in [*sys.modules.items()] if path.startswith("xarray.")]

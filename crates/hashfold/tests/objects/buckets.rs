@@ -122,6 +122,7 @@ fn nodes_read_a_graphs_inputs_and_write_its_outputs_and_trees() {
     graph.add_line(json!({"name": "input", "file": "s3://data/small"}));
     graph.add_step("next", "increment", &["input"]);
     graph.write_file(&cluster.workspace, "graphs/graph.jsonl");
+    fixture.run_command(&["hash", "graphs/graph.jsonl"]).expect_invalid_input(&["hashfold upload"]);
     let output = fixture.run_command(&["run", "graphs/graph.jsonl", "-o", "s3://data/night"]);
     let expected = cluster.get_result(&output.expect_status(0).find_record("next"));
     assert_eq!(storage.read_file("root/data/night/next"), expected);
