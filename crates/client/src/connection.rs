@@ -129,8 +129,10 @@ pub fn create_tls_configuration(options: &ClientOptions) -> Result<rustls::Clien
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
     #[expect(deprecated, reason = "the post-quantum provider needs a large C build")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder = rustls::ClientConfig::builder_with_provider(provider)
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The first key exchange would be on P-384, which takes most of a handshake's time.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions");
     Ok(builder.with_root_certificates(roots).with_no_client_auth())

@@ -28,7 +28,7 @@ const SMALL_RUN_STEP_COUNT: usize = 4;
 /// Replanning visits every step.
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 /// With this many workers, the coordinator of a large run has no time to execute steps.
-const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 128;
+const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 48;
 /// A debug build checks the invariants of a run of up to this size at every tick.
 const MAX_CHECKED_STEP_COUNT: usize = 2000;
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -63,6 +63,7 @@ pub(crate) struct RunDriver {
     pub(super) id: RunId,
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
+    dedication: Option<Arc<()>>,
     /// They wait while workers are sent their next steps.
     reports: VecDeque<Event>,
     start_time: Instant,
@@ -100,6 +101,7 @@ impl RunDriver {
             id,
             sender,
             receiver,
+            dedication: None,
             reports: VecDeque::new(),
             start_time: now,
             next_tick: now + MINIMUM_TICK,
@@ -268,9 +270,11 @@ impl RunDriver {
     fn update_workers(&mut self, is_loss_likely: bool) {
         let view = self.coordinator.get_view();
         let mut workers = self.coordinator.list_workers(&view);
-        if workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT
+        let is_dedicated = workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT
             && self.progress.graph().step_count() >= 16 * workers.len()
-        {
+            && !self.progress.context().is_check;
+        self.dedication = is_dedicated.then(|| self.coordinator.dedication.clone());
+        if is_dedicated {
             workers.retain(|worker| worker.node != self.coordinator.index);
         }
         let is_changed = self.progress.set_workers(workers);

@@ -22,6 +22,7 @@ use driver::Event;
 use hashfold_model::{ClusterView, JobId, Map, TenantId};
 use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
+use std::sync::Arc;
 use tokio::sync::mpsc;
 
 const THUNK_LIMIT: u64 = 1_000_000;
@@ -36,6 +37,8 @@ pub(crate) struct CoordinatorParts {
     pub fault_log: FaultLog,
     /// By the run's serial. A channel holds at most the reports of the run's assigned steps.
     senders: Mutex<Map<u64, mpsc::UnboundedSender<Event>>>,
+    /// Each run that leaves this node no time for steps has a clone.
+    dedication: Arc<()>,
     pub samples: RunningSamples,
 }
 
@@ -54,13 +57,18 @@ impl Coordinator {
             billing: billing.clone(),
             fault_log: fault_log.clone(),
             senders: Mutex::default(),
+            dedication: Arc::default(),
             samples: RunningSamples::default(),
         });
         coordinator.register_handlers();
         coordinator
     }
 
-    pub(crate) fn remove_run(&self, run: RunId) {
+    pub fn is_dedicated(&self) -> bool {
+        Arc::strong_count(&self.dedication) > 1
+    }
+
+    pub fn remove_run(&self, run: RunId) {
         self.senders.lock().remove(&run.serial);
     }
 

@@ -6,10 +6,10 @@
 use super::Worker;
 use super::holds::{Hold, Release};
 use super::{Arrival, Delivery, WorkerRun};
-use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk};
+use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleaseLoans};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
-use hashfold_scheduler::{KnownValue, RunId, TINY_VALUE_BYTES, ValueId};
+use hashfold_scheduler::{AssignedStep, KnownValue, RunId, TINY_VALUE_BYTES, ValueId};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -62,6 +62,18 @@ impl Worker {
         }
         for ((node, run), values) in messages {
             self.send_delivery(node, Deliver { run, values });
+        }
+    }
+
+    /// Opens the connections that `steps` will use often, so that no value waits for a handshake.
+    pub(super) fn connect_to_consumers(&self, steps: &[AssignedStep]) {
+        let mut counts: BTreeMap<NodeIndex, u64> = BTreeMap::new();
+        for node in steps.iter().flat_map(|step| &step.destinations) {
+            *counts.entry(*node).or_default() += u64::from(*node != self.index);
+        }
+        for (node, _) in counts.into_iter().filter(|(_, count)| *count >= DIRECT_MESSAGE_COUNT) {
+            self.transport.bypass_relays(node);
+            self.transport.send(node, ReleaseLoans(Vec::new()));
         }
     }
 

@@ -57,7 +57,7 @@ impl Worker {
 
     pub(super) async fn request_steps(self, (from, request): (NodeIndex, StepRequest)) {
         let start_time = Instant::now();
-        let reply = match self.can_take_steps() {
+        let reply = match self.can_take_steps() && !self.coordinator.is_dedicated() {
             true => {
                 self.transport.call(from, RequestSteps(request.clone()), CALL_TIMEOUT).await.ok()
             }

@@ -87,6 +87,7 @@ impl Worker {
         context: &RunContext,
         mut assignment: Assignment,
     ) -> Option<WorkerStatus> {
+        self.connect_to_consumers(&assignment.steps);
         let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
         let (is_provisional, is_handover) =
             (assignment.is_provisional, assignment.has_more_steps.is_none());

@@ -12,7 +12,7 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use std::sync::Arc;
 
 /// The name in every node's certificate. Nodes verify membership, not host names.
@@ -50,12 +50,14 @@ fn generate_key() -> Result<KeyPair, CredentialsError> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(convert_error)
 }
 
-/// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions.
+/// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions, and X25519. The
+/// provider's first key exchange, on P-384, takes most of a handshake's time.
 fn create_provider() -> Arc<CryptoProvider> {
     #[expect(deprecated, reason = "only for its lack of post-quantum key exchange")]
     let mut provider = ring::default_provider();
     let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     Arc::new(provider)
 }
 
