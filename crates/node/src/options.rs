@@ -32,6 +32,8 @@ pub struct NodeOptions {
     /// A coordinator lets a neighbor write a batch of this many records. That saves its own time, and
     /// adds a hop.
     pub min_delegated_record_count: usize,
+    /// A worker lets its group's owner write a small batch that would contact more nodes than this.
+    pub max_record_peer_count: usize,
     /// The coordinator of a job with this many steps keeps it in memory, as a base for the next one.
     pub min_base_step_count: usize,
     pub execution_stack_bytes: usize,
@@ -62,6 +64,7 @@ impl NodeOptions {
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
             min_delegated_record_count: 256,
+            max_record_peer_count: 24,
             min_base_step_count: hashfold_model::MIN_BASE_STEP_COUNT,
             execution_stack_bytes: 64 << 20,
             sweep_interval: Duration::from_secs(3600),

@@ -3,7 +3,7 @@
 use crate::jobs::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
-use hashfold_model::{Handle, Hash, JobId, Location, StatementId, TenantId};
+use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepRecord, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Loan, Report, RunContext, RunId, Spending, Standing,
@@ -162,6 +162,20 @@ pub struct RecordBatch {
 #[derive(Serialize, Deserialize)]
 pub struct DelegateRecords(pub Arc<RecordBatch>);
 define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, Standing)>>);
+
+/// From a worker to its group's owner. There is no reply after an error or a conflict.
+#[derive(Serialize, Deserialize)]
+pub struct WriteForGroup(pub Arc<Vec<(Hash, StepRecord)>>);
+define_rpc!(WriteForGroup, 413, Option<WrittenBatch>);
+
+/// Three replicas have every record of the batch.
+#[derive(Serialize, Deserialize)]
+pub struct WrittenBatch {
+    /// The acknowledged records that have a rival claim or a diagnostic, with their indexes.
+    pub changed_records: Vec<(usize, StepRecord)>,
+    /// The replies for these records may have lacked earlier claims.
+    pub displaced_indexes: Vec<usize>,
+}
 
 /// The reply is true once three nodes have the blob, and the tenant has its grant.
 #[derive(Serialize, Deserialize)]

@@ -198,6 +198,7 @@ impl Cluster {
             sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
             // Not drawn, so that every seed keeps its other settings.
             min_delegated_record_count: if index.is_multiple_of(2) { 0 } else { 256 },
+            max_record_peer_count: if index.is_multiple_of(3) { 24 } else { 3 },
             min_base_step_count: 0,
             clock_origin_ms: CLOCK_ORIGIN_MS
                 + elapsed_ms

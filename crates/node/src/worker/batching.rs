@@ -2,13 +2,12 @@
 //!
 //! A batch costs a message and a sync on most nodes, whatever its size. So it grows for as long as steps
 //! keep finishing, up to `MAX_DELAY`. Toward the end of a run batches shrink, and the last one is written
-//! at once. Workers write at the same instants of their clocks, which lets replicas share syncs and
-//! relays share packets. Clocks that disagree only cost packets.
+//! at once. Workers write at the same instants of their clocks, which lets replicas share syncs, and
+//! owners combine their groups' batches. Clocks that disagree only cost messages.
 
 use super::Worker;
 use super::recording::CompletedStep;
 use super::{State, WorkerRun};
-use hashfold_transport::run_with_deferral;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -20,8 +19,6 @@ const MAX_BATCH_STEP_COUNT: usize = 8192;
 const NEAR_END_FACTOR: usize = 8;
 const MIN_NEAR_END_STEP_COUNT: usize = 256;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
-/// Relays delay a deferred batch by up to 300 ms, which must not delay the end of its run.
-const MIN_WORK_FOR_DEFERRAL: Duration = Duration::from_millis(500);
 
 impl State {
     pub(super) fn add_to_batch(&mut self, step: CompletedStep) {
@@ -35,28 +32,19 @@ impl State {
         self.may_batch_grow = !step.may_stop_run && (self.may_batch_grow || batch_count == 1);
         self.completed.push(step);
     }
-
-    fn is_batch_deferrable(&self) -> bool {
-        self.completed.chunk_by(|a, b| a.ticket.run == b.ticket.run).all(|steps| {
-            self.queue.estimate_remaining_time(steps[0].ticket.run) >= MIN_WORK_FOR_DEFERRAL
-        })
-    }
 }
 
 impl Worker {
     pub(super) async fn record_completed_steps(self) {
-        let [prompt_permits, deferred_permits] =
-            [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT)));
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT));
         loop {
             self.completed_available.notified().await;
-            let is_deferrable = self.wait_for_batch().await;
-            let permits = if is_deferrable { &deferred_permits } else { &prompt_permits };
+            self.wait_for_batch().await;
             let permit = permits.clone().acquire_owned().await;
-            let (mut completed, is_deferrable) = {
+            let mut completed = {
                 let mut state = self.state.lock();
-                let is_deferrable = is_deferrable && state.is_batch_deferrable();
                 state.is_batch_awaited = false;
-                (std::mem::take(&mut state.completed), is_deferrable)
+                std::mem::take(&mut state.completed)
             };
             self.start_provisional_batches(&mut completed);
             if completed.is_empty() {
@@ -64,16 +52,14 @@ impl Worker {
             }
             let worker = self.clone();
             self.tasks.spawn(async move {
-                let reports =
-                    run_with_deferral(is_deferrable, worker.record_batch(completed, None)).await;
+                let reports = worker.record_batch(completed, None).await;
                 drop(permit);
                 worker.start_reports(reports);
             });
         }
     }
 
-    /// Lets the batch grow. Returns whether it is deferrable.
-    async fn wait_for_batch(&self) -> bool {
+    async fn wait_for_batch(&self) {
         let node_count = self.view.borrow().members().len() as u64;
         let (min_ms, max_ms) = INTERVAL_BOUNDS_MS;
         let interval_ms = (INTERVAL_MS_PER_NODE * node_count).clamp(min_ms, max_ms);
@@ -88,14 +74,14 @@ impl Worker {
                 }
             };
             if timeout(Duration::from_millis(delay_ms), wait_until_awaited).await.is_ok() {
-                return false;
+                return;
             }
             let state = self.state.lock();
             let count = state.completed.len();
             let is_growing = std::mem::replace(&mut previous_count, count) < count;
             if !is_growing || !state.may_batch_grow || (now_ms + delay_ms).is_multiple_of(period_ms)
             {
-                return state.is_batch_deferrable();
+                return;
             }
         }
     }

@@ -9,6 +9,7 @@ mod costs;
 mod deliveries;
 mod execution;
 mod fetching;
+mod group_writes;
 mod handover;
 mod holds;
 mod host;
@@ -147,6 +148,7 @@ pub struct WorkerParts {
     trees: tree_cache::TreeCache,
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
+    group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
 deref_to_services!(WorkerParts);
@@ -168,6 +170,7 @@ impl Worker {
                 .min(options.memory_cache_bytes / 2),
             shared_input_limit_bytes: options.disk_cache_bytes / 2,
         };
+        let (group_batches, group_receiver) = mpsc::unbounded_channel();
         let worker = Self::from(WorkerParts {
             services: services.clone(),
             billing: billing.clone(),
@@ -207,7 +210,9 @@ impl Worker {
             trees: Default::default(),
             evaluations: Default::default(),
             credits: Default::default(),
+            group_batches,
         });
+        worker.tasks.spawn(worker.clone().write_for_group(group_receiver));
         worker.start_tasks(releases)?;
         Ok(worker)
     }
@@ -265,6 +270,7 @@ impl Worker {
             worker.hand_over_steps(from, &request)
         });
         self.register(|worker, _, request| worker.lend_values(request));
+        self.register(|worker, _, request| worker.queue_group_write(request));
         self.register(|worker, _, EndRun(run)| async move { worker.end_run(run) });
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));

@@ -16,7 +16,6 @@ use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
     StepResult, Ticket,
 };
-use hashfold_transport::run_with_deferral;
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -188,12 +187,13 @@ impl CompletedStep {
         records.push((self.key, self.create_outcome_record(self.tail_calls.len())));
     }
 
-    /// Takes the acknowledged form of the execution records. Returns whether one has a conflict.
-    fn apply_replies(&mut self, records: &mut impl Iterator<Item = StepRecord>) -> bool {
+    /// Takes the acknowledged form of the execution records, each with whether it may lack earlier
+    /// claims, for which the coordinator then searches. Returns whether one has a conflict.
+    fn apply_replies(&mut self, records: &mut impl Iterator<Item = (StepRecord, bool)>) -> bool {
         let mut has_conflict = false;
-        for record in records.take(self.tail_calls.len() + 1) {
+        for (record, is_displaced) in records.take(self.tail_calls.len() + 1) {
             has_conflict |= record.has_conflict();
-            self.claim.take_if(|claim| !record.is_sole_claim(*claim));
+            self.claim.take_if(|claim| is_displaced || !record.is_sole_claim(*claim));
             if self.finished.diagnostic.is_empty() {
                 self.finished.diagnostic = record.diagnostic;
             }
@@ -310,22 +310,20 @@ impl Worker {
                 }
                 records
             };
-            self.write_records(create_records).await
+            self.write_execution_records(create_records).await
         };
         let persist_outputs = self.persist_small_outputs(&steps, confirmation.clone());
-        let (records, durable_indexes) =
+        let ((records, displaced_indexes), durable_indexes) =
             tokio::join!(biased; write_execution_records, persist_outputs);
         if !confirmation.await {
             return Vec::new();
         }
         durable_indexes.into_iter().for_each(|index| steps[index].finished.is_durable = true);
-        let mut records = records.into_iter();
+        let mut is_displaced = vec![false; records.len()];
+        displaced_indexes.into_iter().for_each(|index| is_displaced[index] = true);
+        let mut records = records.into_iter().zip(is_displaced);
         let mut conflicts: Vec<bool> =
             steps.iter_mut().map(|s| s.apply_replies(&mut records)).collect();
-        // The replies for these keys may lack earlier claims, for which the coordinator searches.
-        for index in self.billing.list_displaced_claims(steps.iter().map(|step| &step.key)) {
-            steps[index].claim = None;
-        }
 
         // A key that reached its outcome through tail calls follows their records (I7).
         let chains = || steps.iter().enumerate().filter(|(index, _)| !conflicts[*index]);
@@ -374,19 +372,15 @@ impl Worker {
         let count = steps.len() as u32;
         let Some(mut status) = self.state.lock().get_status(run) else { return };
         status.active_count = status.active_count.saturating_sub(count);
-        // The run cannot end before the steps that are still queued here.
-        let is_deferrable = status.queued_count > 0;
         let report = Arc::new(Report { steps, status });
         for _ in 0..REPORT_ATTEMPT_COUNT {
             let request = ReportSteps { run, report: report.clone() };
             let call = self.transport.call(run.coordinator, request, CALL_TIMEOUT);
             let start_time = tokio::time::Instant::now();
-            match run_with_deferral(is_deferrable, call).await {
+            match call.await {
                 Ok(true) => {
                     let queue = &mut self.state.lock().queue;
-                    if run.coordinator != self.index
-                        && !(is_deferrable && self.transport.has_relays())
-                    {
+                    if run.coordinator != self.index {
                         queue.record_round_trip(start_time.elapsed());
                     }
                     return queue.acknowledge_reports(run, count);

@@ -396,12 +396,6 @@ impl<D: QueueData> Queue<D> {
         self.runs.get(&id).map_or(0, |run| run.status.pending_count as usize)
     }
 
-    /// How long the run's ready steps here will take.
-    pub fn estimate_remaining_time(&self, id: RunId) -> Duration {
-        let Some(run) = self.runs.get(&id) else { return Duration::ZERO };
-        run.step_time * run.status.queued_count / self.shared.options.slot_count.max(1)
-    }
-
     /// Whether a short step may become runnable at any moment.
     pub fn expects_short_step(&self) -> bool {
         const MAX_RUN_COUNT: usize = 4;

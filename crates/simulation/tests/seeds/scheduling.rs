@@ -36,6 +36,7 @@ fn seeds_reach_every_mechanism() {
         "spill",
         "discard",
         "loan",
+        "group write",
         "cancelling hit",
         "preemption",
         "loss",
