@@ -9,7 +9,11 @@ use crate::worker::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
 use hashfold_store::PinGuard;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{sync::mpsc, time::Instant};
 
 const MINIMUM_TICK: Duration = Duration::from_millis(10);
@@ -64,6 +68,8 @@ pub(crate) struct RunDriver {
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
     dedication: Option<Arc<()>>,
+    /// They have answered a provisional assignment, and wait to hear that the job has started.
+    unconfirmed_workers: BTreeSet<NodeIndex>,
     /// They wait while workers are sent their next steps.
     reports: VecDeque<Event>,
     start_time: Instant,
@@ -102,6 +108,7 @@ impl RunDriver {
             sender,
             receiver,
             dedication: None,
+            unconfirmed_workers: BTreeSet::new(),
             reports: VecDeque::new(),
             start_time: now,
             next_tick: now + MINIMUM_TICK,
@@ -127,6 +134,9 @@ impl RunDriver {
     /// Runs until the outputs and checks are complete and recorded, or until `should_stop`, which
     /// is called after each batch of events. Returns whether the run is complete.
     pub async fn drive(&mut self, mut should_stop: impl FnMut(&mut Progress) -> bool) -> bool {
+        for node in std::mem::take(&mut self.unconfirmed_workers) {
+            self.progress.request_contact(node);
+        }
         let mut events = Vec::new();
         loop {
             let now = Instant::now();
@@ -328,6 +338,26 @@ impl RunDriver {
         }
         if self.progress.needs_replanning() {
             self.next_tick = self.next_tick.min(self.next_replanning);
+        }
+    }
+
+    /// Sends provisional assignments until `future` is ready, so that no worker waits for it.
+    pub async fn assign_during<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        loop {
+            self.send_assignments(true);
+            let event = tokio::select! {
+                biased;
+                output = &mut future => return output,
+                Some(event) = self.receiver.recv() => event,
+            };
+            match event {
+                Event::AssignmentReply { node, status: status @ Some(_), .. } => {
+                    self.progress.handle_assignment_reply(node, status);
+                    self.unconfirmed_workers.insert(node);
+                }
+                _ => self.reports.push_back(event),
+            }
         }
     }
 

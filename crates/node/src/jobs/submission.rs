@@ -139,10 +139,10 @@ impl Jobs {
         };
         let mut authorized = authorizing.await;
         let attachment = match storing {
-            Some(storing) => {
-                authorized.iter_mut().for_each(|(driver, _)| driver.send_assignments(true));
-                storing.await
-            }
+            Some(storing) => match &mut authorized {
+                Ok((driver, _)) => driver.assign_during(storing).await,
+                Err(_) => storing.await,
+            },
             None => {
                 let (driver, _) = authorized.as_mut().map_err(|error| error.clone())?;
                 let (limit_bytes, size) =
