@@ -21,7 +21,7 @@ async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
         let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
         let node = cluster.get_gateway();
         node.jobs.wait_until_accepted(TENANT, job).await.unwrap();
-        while node.jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count < 100 {
+        while cluster.sum_loads(|load| load.execution_count) < 100 {
             sleep(Duration::from_millis(5)).await;
         }
         crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));

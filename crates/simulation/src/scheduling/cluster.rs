@@ -99,6 +99,7 @@ impl Cluster {
             disk_cache_bytes: settings.disk_cache_bytes,
             prefetch_budget_bytes: settings.prefetch_budget_bytes,
             check_rate: settings.check_rate,
+            max_record_peer_count: if seed.is_multiple_of(2) { 3 } else { 24 },
             ..NodeOptions::new(control)
         };
         let tasks = Tasks::simulated_with_span(tracing::error_span!(parent: None, "node", index));
