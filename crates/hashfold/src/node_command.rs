@@ -289,7 +289,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let transport = start_transport(tls, peer_listener, &tasks)?;
     let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
     #[cfg(target_os = "linux")]
-    resident_heap::start_populating(node.store().clone(), configuration.slot_count)?;
+    resident_heap::start_populating(node.store().clone())?;
     tasks.spawn(log_readiness(node.clone()));
 
     let bucket_endpoints = configuration.bucket_endpoints.clone();

@@ -16,8 +16,6 @@ const ARENA_ALIGNMENT_BYTES: usize = 256 << 20;
 const BLOCK_BYTES: usize = 2 << 20;
 /// The memory that the steps of one stored object need, besides their results.
 const BYTES_PER_OBJECT: u64 = 4 << 10;
-/// Populated pages are lost to the page cache, so the estimate grows more slowly beyond this.
-const MODEST_BYTES_PER_SLOT: u64 = 384 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 static HEAP_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
@@ -58,14 +56,14 @@ pub fn reserve_heap(size_bytes: u64) -> io::Result<()> {
 }
 
 /// Starts a thread that ends once it has populated the whole heap. Does nothing without a resident heap.
-pub fn start_populating(store: ObjectStore, slot_count: u32) -> io::Result<()> {
+pub fn start_populating(store: ObjectStore) -> io::Result<()> {
     let Some(heap) = HEAP_ADDRESSES.get() else { return Ok(()) };
     debug_assert!(
         heap.contains(&std::hint::black_box(Vec::<u8>::with_capacity(BLOCK_BYTES)).as_ptr().addr()),
         "mimalloc prefers another arena to the resident heap"
     );
     let populate = move || {
-        if let Err(error) = populate_on_demand(&store, heap.clone(), slot_count) {
+        if let Err(error) = populate_on_demand(&store, heap.clone()) {
             tracing::debug!(%error, "cannot populate the resident heap");
         }
     };
@@ -73,23 +71,17 @@ pub fn start_populating(store: ObjectStore, slot_count: u32) -> io::Result<()> {
 }
 
 /// The heap that a job over the stored objects is expected to touch.
-fn estimate_heap_bytes(usage: &StoreUsage, slot_count: u32) -> usize {
-    let size_bytes = usage.durable_bytes / 2 + usage.durable_count * BYTES_PER_OBJECT;
-    size_bytes.min(u64::from(slot_count) * MODEST_BYTES_PER_SLOT).max(usage.durable_bytes / 4)
-        as usize
+fn estimate_heap_bytes(usage: &StoreUsage) -> usize {
+    (usage.durable_bytes / 2 + usage.durable_count * BYTES_PER_OBJECT) as usize
 }
 
 /// It has the normal priority, since it holds the address-space lock, for which other threads may wait.
-fn populate_on_demand(
-    store: &ObjectStore,
-    addresses: Range<usize>,
-    slot_count: u32,
-) -> io::Result<()> {
+fn populate_on_demand(store: &ObjectStore, addresses: Range<usize>) -> io::Result<()> {
     let mut target_end = 0;
     for address in addresses.clone().step_by(BLOCK_BYTES) {
         while address + BLOCK_BYTES > target_end {
             thread::sleep(POLL_INTERVAL);
-            target_end = addresses.start + estimate_heap_bytes(&store.get_usage(), slot_count);
+            target_end = addresses.start + estimate_heap_bytes(&store.get_usage());
         }
         let block = std::ptr::with_exposed_provenance_mut(address);
         // SAFETY: the block lies in the mapping, and the advice changes no byte.
