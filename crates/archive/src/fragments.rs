@@ -36,7 +36,12 @@ pub struct FragmentStore {
 impl FragmentStore {
     pub fn open(disk: Arc<dyn Disk>, tasks: &Tasks) -> Result<Self> {
         let name = "fragments".into();
-        let options = ObjectStoreOptions { name, memory_cache_bytes: 0, ..Default::default() };
+        let options = ObjectStoreOptions {
+            name,
+            memory_cache_bytes: 0,
+            is_rarely_read: true,
+            ..Default::default()
+        };
         let objects = ObjectStore::open(disk.clone(), options, tasks)?;
         Ok(Self {
             table: open_table(disk, "fragment_records", tasks)?,

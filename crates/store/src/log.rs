@@ -9,7 +9,8 @@
 
 use crate::Result;
 use crate::disk::{
-    Disk, DiskFile, TemporaryFile, append_checksum, read_u32, read_u64, run_commit, strip_checksum,
+    Disk, DiskFile, RELEASE_BLOCK_BYTES, TemporaryFile, append_checksum, read_u32, read_u64,
+    run_commit, strip_checksum,
 };
 use crate::error::ignore_corruption;
 use bytes::Bytes;
@@ -25,9 +26,6 @@ const MAGIC: &[u8; 8] = b"hflog/1\n";
 const FRAME_BYTES: usize = 4 + 8;
 /// Small commits overwrite zeros written earlier, so that their sync changes no file metadata.
 const MAX_PADDING_BYTES: u64 = 256 << 10;
-/// Synced records leave the page cache in parts of this size. Later writes then reuse those pages,
-/// which is several times as fast as touching new ones.
-const RELEASE_BYTES: u64 = 1 << 20;
 
 pub struct LogRecovery {
     /// The intact prefix of the records.
@@ -173,13 +171,9 @@ impl Writer {
             }
         }
         self.file.sync()?;
-        let [released_start, released_end] =
-            [self.header.synced_length, end].map(|length| length / RELEASE_BYTES * RELEASE_BYTES);
-        // The header is written at every commit, so its part stays.
-        let released_start = released_start.max(RELEASE_BYTES);
-        if released_start < released_end {
-            self.file.release_cache(released_start, released_end - released_start);
-        }
+        // The header is written at every commit, so its block stays.
+        let start = self.header.synced_length.max(RELEASE_BLOCK_BYTES);
+        self.file.release_appended_range(start..end);
         self.header.synced_length = end;
         self.unsynced = Vec::new();
         Ok(())

@@ -15,10 +15,13 @@ pub use simulated::{DiskSnapshot, SimulatedDisk};
 use crate::{Error, Result};
 use bytes::Bytes;
 use hashfold_transport::Tasks;
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The name of the empty file that says that a table has lost synced data.
 pub(crate) const LOSS_MARKER_SUFFIX: &str = "lost";
+
+/// A growing file leaves the page cache in blocks of this size.
+pub(crate) const RELEASE_BLOCK_BYTES: u64 = 1 << 20;
 
 pub trait Disk: Send + Sync {
     /// Returns `None` if the file does not exist, and [`Error::Corrupt`] if its inode is damaged.
@@ -54,11 +57,20 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> Result<()>;
     /// Starts writing a range to the device without waiting, which shortens a later sync.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
-    /// Frees the page cache of a synced range that will hardly be read.
+    /// Frees the page cache of a synced range that will hardly be read. Later writes then reuse
+    /// those pages, which is several times as fast as touching new ones.
     fn release_cache(&self, _offset: u64, _length: u64) {}
     /// Whether reading at `offset` would not wait for the device. True if that is unknown.
     fn is_cached(&self, _offset: u64) -> bool {
         true
+    }
+
+    /// Releases the blocks that the synced `range` has completed.
+    fn release_appended_range(&self, range: Range<u64>) {
+        let [start, end] = [range.start, range.end].map(|end| end - end % RELEASE_BLOCK_BYTES);
+        if start < end {
+            self.release_cache(start, end - start);
+        }
     }
 
     /// Reads a range that was written earlier, so a short read is corruption.

@@ -43,8 +43,6 @@ use tokio::sync::{Notify, broadcast};
 use write::CommitRequest;
 
 const LOSS_CHANNEL_CAPACITY: usize = 256;
-/// Each of the two indexes caches its blocks in up to this fraction of the memory cache's size.
-const INDEX_CACHE_DIVISOR: u64 = 16;
 const CHUNK_LOCK_COUNT: usize = 1024;
 
 #[derive(Clone, Debug)]
@@ -57,6 +55,8 @@ pub struct ObjectStoreOptions {
     pub disk_cache_bytes: u64,
     /// The size at which a segment file is sealed. It is the unit of space reclamation.
     pub segment_bytes: u64,
+    /// Durable objects leave the page cache once they are synced.
+    pub is_rarely_read: bool,
 }
 
 impl Default for ObjectStoreOptions {
@@ -66,6 +66,7 @@ impl Default for ObjectStoreOptions {
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             segment_bytes: 128 << 20,
+            is_rarely_read: false,
         }
     }
 }
@@ -156,17 +157,13 @@ pub struct ObjectStore {
 impl ObjectStore {
     pub fn open(disk: Arc<dyn Disk>, options: ObjectStoreOptions, tasks: &Tasks) -> Result<Self> {
         let access_counter = Arc::new(AtomicU64::new(1));
-        let open_segments = |suffix, is_durable, segment_bytes| {
-            let name = format!("{}.{suffix}", options.name);
-            let sizes =
-                (segment_bytes, (options.memory_cache_bytes / INDEX_CACHE_DIVISOR) as usize);
-            SegmentSet::open(&disk, name, is_durable, sizes, access_counter.clone(), tasks)
+        let open_segments = |is_durable| {
+            SegmentSet::open(&disk, &options, is_durable, access_counter.clone(), tasks)
         };
-        let cache_segment_bytes = options.segment_bytes.min(options.disk_cache_bytes / 8);
         let shared = Arc::new(Shared {
             blobs: BlobSet::open(&disk, &options.name, access_counter.clone())?,
-            durable_segments: open_segments("durable", true, options.segment_bytes)?,
-            cache_segments: open_segments("cache", false, cache_segment_bytes)?,
+            durable_segments: open_segments(true)?,
+            cache_segments: open_segments(false)?,
             memory: Cache::new(options.memory_cache_bytes),
             recent_reads: RecentReads::new(),
             chunk_locks: (0..CHUNK_LOCK_COUNT).map(|_| Mutex::new(())).collect(),

@@ -6,9 +6,9 @@
 //! rebuilds a damaged index. Deleting a segment needs no index sync, and so no free space: after
 //! a crash, entries that point into it read as absent, and moved records are replayed.
 
-use super::Retention;
 use super::cache::Cache;
 use super::record::{Extent, list_records};
+use super::{ObjectStoreOptions, Retention};
 use crate::disk::{Disk, DiskFile};
 use crate::error::ignore_corruption;
 use crate::{Error, Result, Table, TableOptions, remove_files};
@@ -23,6 +23,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 const OPEN_FILE_COUNT: u64 = 128;
 const WRITE_BYTES: usize = 512 << 10;
+/// Each of the two indexes caches its blocks in up to this fraction of the memory cache's size.
+const INDEX_CACHE_DIVISOR: u64 = 16;
 const SCAN_LIMIT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ pub struct SegmentSet {
     disk: Arc<dyn Disk>,
     name: String,
     is_durable: bool,
+    is_rarely_read: bool,
     segment_bytes: u64,
     pub index: Table,
     segments: RwLock<BTreeMap<u64, Segment>>,
@@ -116,12 +119,17 @@ pub struct SegmentSet {
 impl SegmentSet {
     pub fn open(
         disk: &Arc<dyn Disk>,
-        name: String,
+        store_options: &ObjectStoreOptions,
         is_durable: bool,
-        (segment_bytes, block_cache_bytes): (u64, usize),
         access_counter: Arc<AtomicU64>,
         tasks: &Tasks,
     ) -> Result<Self> {
+        let ObjectStoreOptions { name, segment_bytes, disk_cache_bytes, .. } = store_options;
+        let (name, segment_bytes) = match is_durable {
+            true => (format!("{name}.durable"), *segment_bytes),
+            false => (format!("{name}.cache"), *segment_bytes.min(&(disk_cache_bytes / 8))),
+        };
+        let block_cache_bytes = (store_options.memory_cache_bytes / INDEX_CACHE_DIVISOR) as usize;
         let index_name = format!("{name}.index");
         let options = TableOptions {
             memory_table_bytes: 8 << 20,
@@ -146,6 +154,7 @@ impl SegmentSet {
             disk: disk.clone(),
             name,
             is_durable,
+            is_rarely_read: store_options.is_rarely_read,
             segment_bytes,
             index,
             next_segment: segments.last_key_value().map_or(0, |(last, _)| last + 1).into(),
@@ -425,6 +434,9 @@ impl SegmentSet {
         }
         if self.is_durable {
             appender.file.sync()?;
+            if self.is_rarely_read {
+                appender.file.release_appended_range(appender.length..end);
+            }
         }
         self.apply_changes(&changes, Some((appender.segment, end)))?;
         appender.length = end;

@@ -118,7 +118,11 @@ impl Shared {
         self.retry_if_full(|| {
             let temporary = self.blobs.create_temporary_file()?;
             temporary.file.write_at(0, blob.bytes())?;
-            self.blobs.install_file(&temporary, &hashes, retention)
+            self.blobs.install_file(&temporary, &hashes, retention)?;
+            if self.options.is_rarely_read {
+                temporary.file.release_cache(0, temporary.file.get_length()?);
+            }
+            Ok(())
         })
     }
 
