@@ -59,7 +59,7 @@ struct State {
     relayed_origins: Map<NodeIndex, BTreeSet<NodeIndex>>,
     /// Relayed requests being handled. A repetition only redirects the reply.
     relayed_requests: Map<(NodeIndex, CallId), Option<Caller>>,
-    /// What this relay forwards at its next tick or at the end of a burst's window, by target.
+    /// What this relay forwards at the end of a burst's window, by target.
     deferred_packets: BTreeMap<NodeIndex, Vec<Packet>>,
     bursts: Map<NodeIndex, Burst>,
     detour_budget: DetourBudget,
@@ -214,7 +214,6 @@ impl Core {
         lane: Lane,
         method: u16,
         body: Bytes,
-        is_deferrable: bool,
     ) -> CallResult {
         let result = if to == self.local_index {
             let reply = self.invoke_locally(lane, method, body).await;
@@ -223,7 +222,7 @@ impl Core {
             let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
             let _guard = CallGuard(self, call_id);
             self.traffic.add_request(method, body.len());
-            match self.start_call(to, lane, method, call_id, body, is_deferrable) {
+            match self.start_call(to, lane, method, call_id, body) {
                 Ok(completion) => {
                     let reply = completion.await.expect("a removed call is completed");
                     return reply.inspect(|(_, body)| self.traffic.add_reply(method, body.len()));
@@ -244,7 +243,6 @@ impl Core {
         method: u16,
         call_id: CallId,
         body: Bytes,
-        is_deferrable: bool,
     ) -> Result<oneshot::Receiver<CallResult>, CallError> {
         let message = Message::Request { method, call_id: Some(call_id) };
         let (completion, receiver) = oneshot::channel();
@@ -264,7 +262,7 @@ impl Core {
         self.wake_monitor(&mut state);
         drop(state);
         let header = match relay {
-            Some(_) => Header::new_forward(to, message, is_deferrable),
+            Some(_) => Header::new_forward(to, message),
             None => Header::Direct(message),
         };
         self.send_packet(relay.unwrap_or(to), lane, Packet { header, body })?;
@@ -294,7 +292,7 @@ impl Core {
             }
         }
         for (relay, targets) in relayed_targets {
-            let header = Header::Forward { targets, message, is_deferrable: false };
+            let header = Header::Forward { targets, message };
             let _ = self.send_packet(relay, lane, Packet { header, body: body.clone() });
         }
     }
@@ -308,21 +306,14 @@ impl Core {
         channel: &Arc<dyn Channel>,
     ) {
         self.traffic.received.add_message(packet.body.len());
-        let (origin, message, is_deferrable) = match packet.header {
-            Header::Direct(message) => (from, message, false),
-            Header::Forwarded { origin, message, is_deferrable } => {
-                (origin, message, is_deferrable)
-            }
-            Header::Forward { targets, message, is_deferrable } => {
+        let (origin, message) = match packet.header {
+            Header::Direct(message) => (from, message),
+            Header::Forwarded { origin, message } => (origin, message),
+            Header::Forward { targets, message } => {
                 if matches!(message, Message::Reply { .. }) && !channel.is_detour() {
                     self.record_round_trip(from);
                 }
-                return self.forward_message(
-                    from,
-                    &targets,
-                    (message, is_deferrable),
-                    &packet.body,
-                );
+                return self.forward_message(from, &targets, message, &packet.body);
             }
             Header::RouteFailed { target } => {
                 self.state.lock().grid.bypass_relays(target);
@@ -336,7 +327,7 @@ impl Core {
         match message {
             Message::Request { method, call_id } => {
                 let (is_relayed, channel) = (origin != from, channel.clone());
-                let caller = Caller { origin, call_id, is_relayed, is_deferrable, channel };
+                let caller = Caller { origin, call_id, is_relayed, channel };
                 self.handle_request(caller, lane, method, packet.body);
             }
             Message::Reply { call_id, status } => {
@@ -392,11 +383,10 @@ impl Core {
         let take_repetition =
             || self.state.lock().relayed_requests.remove(&(caller.origin, call_id)).flatten();
         let repetition = caller.is_relayed.then(take_repetition).flatten();
-        let Caller { origin, is_relayed, is_deferrable, channel, .. } =
-            repetition.unwrap_or(caller);
+        let Caller { origin, is_relayed, channel, .. } = repetition.unwrap_or(caller);
         let message = Message::Reply { call_id, status };
         let header = match is_relayed {
-            true => Header::new_forward(origin, message, is_deferrable),
+            true => Header::new_forward(origin, message),
             false => Header::Direct(message),
         };
         let _ = self.send_on_channel(&*channel, Packet { header, body });
@@ -408,6 +398,5 @@ struct Caller {
     origin: NodeIndex,
     call_id: Option<CallId>,
     is_relayed: bool,
-    is_deferrable: bool,
     channel: Arc<dyn Channel>,
 }

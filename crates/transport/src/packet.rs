@@ -19,12 +19,10 @@ pub(crate) enum Header {
     Forward {
         targets: NodeList,
         message: Message,
-        is_deferrable: bool,
     },
     Forwarded {
         origin: NodeIndex,
         message: Message,
-        is_deferrable: bool,
     },
     /// A relay cannot reach `target`.
     RouteFailed {

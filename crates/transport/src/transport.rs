@@ -46,12 +46,11 @@ impl Transport {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        let is_deferrable = IS_DEFERRABLE.try_get().unwrap_or(false);
         let create_error =
             |reason| CallError::InvalidMessage { node: to, method: R::METHOD, reason };
         let body = encode_message(&request, R::LANE).map_err(create_error)?;
         drop(request);
-        let exchange = self.core.exchange(to, R::LANE, R::METHOD, body, is_deferrable);
+        let exchange = self.core.exchange(to, R::LANE, R::METHOD, body);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Timeout { node: to, timeout });
         };
@@ -169,14 +168,4 @@ impl Transport {
     pub fn list_method_counts(&self) -> Vec<MethodCounts> {
         self.core.traffic.list_method_counts()
     }
-}
-
-tokio::task_local! {
-    static IS_DEFERRABLE: bool;
-}
-
-/// If `is_deferrable`, a relay may hold each call that `future` itself makes, and then its reply,
-/// for up to 100 ms, so that messages of different callers share packets.
-pub async fn run_with_deferral<T>(is_deferrable: bool, future: impl Future<Output = T>) -> T {
-    IS_DEFERRABLE.scope(is_deferrable, future).await
 }

@@ -272,13 +272,8 @@ async fn relayed_call_survives_the_failure_of_both_relays() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn relay_forwards_deferrable_calls_and_bursts_together() {
-    for (interval_ms, deferrable_count, expected_ms) in [
-        (10, 6, [102; 6]),
-        (10, 5, [52; 6]),
-        (10, 0, [2, 12, 22, 32, 42, 52]),
-        (1, 0, [2, 3, 6, 6, 10, 10]),
-    ] {
+async fn relay_forwards_bursts_together() {
+    for (interval_ms, expected_ms) in [(10, [2, 12, 22, 32, 42, 52]), (1, [2, 3, 6, 6, 10, 10])] {
         let Cluster { nodes, .. } = start_cluster(1, 100);
         let (start, arrivals) = (Instant::now(), Arc::new(Mutex::new(Vec::new())));
         let recorded_arrivals = arrivals.clone();
@@ -288,12 +283,7 @@ async fn relay_forwards_deferrable_calls_and_bursts_together() {
         });
         let results = join_all((0..6).map(async |offset: u64| {
             sleep(Duration::from_millis(interval_ms * offset)).await;
-            let (note, is_deferrable) = (Note::<SMALL>("report".into()), offset < deferrable_count);
-            hashfold_transport::run_with_deferral(
-                is_deferrable,
-                nodes[10 + offset as usize].call(87, note, TIMEOUT),
-            )
-            .await
+            nodes[10 + offset as usize].call(87, Note::<SMALL>("report".into()), TIMEOUT).await
         }));
         assert!(results.await.iter().all(Result::is_ok));
         assert_eq!(*arrivals.lock().unwrap(), expected_ms);

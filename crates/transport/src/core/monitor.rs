@@ -69,18 +69,17 @@ impl Core {
     /// Returns whether another tick is needed.
     fn handle_tick(&self) -> bool {
         let mut state = self.state.lock();
-        let State { calls, liveness, grid, deferred_packets, is_monitor_running, .. } = &mut *state;
+        let State { calls, liveness, grid, is_monitor_running, .. } = &mut *state;
         for call in calls.values() {
             liveness.expect_response(call.relayed.as_ref().map_or(call.to, |call| call.relay));
         }
-        if liveness.is_idle() && deferred_packets.is_empty() {
+        if liveness.is_idle() {
             *is_monitor_running = false;
             return false;
         }
         let timeouts = Timeouts::for_cluster(grid.get_node_count());
         let effects = liveness.handle_tick(timeouts, &grid.down_nodes);
         drop(state);
-        self.forward_deferred_packets();
         for node in effects.silent_peers {
             self.abandon_peer(node, &create_silence_error(node), true);
         }

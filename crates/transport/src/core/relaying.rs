@@ -33,8 +33,8 @@ pub(super) struct RelayedRequest {
 }
 
 impl Header {
-    pub(super) fn new_forward(target: NodeIndex, message: Message, is_deferrable: bool) -> Self {
-        Self::Forward { targets: NodeList::from_slice(&[target]), message, is_deferrable }
+    pub(super) fn new_forward(target: NodeIndex, message: Message) -> Self {
+        Self::Forward { targets: NodeList::from_slice(&[target]), message }
     }
 }
 
@@ -57,13 +57,12 @@ impl Core {
         Some(relay)
     }
 
-    /// A deferrable message waits for the next tick, to share a write with others for its target.
-    /// So does, for a shorter time, any small message of a burst.
+    /// A small message of a burst waits briefly, to share a write with others for its target.
     pub(super) fn forward_message(
         self: &Arc<Self>,
         origin: NodeIndex,
         targets: &[NodeIndex],
-        (message, is_deferrable): (Message, bool),
+        message: Message,
         body: &Bytes,
     ) {
         for &target in targets {
@@ -75,14 +74,10 @@ impl Core {
                 state.liveness.expect_response(target);
                 self.wake_monitor(&mut state);
             }
-            let packet = Packet {
-                header: Header::Forwarded { origin, message, is_deferrable },
-                body: body.clone(),
-            };
+            let packet =
+                Packet { header: Header::Forwarded { origin, message }, body: body.clone() };
             let is_small = body.len() <= MAX_COMBINED_BYTES;
-            if is_route_healthy
-                && (is_deferrable || is_small && self.join_burst(&mut state, target))
-            {
+            if is_route_healthy && is_small && self.join_burst(&mut state, target) {
                 state.deferred_packets.entry(target).or_default().push(packet);
                 continue;
             }
@@ -116,13 +111,6 @@ impl Core {
             });
         }
         burst.packet_count >= BURST_PACKET_COUNT
-    }
-
-    pub(super) fn forward_deferred_packets(&self) {
-        let deferred_packets = std::mem::take(&mut self.state.lock().deferred_packets);
-        for (target, packets) in deferred_packets {
-            self.forward_packets(target, packets);
-        }
     }
 
     fn forward_packets(&self, target: NodeIndex, packets: impl IntoIterator<Item = Packet>) {
@@ -169,7 +157,7 @@ impl Core {
         drop(state);
         for (to, relay, message, body) in repetitions {
             let header = match relay {
-                Some(_) => Header::new_forward(to, message, false),
+                Some(_) => Header::new_forward(to, message),
                 None => Header::Direct(message),
             };
             let result =
