@@ -244,6 +244,7 @@ impl Driver {
         match result {
             TaskResult::Applied(state, results) => {
                 self.consensus.handle_applied(state);
+                self.consensus.count_applied_proposals(results.len());
                 self.publish_state();
                 for proposal in results.into_iter().filter(|result| result.proposer == self.disk.0)
                 {

@@ -16,7 +16,8 @@ use tokio::time::Instant;
 /// Further proposals are dropped, and their proposers send them again.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Uncommitted entries in a small cluster. A large one has a single entry in flight, which lowers
-/// its rate of broadcasts as they become more expensive.
+/// its rate of broadcasts as they become more expensive. So has a log that is busy with small
+/// proposals, since each entry costs every node a sync and three packets.
 const MAX_PIPELINED_ENTRY_COUNT: u64 = 8;
 /// Shorter than a request's timeout: a proposer that skipped its entry with a snapshot must retry.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(3);
@@ -153,11 +154,16 @@ impl Consensus {
         if let Some(payload) = self.select_configuration_change() {
             self.raft.pending_conf_index = self.append_payload(&payload);
         }
-        let window = if self.is_small_cluster() { MAX_PIPELINED_ENTRY_COUNT } else { 1 };
+        let (is_small_cluster, is_busy) = (self.is_small_cluster(), self.is_log_busy());
         while let Some(leadership) = &mut self.leadership
             && !leadership.proposals.is_empty()
-            && self.raft.raft_log.last_index() - self.raft.raft_log.committed < window
         {
+            let is_pipelined =
+                is_small_cluster && (!is_busy || leadership.queued_bytes >= MAX_BATCH_BYTES / 4);
+            let window = if is_pipelined { MAX_PIPELINED_ENTRY_COUNT } else { 1 };
+            if self.raft.raft_log.last_index() - self.raft.raft_log.committed >= window {
+                break;
+            }
             let payload = Payload::Commands(leadership.take_batch(self.now));
             self.append_payload(&payload);
             self.raft.bcast_append();

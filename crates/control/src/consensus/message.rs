@@ -175,9 +175,10 @@ impl Body {
     }
 
     pub fn is_broadcast_reply(&self) -> bool {
-        matches!(
-            self,
-            Self::HeartbeatReply(_) | Self::Raft(RaftMessage { kind: RaftKind::AppendReply, .. })
-        )
+        matches!(self, Self::HeartbeatReply(_)) || self.is_append_reply()
+    }
+
+    pub fn is_append_reply(&self) -> bool {
+        matches!(self, Self::Raft(RaftMessage { kind: RaftKind::AppendReply, .. }))
     }
 }

@@ -226,7 +226,7 @@ impl Consensus {
         self.advance_poll();
         self.advance_election();
         self.repeat_vote_requests();
-        self.forward_proposals();
+        self.forward_proposals(false);
         self.advance_barrier();
         self.advance_leadership();
         self.dispatch_raft_messages();

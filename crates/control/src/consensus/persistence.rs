@@ -215,6 +215,10 @@ impl Consensus {
         }
         self.stamp.sync_count += 1;
         self.raft.on_persist_entries(write.last_position.index, write.last_position.term);
+        if self.is_log_busy() && write.held_messages.iter().any(|(_, body)| body.is_append_reply())
+        {
+            self.forward_proposals(true);
+        }
         for outgoing in write.held_messages {
             self.broadcast_message(outgoing);
         }

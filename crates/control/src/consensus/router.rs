@@ -53,8 +53,16 @@ impl Router {
     }
 
     pub fn send_envelope(&mut self, now: Instant, to: NodeIndex, envelope: Envelope) {
+        match envelope.body.is_broadcast_reply() {
+            true => self.send_along_reply(now, to, envelope),
+            false => self.outbox.push((vec![to], Packet::Direct(envelope))),
+        }
+    }
+
+    /// Sends `envelope` through the relay of the latest broadcast of `to`, if there was one.
+    pub fn send_along_reply(&mut self, now: Instant, to: NodeIndex, envelope: Envelope) {
         match self.return_route {
-            Some((origin, relay)) if origin == to && envelope.body.is_broadcast_reply() => {
+            Some((origin, relay)) if origin == to => {
                 if relay == self.local_index {
                     self.combine_reply(now, to, envelope);
                 } else {
@@ -127,8 +135,9 @@ impl Router {
 
     fn combine_reply(&mut self, now: Instant, to: NodeIndex, envelope: Envelope) {
         let batch = self.batches.entry(to).or_default();
+        let reply_count = usize::from(envelope.body.is_broadcast_reply());
+        batch.outstanding_count = batch.outstanding_count.saturating_sub(reply_count);
         batch.replies.push(envelope);
-        batch.outstanding_count = batch.outstanding_count.saturating_sub(1);
         batch.deadline.get_or_insert(now + COMBINING_TIMEOUT);
     }
 

@@ -35,6 +35,10 @@ const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
 const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 48;
 /// A debug build checks the invariants of a run of up to this size at every tick.
 const MAX_CHECKED_STEP_COUNT: usize = 2000;
+/// A provisional run is recorded alone. Among more runs than this, a small one waits for its `Start`
+/// instead, and then shares its messages and syncs with the others.
+const MAX_PROVISIONAL_RUN_COUNT: usize = 4;
+const MAX_BATCHED_RUN_STEP_COUNT: usize = 64;
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
@@ -363,6 +367,12 @@ impl RunDriver {
 
     /// With `is_provisional`, workers execute and replicate, but record nothing until `drive`.
     pub fn send_assignments(&mut self, is_provisional: bool) {
+        if is_provisional
+            && self.progress.graph().step_count() <= MAX_BATCHED_RUN_STEP_COUNT
+            && self.coordinator.senders.lock().len() > MAX_PROVISIONAL_RUN_COUNT
+        {
+            return;
+        }
         while let Some((worker, mut assignment)) = self.progress.poll_assignment() {
             assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
