@@ -13,6 +13,7 @@ mod origins;
 mod paid_steps;
 mod preparation;
 mod queries;
+mod recent_inputs;
 mod recovery;
 mod refunds;
 mod report;

@@ -153,7 +153,7 @@ impl Jobs {
         let hashes: Vec<Hash> = objects.iter().map(|(_, hash)| *hash).collect();
         let locations = match context.is_resumed {
             true => self.locate_in_parts(None, &hashes).await,
-            false => self.storage.locate_or_restore_objects(context.tenant, &hashes).await,
+            false => self.storage.locate_job_inputs(context.tenant, &hashes).await,
         };
         objects.into_iter().zip(locations).collect()
     }
