@@ -84,7 +84,7 @@ export function renderJob({ job, message }) {
     ["Executions", formatCount(job.execution_count)],
     ["Memo hits", formatCount(job.memo_hit_count)],
     ["Transferred", formatBytes(job.transferred_bytes)],
-    ["Price", formatQuantity(job.price, "credit")],
+    ["Price", formatQuantity(job.price, "credit") + (job.is_price_provisional ? " (provisional)" : "")],
   ];
   const createField = ([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));

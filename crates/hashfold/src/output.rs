@@ -115,10 +115,11 @@ pub fn format_status(status: &JobStatus) -> String {
     let label = status.label.as_ref().map(|label| format!("; label {label:?}")).unwrap_or_default();
     format!(
         "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
-         {} transferred, {price} credits{label}{}",
+         {} transferred, {price} credits{}{label}{}",
         state.as_str(),
         if status.is_released { " and released" } else { "" },
         HumanBytes(status.transferred_bytes),
+        if status.is_price_provisional { " (provisional)" } else { "" },
         waiting.unwrap_or_default(),
     )
 }
