@@ -110,7 +110,7 @@ impl State {
             return self.cover_job(request).await;
         }
         let node = nodes[self.delegation_count.fetch_add(1, Relaxed) % nodes.len()];
-        let reply = self.transport.call(node, request, 2 * PACKING_TIMEOUT).await;
+        let reply = self.call_node(node, request, 2 * PACKING_TIMEOUT).await;
         reply.unwrap_or(Err(ArchiveError::Unavailable))
     }
 

@@ -150,7 +150,7 @@ impl State {
         timeout: Duration,
     ) -> Vec<Option<T>> {
         for relay in relays.into_iter().take(RELAY_ATTEMPT_COUNT) {
-            match self.transport.call(relay, batch.clone(), timeout + RELAY_TIMEOUT).await {
+            match self.call_node(relay, batch.clone(), timeout + RELAY_TIMEOUT).await {
                 Ok(replies) if replies.len() == reply_count => return replies,
                 Err(CallError::Timeout { .. }) => break,
                 _ => {}
@@ -196,6 +196,23 @@ impl State {
         replies.into_values().collect()
     }
 
+    /// A node that is marked down may still serve fragments, but is not awaited for minutes.
+    pub async fn call_node<R: Rpc>(
+        &self,
+        node: NodeIndex,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        const MIN_WATCHED_TIMEOUT: Duration = Duration::from_secs(120);
+        let call = self.transport.call(node, request, timeout);
+        match timeout >= MIN_WATCHED_TIMEOUT {
+            true => (self.control.run_while_up(node, call).await).unwrap_or_else(|| {
+                Err(CallError::Unreachable { node, reason: "it is marked down".into() })
+            }),
+            false => call.await,
+        }
+    }
+
     async fn call_targets<R: Rpc + Clone + Sync>(
         &self,
         requests: &[(NodeIndex, R)],
@@ -204,7 +221,7 @@ impl State {
     ) -> Vec<Option<R::Reply>> {
         let mut calls = FuturesUnordered::new();
         for (index, (node, request)) in requests.iter().enumerate() {
-            let call = self.transport.call(*node, request.clone(), timeout);
+            let call = self.call_node(*node, request.clone(), timeout);
             calls.push(async move { (index, call.await) });
         }
         let mut replies: Vec<_> = requests.iter().map(|_| None).collect();

@@ -13,7 +13,7 @@ use crate::{
     NodeDescriptor, Principal, Rejection, Tenant, Token, hash_token, snapshot,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use hashfold_model::{ClusterView, DiskId, JobId, TenantId, wire};
+use hashfold_model::{ClusterView, DiskId, JobId, NodeIndex, TenantId, wire};
 use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport, watch};
 use std::ops::Range;
@@ -178,6 +178,22 @@ impl Control {
     /// The view has no members until the node has joined a cluster.
     pub fn subscribe_view(&self) -> watch::Receiver<Arc<ClusterView>> {
         self.shared.view.subscribe()
+    }
+
+    /// Runs `call` unless `node` is or becomes marked down. A node whose disk hangs still answers
+    /// pings, so the transport does not end a long call to it.
+    pub async fn run_while_up<T>(
+        &self,
+        node: NodeIndex,
+        call: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut views = self.subscribe_view();
+        let failure = async { drop(views.wait_for(|view| !view.is_up(node)).await) };
+        tokio::select! {
+            biased;
+            reply = call => Some(reply),
+            () = failure => None,
+        }
     }
 
     pub fn subscribe_faults(&self) -> watch::Receiver<Arc<Faults>> {

@@ -256,7 +256,8 @@ impl Billing {
         claims: &[(Hash, StatementId)],
         records: &mut [StepRecord],
     ) -> Set<Hash> {
-        let (tenant, is_stray) = (context.tenant, self.replication.has_recent_stray_write());
+        let (tenant, is_stray) =
+            (context.tenant, self.replication.find_recent_stray_write().is_some());
         let indexes = match context.searches_all_claims {
             true => (0..claims.len()).collect(),
             false => self.list_displaced_claims(claims.iter().map(|(key, _)| key)),

@@ -20,7 +20,7 @@ mod types;
 
 use objects::ObjectRecord;
 pub use objects::{Grant, GrantState, UNKNOWN_PIN};
-pub use placement::{PREVIOUS_VIEW_RETENTION, SEARCH_WIDTH};
+pub use placement::{PREVIOUS_VIEW_RETENTION, SEARCH_WIDTH, StrayWrite};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
@@ -165,10 +165,9 @@ impl Replication {
         displaced.map(|(index, _)| index).collect()
     }
 
-    /// Whether a step record that this node has just written may be on substitutes alone. A later
-    /// writer does not know that, and reads only the usual holders.
-    pub fn has_recent_stray_write(&self) -> bool {
-        self.state.placement_history.lock().has_recent_stray_write()
+    /// The worse kind of this node's recent writes of step records that reached only substitutes.
+    pub fn find_recent_stray_write(&self) -> Option<StrayWrite> {
+        self.state.placement_history.lock().find_recent_stray_write()
     }
 
     /// Finds durable objects. With a `tenant`, only those that are granted to it.

@@ -3,10 +3,10 @@
 //! Records and objects share this driver. It sends each node its items in pipelined messages,
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
 
-use crate::placement::{Router, SegmentCache, is_voting};
+use crate::placement::{Router, SegmentCache, StrayWrite, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use hashfold_model::{Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -207,18 +207,25 @@ impl QuorumWrite {
         let mut voters = SegmentCache::new(view, |position| {
             view.select_nodes(position, REPLICA_COUNT, is_voting)
         });
-        let is_stray = |item: &Item| {
+        let classify_item = |item: &Item| {
             let voters = voters.get(item.position);
-            !item.acknowledged_nodes.iter().any(|node| voters.contains(node))
+            let is_holder =
+                |node: &u32| view.find_member(*node).is_some_and(Member::can_hold_replicas);
+            let is_stray = !item.acknowledged_nodes.iter().any(|node| voters.contains(node));
+            is_stray.then(|| match voters.iter().all(is_holder) {
+                true => StrayWrite::Unannounced,
+                false => StrayWrite::Announced,
+            })
         };
         let may_be_stray = !self.bypassed_nodes.is_empty()
             || !view.members().iter().all(|member| member.can_hold_replicas());
-        let has_stray_item = may_be_stray && self.items.iter().any(is_stray);
+        let stray_write =
+            may_be_stray.then(|| self.items.iter().filter_map(classify_item).max()).flatten();
         for node in self.bypassed_nodes {
             state.placement_history.lock().bypassed_nodes.insert(node);
         }
         let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
-        Acknowledgements { items: self.items, required_count, has_stray_item }
+        Acknowledgements { items: self.items, required_count, stray_write }
     }
 
     fn is_complete(&self) -> bool {
@@ -284,8 +291,7 @@ impl QuorumWrite {
 pub struct Acknowledgements {
     items: Vec<Item>,
     required_count: usize,
-    /// An item is on none of the first three voters of its position.
-    pub has_stray_item: bool,
+    pub stray_write: Option<StrayWrite>,
 }
 
 impl Acknowledgements {

@@ -112,16 +112,10 @@ impl RunDriver {
         let tenant = self.progress.context().tenant;
         let grant = Grant::for_root(tenant, self.coordinator.get_closed_epoch(tenant));
         let request = Persist { grant, values: values.collect() };
-        let (transport, mut view) =
-            (self.coordinator.transport.clone(), self.coordinator.view.clone());
+        let coordinator = self.coordinator.clone();
         self.spawn_event(async move {
-            // A node whose disk hangs still answers pings, but the control log marks it down.
-            let failure = async { drop(view.wait_for(|view| !view.is_up(holder)).await) };
-            let reply = tokio::select! {
-                biased;
-                reply = transport.call(holder, request, PERSIST_TIMEOUT) => reply.ok(),
-                () = failure => None,
-            };
+            let call = coordinator.transport.call(holder, request, PERSIST_TIMEOUT);
+            let reply = coordinator.control.run_while_up(holder, call).await.and_then(Result::ok);
             let results = (reply.filter(|results| results.len() == steps.len()))
                 .unwrap_or_else(|| vec![Persistence::Unavailable; steps.len()]);
             if results.iter().all(|result| matches!(result, Persistence::Unavailable)) {

@@ -122,8 +122,12 @@ impl Reviewer {
         };
         let position = u64::from_le_bytes(*job.0.first_chunk().expect("16 bytes"));
         let reviewer = view.select_nodes(position, 1, is_reviewer).pop().unwrap_or(self.index);
-        let reply = self.transport.call(reviewer, ReviewJob { job, doubts }, CALL_TIMEOUT).await;
-        reply.map_err(|error| JobError::Unavailable(format!("node {reviewer}: {error}")))?
+        let call = self.transport.call(reviewer, ReviewJob { job, doubts }, CALL_TIMEOUT);
+        match self.control.run_while_up(reviewer, call).await {
+            Some(Ok(reply)) => reply,
+            Some(Err(error)) => Err(JobError::Unavailable(format!("node {reviewer}: {error}"))),
+            None => Err(JobError::Unavailable(format!("node {reviewer} is marked down"))),
+        }
     }
 
     /// The review continues if the caller stops waiting.

@@ -5,6 +5,7 @@ use crate::billing::{Payments, ProvisionalCharges, create_claim_record, create_p
 use futures::{StreamExt, stream};
 use hashfold_control::{Attachment, Command, Payment, ProvisionalPayment, Refund};
 use hashfold_model::{Hash, JobId, Map, TenantId};
+use hashfold_replication::StrayWrite;
 use hashfold_scheduler::Bill;
 use std::time::Duration;
 
@@ -130,7 +131,7 @@ impl Jobs {
         // Later jobs ask only the usual holders, which the payment's own claims may have missed.
         let claims = keys.iter().map(|key| (*key, create_claim_record(tenant, statement)));
         if self.replication.write_step_records(claims.collect()).await.is_err()
-            || self.replication.has_recent_stray_write()
+            || self.replication.find_recent_stray_write() == Some(StrayWrite::Unannounced)
             || !self.replication.is_view_current(&searched_view).await
         {
             return Err(create_error("the holders of its keys are changing").into());

@@ -339,3 +339,16 @@ async fn restart_of_all_nodes_does_not_hide_the_claims_on_substitutes() {
     wait_for_final_prices(&cluster).await;
     assert_eq!(sum_bills(&cluster, TENANT).await.1, expected);
 }
+
+/// Some keys have the two failed nodes and the draining one as their first three voters.
+#[tokio::test(start_paused = true)]
+async fn price_becomes_final_beside_two_failed_nodes_and_a_draining_one() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    cluster.get_gateway().control().propose(Command::Drain { node: 4 }).await.unwrap();
+    let report = run_as(&cluster, TENANT, &create_indirect_graph(&modules, ""), None).await;
+    assert!(report.status.is_price_provisional);
+    cluster.start_node(4).await;
+    wait_for_final_prices(&cluster).await;
+}

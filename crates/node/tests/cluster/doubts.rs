@@ -460,3 +460,20 @@ async fn wrong_shared_code_confirms_nothing_and_only_its_compiler_becomes_suspec
         assert_eq!(faults.suspects(), [(COMPILER, 0)], "check = {check}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reviews_end_although_the_disk_of_a_reviewer_hangs() {
+    let (mut cluster, _) = start_faulty_cluster(disable_checks).await;
+    let module = cluster.upload_module("toolbox").await;
+    // The ID of a job selects its reviewer.
+    for index in 0..=u8::MAX / 8 {
+        let step = create_step("step", "toolbox", &format!("sum {index}"), &[]);
+        let description = parse_graph(&[module.clone(), step]).encode().into();
+        let (jobs, job) = (&cluster.get_gateway().jobs, JobId([8 * index; 16]));
+        jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+        cluster.wait_for_report(job).await;
+    }
+    cluster.disks[2].set_sync_latency(Duration::from_secs(1_000_000));
+    add_suspect(&cluster, FAULTY_NODE).await;
+    wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+}

@@ -51,7 +51,7 @@ impl Engine for SharedEngine {
 pub struct Cluster {
     pub nodes: BTreeMap<NodeIndex, Node>,
     pub network: SimulatedNetwork,
-    disks: Vec<SimulatedDisk>,
+    pub disks: Vec<SimulatedDisk>,
     engines: Vec<Arc<dyn Engine>>,
     objects: Vec<Object>,
     serial: u64,

@@ -129,8 +129,9 @@ impl State {
             Some(self.reporter.report_conflict(*key, record.find_conflict()?.clone()))
         });
         join_all(reports.collect::<Vec<_>>()).await;
-        if acknowledgements.has_stray_item && R::TABLE == TableId::Steps {
-            self.placement_history.lock().stray_write_at = Some(tokio::time::Instant::now());
+        if let Some(kind) = acknowledgements.stray_write.filter(|_| R::TABLE == TableId::Steps) {
+            let now = tokio::time::Instant::now();
+            self.placement_history.lock().stray_write_times.insert(kind, now);
         }
         if acknowledgements.is_complete() { Ok(records) } else { Err(Unavailable) }
     }
