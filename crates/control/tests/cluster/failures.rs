@@ -225,3 +225,38 @@ async fn majority_elects_a_leader_although_all_but_one_of_it_are_marked_down() {
         cluster.publish_range(second, 0..1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn busy_log_combines_proposals_and_loses_none_with_a_relay() {
+    const ROUND_COUNT: u64 = 20;
+    let mut cluster = Cluster::start(36).await;
+    cluster.disks.values().for_each(|disk| disk.set_sync_latency(Duration::from_millis(1)));
+    let (leader, followers) = (cluster.find_leader().unwrap(), cluster.list_followers());
+    // The first member of a group is its relay.
+    let (relay, proposers) = (followers[0], &followers[1..]);
+    let start_proposals = |cluster: &Cluster, first_number: u64| {
+        let propose_repeatedly = |(index, node): (u64, &u32)| {
+            let control = cluster.get_control(*node).clone();
+            tokio::spawn(async move {
+                for number in (first_number + index * ROUND_COUNT..).take(ROUND_COUNT as usize) {
+                    sleep(Duration::from_millis(1 + number * 7 % 11)).await;
+                    control.propose(create_publish(number..number + 1)).await.unwrap();
+                }
+            })
+        };
+        let clients = (0..).zip(proposers.iter().cycle().take(4 * proposers.len()));
+        futures::future::try_join_all(Vec::from_iter(clients.map(propose_repeatedly)))
+    };
+    let proposal_count = 4 * proposers.len() as u64 * ROUND_COUNT;
+    let transport = cluster.processes[&leader].transport.clone();
+    let earlier_count = transport.get_traffic_counts().received_message_count;
+    start_proposals(&cluster, 0).await.unwrap();
+    let message_count = transport.get_traffic_counts().received_message_count - earlier_count;
+    assert!(message_count < proposal_count / 2, "{message_count} of {proposal_count}");
+
+    let proposing = start_proposals(&cluster, proposal_count);
+    sleep(Duration::from_millis(50)).await;
+    cluster.crash_node(relay);
+    proposing.await.unwrap();
+    cluster.assert_published(0..2 * proposal_count).await;
+}

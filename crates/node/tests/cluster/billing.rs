@@ -349,6 +349,8 @@ async fn price_becomes_final_beside_two_failed_nodes_and_a_draining_one() {
     cluster.get_gateway().control().propose(Command::Drain { node: 4 }).await.unwrap();
     let report = run_as(&cluster, TENANT, &create_indirect_graph(&modules, ""), None).await;
     assert!(report.status.is_price_provisional);
+    // Until then, a write also reaches a holder of the first view.
+    sleep(hashfold_replication::PREVIOUS_VIEW_RETENTION).await;
     cluster.start_node(4).await;
     wait_for_final_prices(&cluster).await;
 }

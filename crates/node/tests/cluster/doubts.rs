@@ -463,17 +463,25 @@ async fn wrong_shared_code_confirms_nothing_and_only_its_compiler_becomes_suspec
 
 #[tokio::test(start_paused = true)]
 async fn reviews_end_although_the_disk_of_a_reviewer_hangs() {
-    let (mut cluster, _) = start_faulty_cluster(disable_checks).await;
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
     let module = cluster.upload_module("toolbox").await;
+    // A node that cannot apply the log waits for ever for the commit of a conflict that it found.
+    set_corruption(&engines[4..], |_| true);
     // The ID of a job selects its reviewer.
     for index in 0..=u8::MAX / 8 {
         let step = create_step("step", "toolbox", &format!("sum {index}"), &[]);
         let description = parse_graph(&[module.clone(), step]).encode().into();
-        let (jobs, job) = (&cluster.get_gateway().jobs, JobId([8 * index; 16]));
+        let (jobs, job) = (&cluster.nodes[&FAULTY_NODE].jobs, JobId([8 * index; 16]));
         jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
         cluster.wait_for_report(job).await;
     }
-    cluster.disks[2].set_sync_latency(Duration::from_secs(1_000_000));
+    set_refusal(&engines, |_| true);
     add_suspect(&cluster, FAULTY_NODE).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.disks[2].set_sync_latency(Duration::from_secs(1_000_000));
+    let control = cluster.get_gateway().control();
+    control.propose(Command::Batch(Vec::new())).await.unwrap();
+    wait_until(|| !control.subscribe_view().borrow().is_up(2)).await;
+    set_refusal(&engines, |_| false);
     wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
 }
