@@ -218,6 +218,8 @@ impl RunDriver {
             }
             let event = self.receiver.recv().await.expect("the driver holds a sender");
             self.handle_event(event, Instant::now());
+            // A later job takes every settled step as paid.
+            self.post_charges();
         }
     }
 

@@ -135,6 +135,7 @@ impl RunDriver {
             match result {
                 Persistence::Durable => self.progress.handle_persistence(step, None),
                 Persistence::Missing(object) => {
+                    tracing::debug!(step, node, %object, "an output misses an object");
                     self.progress.handle_persistence(step, Some(object))
                 }
                 Persistence::Unavailable => self.queue_output(step, Some(node)),

@@ -354,3 +354,17 @@ async fn price_becomes_final_beside_two_failed_nodes_and_a_draining_one() {
     cluster.start_node(4).await;
     wait_for_final_prices(&cluster).await;
 }
+
+/// A failure ends the job early. Steps that await finish one by one, while it writes its records.
+#[tokio::test(start_paused = true)]
+async fn steps_that_settle_while_a_failed_job_ends_are_charged() {
+    let (cluster, mut lines) = start_cluster(5).await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(10)));
+    let mut names: Vec<String> = (1..20).map(|depth| format!("await-nested {depth}")).collect();
+    lines.extend(names.iter().map(|command| create_step(command, "recursion", command, &[])));
+    names.push("failing".into());
+    lines.push(create_step("failing", "toolbox", "exit 1", &[]));
+    let names: Vec<&str> = names.iter().map(String::as_str).collect();
+    lines.push(create_step("total", "toolbox", "sum", &names));
+    assert_eq!(run_as(&cluster, TENANT, &lines, None).await.status.totals.memo_hit_count, 0);
+}

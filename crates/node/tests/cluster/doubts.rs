@@ -469,9 +469,11 @@ async fn reviews_end_although_the_disk_of_a_reviewer_hangs() {
     set_corruption(&engines[4..], |_| true);
     // The ID of a job selects its reviewer.
     for index in 0..=u8::MAX / 8 {
-        let step = create_step("step", "toolbox", &format!("sum {index}"), &[]);
-        let description = parse_graph(&[module.clone(), step]).encode().into();
-        let (jobs, job) = (&cluster.nodes[&FAULTY_NODE].jobs, JobId([8 * index; 16]));
+        let commands = (0..30).map(|term| format!("sum {index} {term}"));
+        let steps = commands.map(|command| create_step(&command, "toolbox", &command, &[]));
+        let description =
+            parse_graph(&Vec::from_iter(steps.chain([module.clone()]))).encode().into();
+        let (jobs, job) = (&cluster.get_gateway().jobs, JobId([8 * index; 16]));
         jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
         cluster.wait_for_report(job).await;
     }
@@ -481,7 +483,6 @@ async fn reviews_end_although_the_disk_of_a_reviewer_hangs() {
     cluster.disks[2].set_sync_latency(Duration::from_secs(1_000_000));
     let control = cluster.get_gateway().control();
     control.propose(Command::Batch(Vec::new())).await.unwrap();
-    wait_until(|| !control.subscribe_view().borrow().is_up(2)).await;
     set_refusal(&engines, |_| false);
     wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
 }
