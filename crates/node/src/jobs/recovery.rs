@@ -273,7 +273,7 @@ impl Storage {
         let lost = hashes.iter().zip(&results).filter(is_lost);
         let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
         if self.restore_from_recent_jobs(tenant, &lost_hashes).await {
-            results = self.replication.locate_objects(Some(tenant), hashes).await;
+            results = self.locate_conclusively(tenant, hashes).await;
         }
         // The empty disks of two holders do not show what the third has.
         for (hash, result) in hashes.iter().zip(&mut results) {
