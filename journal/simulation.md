@@ -167,3 +167,18 @@ itself, before or after that commit; the last check of a run now does.
   the protocol of deletions would expose a retry's results to its races, for at most 1 MiB of outputs a job.
   The one rejection that a tenant can repeat at will, its quota, is now made before anything is stored.
   A rejection in a race still leaves them, as an interrupted upload does.
+
+## Absence that was proved wrongly, or not at all
+
+The guess for the two "not found" seeds was damage that no read had found yet. It was wrong: a trace of one record showed that the
+node had found the damage, cleared the table's marker at once, and remembered the loss only in memory.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 3032133, 3067321 | The damaged node restarted before its repair, and then counted as complete while the other two holders were down. | The marker stays until the neighbours confirm their comparisons. |
+| 3004765 | A search required an answer from the holders of each recent view. One view had only two, and both were then lost. A learner beside two silent nodes had the same effect. | That rule applies only to clusters of under five nodes, where fewer than three acknowledge. |
+| 3008151 | The simulated operator caused two more failures while the ledger still listed a lost disk, which `ok-to-stop` refuses. | It waits for `unrepaired_disk_count`. |
+| 3055875 | A deletion took an entry before its tree was stored. The real client starts again, and the simulated one did not. | It does too. The checker still judges each refusal. |
+
+Treating every restarted node as incomplete would need no marker, and would also cover damage to a log's last commit, which looks like
+a torn write. It was rejected: after a power loss and the loss of two nodes, no absent object could ever be reported as absent.

@@ -72,6 +72,8 @@ pub struct BackgroundQueue {
     last_upload_time: Mutex<Option<Instant>>,
     /// When the next background batch may start on a busy node.
     resumption_time: Mutex<Option<Instant>>,
+    /// Held for each pack that is created beside a job.
+    pack_turn: tokio::sync::Mutex<()>,
 }
 
 /// Resumes background packing when the last guard is dropped.
@@ -106,6 +108,24 @@ impl BackgroundQueue {
     pub fn record_batch(&self, started_at: Instant) {
         let pause = MAX_PAUSE.min(PAUSE_FACTOR * started_at.elapsed());
         *self.resumption_time.lock() = Some(Instant::now() + pause);
+    }
+
+    pub fn has_running_job(&self) -> bool {
+        *self.pause_count.borrow() > 0
+    }
+
+    /// While this node works on a job, creates one pack at a time and pauses after each. A whole
+    /// batch would fill every node's link and disk for tenths of a second.
+    pub async fn pace_creation<T>(&self, creation: impl Future<Output = T>) -> T {
+        if !self.has_running_job() {
+            return creation.await;
+        }
+        let _turn = self.pack_turn.lock().await;
+        self.yield_to_foreground().await;
+        let started_at = Instant::now();
+        let result = creation.await;
+        self.record_batch(started_at);
+        result
     }
 
     /// Limits packing to a quarter of the time while this node works on a job or receives uploads.

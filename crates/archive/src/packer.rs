@@ -120,13 +120,16 @@ impl State {
                 extras = self.fill_batch(requirement, &batch, *batch_start_time).await?;
             }
             let started_at = *batch_start_time.insert(Instant::now());
-            match self.pack_batch(requirement, [&batch[..], &extras].concat()).await {
+            match self.pack_batch(requirement, [&batch[..], &extras].concat(), priority).await {
                 Err(ArchiveError::Missing(hash)) if extras.iter().any(|e| e.hash() == hash) => {
-                    self.pack_batch(requirement, batch.clone()).await?;
+                    self.pack_batch(requirement, batch.clone(), priority).await?;
                 }
                 result => result?,
             }
-            self.background.record_batch(started_at);
+            // Beside a job, each pack has had its own pause.
+            if priority == Priority::Awaited || !self.background.has_running_job() {
+                self.background.record_batch(started_at);
+            }
             if !self.collect_packed(requirement, batch, &mut receipt).await?.is_empty() {
                 return Err(ArchiveError::Unavailable);
             }
@@ -207,23 +210,33 @@ impl State {
     }
 
     /// Creates packs for all `inputs`, and adds them to the index.
-    async fn pack_batch(&self, requirement: &Requirement, inputs: Vec<Input>) -> Result<()> {
+    async fn pack_batch(
+        &self,
+        requirement: &Requirement,
+        inputs: Vec<Input>,
+        priority: Priority,
+    ) -> Result<()> {
         let targets = &self.list_available_disks(requirement);
         let data_count = requirement.choose_data_count(targets.len());
         // Fragments of less than a chunk share segment files and syncs on their holders.
         let chunk_count = data_count.ok_or(ArchiveError::Unavailable)? as u64 * 7 / 8;
         let pack_bytes = (chunk_count * CHUNK_BYTES).clamp(CHUNK_BYTES, BATCH_BYTES);
-        // The fragments in flight have about three times `BATCH_BYTES`, unless one pack has more.
+        // The fragments in flight have about `BATCH_BYTES`, unless one pack has more.
         let fragment_bytes = pack_bytes * requirement.disks.len() as u64 / (chunk_count + 1);
-        let concurrency = (3 * BATCH_BYTES / fragment_bytes.max(1)).max(1) as usize;
+        let concurrency = (BATCH_BYTES / fragment_bytes.max(1)).max(1) as usize;
 
         let groups = split_inputs(inputs, pack_bytes);
         let mut creations = Vec::new();
         for (group_index, group) in groups.iter().enumerate() {
             creations.extend(plan_packs(group, pack_bytes).into_iter().map(|plan| async move {
-                let (pack, status) = self
-                    .create_pack(requirement, targets.clone(), self.load_pieces(plan).await?)
-                    .await?;
+                let creation = async {
+                    self.create_pack(requirement, targets.clone(), self.load_pieces(plan).await?)
+                        .await
+                };
+                let (pack, status) = match priority {
+                    Priority::Background => self.background.pace_creation(creation).await?,
+                    Priority::Awaited => creation.await?,
+                };
                 Ok::<_, ArchiveError>((group_index, pack, status))
             }));
         }

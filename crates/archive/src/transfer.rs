@@ -19,8 +19,8 @@ const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const SEND_WINDOW_BYTES: usize = 16 << 20;
 /// A node refuses fragments while this many bytes of them wait for its disk.
 pub const MAX_UNSYNCED_BYTES: usize = 256 << 20;
-/// The groups of nodes from which one pack's fragments are read at once, in a large cluster.
-const READ_WINDOW_GROUP_COUNT: usize = 8;
+/// The fragments of one pack that are requested through relays at once.
+const READ_WINDOW_FRAGMENT_COUNT: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
 const MAX_REENCODED_BYTES: usize = 256 << 20;
 /// Requests in flight beyond the number of missing fragments, so one slow node delays nothing.
@@ -251,18 +251,15 @@ impl State {
         let mut groups = self.group_by_column(available, |node| *node);
         let first = pack.get_prefix() as usize % groups.len().max(1);
         groups.rotate_left(first);
-        let (route, max_call_count) = match self.transport.get_grid_width() {
-            Some(_) => (Route::SkipStragglers, READ_WINDOW_GROUP_COUNT),
-            None => (Route::Direct, usize::MAX),
-        };
-        let mut queue: VecDeque<_> = groups.into_iter().map(|nodes| (nodes, route)).collect();
+        let mut queue: VecDeque<_> =
+            groups.into_iter().map(|nodes| (nodes, Route::SkipStragglers)).collect();
         queue.extend(unavailable.into_iter().map(|node| (vec![node], Route::Direct)));
         let (mut calls, mut shards) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut missing_count, mut requested_count, mut known_layout) = (1, 0, None);
         let layout = loop {
             while requested_count < missing_count + SPARE_REQUEST_COUNT
                 && let Some((nodes, route)) = queue.pop_front_if(|(_, route)| {
-                    *route == Route::Direct || calls.len() < max_call_count
+                    *route == Route::Direct || requested_count < READ_WINDOW_FRAGMENT_COUNT
                 })
             {
                 requested_count += nodes.len();

@@ -239,6 +239,32 @@ async fn background_acceptance_yields_to_a_running_job() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn packing_beside_a_job_sends_one_pack_at_a_time() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let _guards = pause_all_nodes(&cluster);
+    let objects = vec![create_blob(&mut cluster, 24 << 20)];
+    cluster.get_client().replication.store_objects(TENANT, 0, objects.clone()).await.unwrap();
+    let request = create_cover_request(&objects, Priority::Background);
+    let request = CoverJob { hashes: list_hashes(&objects), ..request };
+    let sum_sent_bytes = || -> u64 {
+        cluster.processes.values().map(|p| p.transport.get_traffic_counts().sent_bytes).sum()
+    };
+    let check_bursts = async {
+        loop {
+            let previous_bytes = sum_sent_bytes();
+            sleep(Duration::from_millis(1)).await;
+            let burst_bytes = sum_sent_bytes() - previous_bytes;
+            assert!(burst_bytes < 8 << 20, "burst_bytes = {burst_bytes}");
+        }
+    };
+    tokio::select! {
+        biased;
+        result = cluster.get_client().archive.cover_job(request) => assert!(result.is_ok()),
+        _ = check_bursts => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn packs_survive_any_minority_after_a_third_of_72_disks_are_replaced() {
     let mut cluster = Cluster::start(72, 1).await;
     let objects = cluster.upload_tree(&[3000; 20]).await;

@@ -15,16 +15,26 @@ use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 
 const CHUNKS_IN_FLIGHT: usize = 16;
 /// A holder discards an upload that received no chunk for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_INCOMING_UPLOAD_COUNT: usize = 1024;
+/// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
+const CONCURRENT_WRITE_COUNT: usize = 4;
 
-#[derive(Default)]
 pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
     started_count: AtomicU64,
+    write_permits: Semaphore,
+}
+
+impl Default for IncomingUploads {
+    fn default() -> Self {
+        let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
+        Self { uploads: Mutex::default(), started_count: AtomicU64::new(0), write_permits }
+    }
 }
 
 struct IncomingUpload {
@@ -133,7 +143,19 @@ impl State {
         while let Some(bytes) = next_chunk {
             let successors = successors.clone();
             let request = WriteUploadChunk { upload, successors, index: chunk_count, bytes };
-            writes.push(self.send_upload_chunk(head, request));
+            writes.push(async move {
+                // A call to this node would copy the chunk.
+                if head == self.local_index {
+                    let write = handle_write_chunk(self.clone(), head, request);
+                    self.tasks
+                        .spawn_with_result(write)
+                        .await
+                        .flatten()
+                        .ok_or(StoreError::Unavailable)
+                } else {
+                    self.send_upload_chunk(head, request).await
+                }
+            });
             chunk_count += 1;
             next_chunk = loop {
                 let has_capacity = writes.len() < CHUNKS_IN_FLIGHT;
@@ -237,6 +259,7 @@ pub async fn handle_write_chunk(
         result.ok()
     };
     let write_chunk = async {
+        let _permit = state.incoming_uploads.write_permits.acquire().await;
         let writer = upload.writer.lock().clone()?;
         let (index, bytes) = (request.index, request.bytes.clone());
         let result = state.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await;

@@ -23,6 +23,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 const OPEN_FILE_COUNT: u64 = 128;
 const WRITE_BYTES: usize = 512 << 10;
+/// Copying a larger object costs more than a write of its own.
+const MIN_UNCOPIED_BYTES: usize = 256 << 10;
 /// Each of the two indexes caches its blocks in up to this fraction of the memory cache's size.
 const INDEX_CACHE_DIVISOR: u64 = 16;
 const SCAN_LIMIT: usize = 1 << 16;
@@ -417,17 +419,23 @@ impl SegmentSet {
             let hash = object.handle().hash;
             let extent = Extent::new(object, *retention, appender.segment, end);
             extent.append_header(&hash, &mut buffer);
-            buffer.extend_from_slice(object.bytes());
             end += extent.get_record_bytes();
             changes.push(Change { hash, expected: *expected, new: Some(extent) });
             let is_last = index + 1 == objects.len() || end >= self.segment_bytes;
-            if is_last || buffer.len() >= WRITE_BYTES {
-                let offset = end - buffer.len() as u64;
-                appender.file.write_at(offset, &buffer)?;
+            let mut uncopied: &[u8] = object.bytes();
+            if uncopied.len() < MIN_UNCOPIED_BYTES {
+                buffer.extend_from_slice(std::mem::take(&mut uncopied));
+            }
+            if is_last || buffer.len() >= WRITE_BYTES || !uncopied.is_empty() {
+                let length = (buffer.len() + uncopied.len()) as u64;
+                appender.file.write_at(end - length, &buffer)?;
+                if !uncopied.is_empty() {
+                    appender.file.write_at(end - uncopied.len() as u64, uncopied)?;
+                }
                 if is_last {
                     break;
                 } else if self.is_durable {
-                    appender.file.start_write_back(offset, buffer.len() as u64);
+                    appender.file.start_write_back(end - length, length);
                 }
                 buffer.clear();
             }
