@@ -1,1 +1,53 @@
 # The journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries
+describe the code and the measurements of their time. [The manual](../docs/README.md) describes the present.
+
+Start with [the main design decisions](design.md). [Assumptions](assumptions.md) lists what the code expects of its libraries.
+
+## Execution
+
+- [The sandbox](sandbox.md): the cost of an invocation, WASI and compiled code.
+- [Counting fuel](fuel.md), [canonicalizing NaNs](nan-canonicalization.md) and [the determinism soak](determinism-soak.md).
+- [Guards](guards.md): timeouts, budgets and limits on compilation.
+- [Large inputs and compilation](data-path.md), [reusing instances](instance-reuse.md) and [the resident heap](resident-heap.md).
+- [Continuations](continuations.md): moving an awaiting step to its data.
+- [Isolating tenants on a node](tenant-isolation.md), and [their shares of the cluster's limits](tenant-shares.md).
+
+## Scheduling
+
+- [The engine](engine.md): lifetimes, plans and handovers. It replaced [the first scheduler](scheduling.md).
+- [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
+- [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).
+
+## Durability
+
+- [The control log](control-log.md), [lookups without a leader](lookups.md) and [founding a cluster once](founding.md).
+- [The store's files](storage.md), [handing off replicas](replica-handoff.md) and [repair under load](repair-under-load.md).
+- [Packs](packs.md), and [finishing a job after the loss of a minority](minority-loss.md).
+- [Knowing when a node may stop](maintenance.md).
+- [The transport](transport.md), [silent links](silent-links.md) and [spreading a hot object](transfers.md).
+
+## Retention, bills and audits
+
+- [Roots, pins and tombstones](retention.md), which replaced [the first deletion](deletion.md), and [the sweep](sweep.md).
+- [Charging each tenant once](billing.md), and [refunds](refunds.md).
+- [Receipts and bundles](auditing.md), [running a returned step again](reruns.md) and [doubted results](doubted-results.md).
+- [The dashboard and timelines](job-views.md).
+
+## Arrays and buckets
+
+- [The kernels](array-kernels.md), [their correctness](array-correctness.md) and [operations along an axis](array-lines.md).
+- [Users' functions](user-functions.md), [buckets](buckets.md) and [series of many files](many-files.md).
+
+## Testing
+
+- [The simulation](simulation.md), and [its checks of scheduling](scheduling-checks.md).
+- [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).
+
+## Measurements
+
+- [The benchmark's design](benchmark.md).
+- [Speed on one machine](performance.md) and [inputs of real size](real-size.md).
+- [Large clusters](large-clusters.md) and [the nightly graph's makespan](nightly-makespan.md).
+- [Single components](component-measurements.md).

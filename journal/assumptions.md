@@ -1,6 +1,6 @@
 # What the code assumes about libraries and formats
 
-An independent reading of the code against each dependency's source or specification, and of the node
+This entry records a reading of the code against each dependency's source or specification, and of the node
 and gateway for leaks between tenants and for unbounded memory. Every fix has a test. Those marked
 "reproduced" were seen to fail before the fix; the others come from reading alone.
 

@@ -1,7 +1,7 @@
 # The history check
 
 **Problem.** The simulation replaces the gateway, TLS, the sandbox and the disk, and its checkers
-were written with the system. We needed a check from outside, written from the documents alone.
+share the system's assumptions. We needed a check from outside, based on the documents alone.
 [testing.md](../docs/testing.md) describes the result.
 
 ## Choices
@@ -59,7 +59,7 @@ On 16 one-core virtual machines, with an unoptimized build:
 | In 90 s: a power loss of the first node and two of all nodes, a partition of 5 and 11, two full disks, a pause, two destroyed nodes | 28,477 | 4 |
 | Five more nodes destroyed under load, 7 of 16 in all; audit of accepted jobs | 4,058 | 0 |
 
-After the second round's fixes, a model that wrote none of the code repeated the check. On 16 machines
+The check was repeated after the fixes that followed. On 16 machines
 it used release builds and the faults in [testing.md](../docs/testing.md#on-real-machines). No run was
 repeated on the same commit with the same seed.
 
@@ -111,11 +111,11 @@ anything was authorized without restoring from packs. A rebuilt report showed an
 as if this job had executed it twice. A recomputation that exposed a fault was not reported.
 
 
-A second review found the count sound, and the changed unit test as strict as before: every hash still
+The changed unit test is as strict as before: every hash still
 has one expected answer, and another test requires `not_found` with two silent nodes. The count's
 premise can fail beyond two failures, which [guarantees.md](../docs/guarantees.md#limits) states.
 
-## Second round
+## Second check
 
 Both false absences needed a placement that the random load reaches about once in a run, or never. So
 six new scenarios aim at such placements: they upload 200 or 300 blobs through chosen nodes, and read
@@ -163,10 +163,10 @@ Why this record was stale is not proven. [Two causes](replica-handoff.md#stale-h
 reproduced and fixed. Downloads, exports and provenance now share one path that restores and reads
 again, and a test of whole nodes forces it.
 
-## Third round
+## Third check
 
-Elections, membership changes, record reads, handoff and restoring had changed. A model that wrote none
-of that compared the documents' promises with the checkers again.
+Elections, membership changes, record reads, handoff and restoring had changed. So the documents' promises
+were compared with the checkers again.
 
 | promise | gap | added |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ Of 20.2 s on the coordinator, planning took 1.3 s, 99.8% of the steps were done 
 
 With heavy steps the coordinator stopped answering its API in two of three runs, and was replaced in
 one. Its core was full, with 27% stolen by the host; eight stack samples had no common hot spot. It
-exchanges records, probes, and the acceptance requests with every node. The second round, below,
+exchanges records, probes, and the acceptance requests with every node. The second attempt, below,
 addresses this.
 
 ## Packing floods the network
@@ -48,7 +48,7 @@ nodes with almost no data shards, so 32 MiB became up to 500 copies. That retry 
 256 MiB. The upload has not been repeated with the fix. After a restart the nodes rejoined, and no
 answer was wrong.
 
-## Second round: the coordinator of 1,000 nodes
+## Second attempt: the coordinator of 1,000 nodes
 
 Counters for each method, for connections and for writes came first. The simulation gives computation no
 time, so the measurements used real processes: 300 on one machine, 1,000 on 15 machines with tiny inputs,
@@ -104,12 +104,12 @@ rooflines, since planning alone takes 1 s before any worker starts.
   The job's state was `Failed`, and the checkers accepted its answers; generated graphs include failing
   steps. The final downloads had not ended.
 
-## Third round: 1,000 machines
+## Third attempt: 1,000 machines
 
 Commit 816a90a, after the changes in [nightly-makespan.md](nightly-makespan.md), [minority-loss.md](minority-loss.md)
 and [control-log.md](control-log.md). The smaller sizes ran edc5d7b. [docs/scaling.md](../docs/scaling.md) has the figures.
 
-| | 999 machines, first round | 270 machines, second round | 1,000 machines |
+| | 999 machines, first attempt | 270 machines, second attempt | 1,000 machines |
 | --- | --- | --- | --- |
 | Light | 24.4, 21.7 s | 7.9, 5.6, 4.0 s | 9.0, 21.1, 16.9, 7.6, 6.6, 6.9 s |
 | Heavy | 46.5 s, 68% busy | 38.1, 36.7, 33.3 s | 37.7, 36.2, 35.5 s |

@@ -20,7 +20,7 @@ exercises mainly the first and the sixth, a survivor sends 1.7 MB instead of 3.1
 
 ## What the runs then showed
 
-[storage.md](../docs/storage.md#losing-a-minority) has the figures. The arithmetic held: 261 machines decoded 985
+[storage.md](component-measurements.md#losing-a-minority) has the figures. The arithmetic held: 261 machines decoded 985
 of about 2,700 packs, at 33 MB/s into each survivor, with its core 85% busy. Reading had missed three things.
 
 - **The successor was the leader.** Ties went to the lowest index. Above 64 members they now start at an

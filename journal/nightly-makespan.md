@@ -1,6 +1,6 @@
 # The nightly graph's makespan
 
-After [the first two rounds](large-clusters.md), the coordinator of 1,000 nodes needed 4.1 s of CPU for a
+After [the first two attempts](large-clusters.md), the coordinator of 1,000 nodes needed 4.1 s of CPU for a
 target of 4.2 s, and heavy runs were 84% to 87% busy. The guess was that the coordinator needed dividing.
 It is not the largest part: in the model below, a coordinator that costs nothing gains 0.5 s of the
 4.0 s after planning.
