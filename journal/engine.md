@@ -17,6 +17,19 @@ The first scheduler had a rule for each case of one graph, and a second set of r
 
 The rejected options were reasoned about, not built.
 
+## Stragglers
+
+The first scheduler copied a step that took much longer than others of its procedure, which also copies every step that is simply long. Now the slow
+node decides, from the lateness of its own timer, and offers the copy as a handover. The execution's CPU time would also reveal a node whose cores are
+contended, but the simulation has no such clock. A first version let the slow node ask for steps like any other, and 6 of 250 seeds then copied a step
+wrongly or not at all. None did once other workers refused it.
+
+## Components
+
+Every module of `Node` could call every other. Typed views of one shared state would have kept every call site, and every cycle. Separate
+types that hold their dependencies needed about 20 methods to move down, and the compiler now rejects a cycle. `Progress` has parts that own their state, but
+settlement, charges and records still call one another through it.
+
 ## Wrong guesses
 
 - Steps that still waited for arguments took the prefetch budget, and starved their own producers. Only steps that can use their inputs take it now.
@@ -24,7 +37,7 @@ The rejected options were reasoned about, not built.
 - The first handover took any step whose wait exceeded its transfer. `two-pass` moved 285 MB, against 116 MB at e766293. Asking first for steps without transfers, and counting a transfer twice, fixed that.
 - Half of a 0.25 ms step's latency was the wake-up of its thread. Polling for 0.5 ms raised the efficiency of a stencil of 1,000 levels from 0.32 to 0.45 (0.26 at e766293; one 8-core machine). On two-core machines the polling is visible in profiles, and gains little.
 - Asking only for steps without transfers left slots idle in 104 of 168 simulated seeds, against 71. Transfers under a quarter of the step's time are now accepted at once, which gave 75.
-- About 1 in 400 seeds of the scheduling simulation never finished: a deep graph with a small cache, after a lost worker or an early cutoff. Marking more ancestors lost did not end it. The cause was on the workers, which kept the locations of dead values, so a recomputation fetched an evicted copy instead of waiting for the new one, and its miss started another wave. A repeated recomputation now forgets those locations, and is planned with its whole ancestry. None of 16,000 further seeds failed to finish.
+- About 1 in 400 seeds of the scheduling simulation never finished: a deep graph with a small cache, after a lost worker or an early cutoff. Marking more ancestors lost did not end it. The cause was on the workers, which kept the locations of dead values, so a recomputation fetched an evicted copy instead of waiting for the new one, and its miss started another wave. Workers now forget those locations, and [a survey](surveys.md) finds the absent ancestry.
 
 ## Figures of the first version
 
@@ -41,6 +54,5 @@ One idle 8-core machine, 4 nodes of 2 slots, `shapes --scale 0.1`, single runs i
 ## What remains
 
 - On 12 machines, a stencil takes about 7 ms a level with slots 17% busy, and `two-pass` is slower than at e766293 with slots 36% busy. Neither cause is known.
-- The simulation's scheduling checks miss four bounds ([simulation.md](../docs/simulation.md)). Handovers resend bytes that the receiver got as another consumer, and refusals pause requests for too long.
-- Nothing replaces straggler copies. The engine has not run on more than 13 machines.
-- `Node` and `Progress` are still large types. Staged lookups, delegated writes and the escalation after repeated misses remain special cases.
+- The engine has not run on more than 13 machines.
+- Staged lookups and delegated writes remain special cases.

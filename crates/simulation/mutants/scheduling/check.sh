@@ -9,7 +9,7 @@ cd "$copy"
 
 write_report() {
     RUSTFLAGS=--allow=warnings cargo build --quiet --profile simulation --package hashfold-simulation --target-dir target
-    target/simulation/hashfold-simulation --scheduling --count 64 >"$1" 2>/dev/null || true
+    target/simulation/hashfold-simulation --scheduling --count 320 >"$1" 2>/dev/null || true
 }
 
 count_violations() {
@@ -19,7 +19,8 @@ count_violations() {
 write_report correct.txt
 for mutant in preempt-any-step:SingleExecution leak-loans:LiveValues no-spill:ResidentBytes no-release:DeadValues \
     no-handover:IdleSlots forget-pushed-bytes:SingleArrival random-placement:MovedBytes no-delivery:Makespan \
-    no-delivery:NoCoordinator charge-fetches:Results lose-all-inputs:Recomputation no-sharing:Tenants; do
+    no-delivery:NoCoordinator charge-fetches:Results no-survey:Recomputation no-copy:Stragglers \
+    resend-inputs:SingleArrival no-sharing:Tenants; do
     name=${mutant%:*} statement=${mutant#*:}
     patch --quiet -p1 <"$mutants/$name.patch"
     write_report broken.txt

@@ -15,10 +15,10 @@ fn statements_hold_on_every_seed() {
 }
 
 /// A lost worker, and an early cutoff, on deep graphs whose values the caches evict within a few levels.
-/// Then a step whose lookup goes to the paused coordinator.
+/// Then two whose recomputations overlap unless one plan has all of them.
 #[test]
 fn seeds_with_rare_situations_hold() {
-    for seed in [272, 1016, 782] {
+    for seed in [272, 1016, 206, 306] {
         let findings = run_seed(seed, None).findings;
         assert!(findings.iter().any(|finding| finding.statement == Statement::Results));
         assert!(
