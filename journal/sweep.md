@@ -43,6 +43,12 @@ rate, not by measurement, a node with 300,000 copies and as many records takes 4
 
 ## Wrong guesses
 
+- I assumed that pins were complete, since removals already relied on them. One of about 9,000 seeds then lost a returned
+  result to the sweep. The index had read that result as absent while two nodes were down and two had damaged files, had written
+  no pin, and had counted its job as indexed. Before the sweep, that needed a second job's release to do harm. Such a root
+  is now read by every removal, and the sweep stops at an absent object without a tombstone.
+- Removing an output of a running job was meant to cost only a recomputation. If an output tree named it, the job built that tree
+  again without end, because a durable value was never surveyed. A repeated miss now makes the tree's inputs doubtful.
 - I expected the lost nodes could keep running during the check. In 3 of 10,000 seeds a copy was then always present. In the
   one whose log shows the cause, a node that could not reach the control log kept trying to finish its jobs, and stores a
   report each time. The lost nodes now run during the releases and deletions, and stop before the wait.

@@ -6,7 +6,7 @@ use crate::deletion::{
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::{send_inputs, wait_until_indexed};
 use hashfold_control::Attachment;
-use hashfold_model::{Hash, Location, Object};
+use hashfold_model::{Hash, JobId, Location, Object};
 use hashfold_node::{JobOptions, NodeOptions};
 use hashfold_replication::Grant;
 use serde_json::Value;
@@ -46,6 +46,16 @@ async fn create_outputs(cluster: &mut Cluster, count: usize) -> Vec<Value> {
     let mut lines = vec![cluster.upload_module("toolbox").await];
     lines.extend((0..count).map(create_output));
     lines
+}
+
+/// Starts a job of `lines` and one more step, which never ends.
+async fn start_blocked_job(cluster: &mut Cluster, mut lines: Vec<Value>) -> JobId {
+    let input = cluster.upload_blob("input", b"unreachable".into(), 1).await;
+    // The job waits for the last copy of this input.
+    cluster.crash_node(1);
+    cluster.nodes.values().for_each(|n| n.store().remove_objects(&[get_hash(&input)]).unwrap());
+    lines.extend([input, create_step("blocked", "toolbox", "checksum", &["input"])]);
+    cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,13 +162,8 @@ async fn a_restored_object_counts_as_an_upload_only_if_its_record_does_not_retur
 #[tokio::test(start_paused = true)]
 async fn an_unfinished_job_keeps_the_outputs_that_it_has_stored() {
     let mut cluster = start_cluster().await;
-    let mut lines = create_outputs(&mut cluster, 1).await;
-    let input = cluster.upload_blob("input", b"unreachable".into(), 1).await;
-    // The job waits for the last copy of this input.
-    cluster.crash_node(1);
-    cluster.nodes.values().for_each(|n| n.store().remove_objects(&[get_hash(&input)]).unwrap());
-    lines.extend([input, create_step("blocked", "toolbox", "checksum", &["input"])]);
-    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    let lines = create_outputs(&mut cluster, 1).await;
+    let job = start_blocked_job(&mut cluster, lines).await;
     let output = Object::from_blob("0").handle().hash;
     wait_until("the output is stored", || count_copies(&cluster, &output) == 3).await;
     wait_for_sweeps(&cluster, "unfinished").await;
@@ -187,4 +192,24 @@ async fn inputs_whose_job_never_starts_are_removed_after_many_sweeps() {
         wait_until_collected(&cluster, unused.handle().hash).await;
         assert!(is_readable(cluster.get_gateway(), used.handle().hash).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_was_absent_when_its_job_was_indexed_stays() {
+    let mut cluster = start_cluster().await;
+    let lines = create_outputs(&mut cluster, 1).await;
+    let (first_job, output) =
+        (cluster.run_checked(&lines).await.status.job, Object::from_blob("0"));
+    let (node, hash) = (cluster.get_gateway().clone(), output.handle().hash);
+    let job = start_blocked_job(&mut cluster, lines).await;
+    wait_for_sweeps(&cluster, "unfinished").await;
+    node.retention.release_job(TENANT, first_job).await.unwrap();
+    node.jobs.cancel_job(TENANT, job).await.unwrap();
+    wait_until_indexed(&cluster).await;
+    assert!(!is_readable(&node, hash).await);
+
+    // As if its record had been on nodes that were down.
+    store_for_root(&cluster, output).await;
+    wait_for_sweeps(&cluster, "returned").await;
+    assert!(is_readable(&node, hash).await);
 }

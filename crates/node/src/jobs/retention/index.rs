@@ -18,6 +18,9 @@ use std::sync::Arc;
 const TREES_PER_MIGRATED_ROOT: usize = 4096;
 /// The pin of every stored report. Its roots are the jobs that have one.
 pub(super) const REPORT_PIN: u64 = u64::MAX;
+/// No object has this pin, and every removal reads its roots. One of their objects had no record
+/// when they were indexed, and a record can return with a node that was down.
+pub(super) const PARTIAL_PIN: u64 = u64::MAX - 1;
 
 /// Keeps one node from indexing a root twice. Several nodes may, which only adds pins.
 #[derive(Default)]
@@ -123,8 +126,7 @@ impl Retention {
         let pins = self.pin_objects(tenant, &hashes).await?;
         let mut pins: BTreeMap<u64, RootSet> =
             pins.into_iter().map(|pin| (pin, roots.clone())).collect();
-        let report_roots = self.pin_reports(tenant, &roots).await?;
-        pins.extend((!report_roots.is_empty()).then_some((REPORT_PIN, report_roots)));
+        pins.extend(self.pin_reports(tenant, &roots).await?);
         let mut expiries = Vec::new();
         for RootContents { root, job, .. } in group {
             let Some((job, options)) = job else { continue };
@@ -144,8 +146,12 @@ impl Retention {
         Ok(())
     }
 
-    /// Returns those of `roots` that have a stored report.
-    async fn pin_reports(&self, tenant: TenantId, roots: &RootSet) -> Result<RootSet, JobError> {
+    /// Returns the pins for the stored reports of `roots`, each with its roots.
+    async fn pin_reports(
+        &self,
+        tenant: TenantId,
+        roots: &RootSet,
+    ) -> Result<Vec<(u64, RootSet)>, JobError> {
         let (mut report_roots, mut hashes) = (Vec::new(), Vec::new());
         for root in roots.iter() {
             if let Some((hash, _)) = self.find_root_report(tenant, root)? {
@@ -154,18 +160,21 @@ impl Retention {
             }
         }
         let objects = self.read_granted_objects(tenant, &hashes).await?;
+        let mut pins =
+            Vec::from_iter((objects.len() < hashes.len()).then(|| (PARTIAL_PIN, roots.clone())));
         if !objects.is_empty() {
+            pins.push((REPORT_PIN, report_roots.into_iter().collect()));
             let grant = Grant::for_pin(tenant, REPORT_PIN);
             self.replication
                 .extend_grants(objects, &grant)
                 .await
                 .map_err(create_unavailable_error)?;
         }
-        Ok(report_roots.into_iter().collect())
+        Ok(pins)
     }
 
     /// Omits those of `hashes` that are not granted.
-    async fn read_granted_objects(
+    pub(super) async fn read_granted_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
@@ -175,10 +184,11 @@ impl Retention {
         results.map(|result| result.map_err(create_unavailable_error)).collect()
     }
 
-    /// Returns pins of which everything that `hashes` reach has one.
+    /// Returns pins of which everything that `hashes` reach has one, or else also [`PARTIAL_PIN`].
     async fn pin_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Result<Vec<u64>, JobError> {
         let mut reached = ReachedObjects::new(tenant);
         let mut objects = reached.add_hashes(self, hashes).await?;
+        let reached_count = reached.hashes.len();
         let read_hashes: Set<Hash> =
             objects.iter().map(|object| object.hash).chain(hashes.iter().copied()).collect();
         reached.hashes.retain(|hash| !read_hashes.contains(hash));
@@ -196,6 +206,7 @@ impl Retention {
         tracing::debug!(tenant = tenant.0, object_count, new_pin_count = objects.len(), "pinning");
         is_committed.retain(|_, is_committed| *is_committed);
         let mut pins: Vec<u64> = is_committed.into_keys().collect();
+        pins.extend((object_count < reached_count).then_some(PARTIAL_PIN));
         if !objects.is_empty() {
             let pin = Kind::Blob.hash_bytes(&self.create_job_seed()).get_prefix().max(1);
             let grant = Grant::for_pin(tenant, pin);

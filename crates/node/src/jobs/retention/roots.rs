@@ -23,7 +23,7 @@ pub(super) struct ReachedObjects {
     pub hashes: Vec<Hash>,
     pub reasons: Map<Hash, DeletionStatus>,
     /// They may be trees, and be stored by the time that another root names them.
-    unread_hashes: Set<Hash>,
+    pub unread_hashes: Set<Hash>,
 }
 
 impl ReachedObjects {

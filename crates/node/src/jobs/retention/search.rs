@@ -3,6 +3,7 @@
 //! It reads the roots that are not indexed yet, and those of the candidates' pins, newest first,
 //! until each candidate is known to be needed. A later call reads only the roots that are new.
 
+use super::index::PARTIAL_PIN;
 use super::roots::{
     InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects,
 };
@@ -119,7 +120,12 @@ impl<'a> RootSearch<'a> {
             doubts.extend(self.examine_roots(&roots, hashes).await?);
         }
         let hashes = objects.iter().map(|object| object.hash).collect();
-        doubts.extend(self.examine_roots(&status.list_unindexed_roots(), hashes).await?);
+        let mut unpinned_roots = status.list_unindexed_roots();
+        unpinned_roots.add_roots(&retention.control.read_pin_roots(tenant, PARTIAL_PIN)?);
+        doubts.extend(self.examine_roots(&unpinned_roots, hashes).await?);
+        if let Purpose::Sweep { .. } = self.purpose {
+            self.check_absent_objects()?;
+        }
         for (error, hashes) in doubts {
             if hashes.iter().any(|hash| !self.needed.reasons.contains_key(hash)) {
                 return Err(error);
@@ -135,6 +141,17 @@ impl<'a> RootSearch<'a> {
             }
         }
         Ok(verdict)
+    }
+
+    /// Fails if a root names an object that is absent but was never removed. It may be a tree whose
+    /// record returns later, and nobody has asked to remove its entries.
+    fn check_absent_objects(&self) -> Result<(), JobError> {
+        for hash in &self.needed.unread_hashes {
+            if self.retention.control.read_tombstone(self.tenant, *hash)? == 0 {
+                return Err(create_unavailable_error(format!("a root needs absent object {hash}")));
+            }
+        }
+        Ok(())
     }
 
     /// Reads `roots` until all `hashes` are needed. Returns the rest if a root was unreadable.
@@ -188,8 +205,10 @@ impl<'a> RootSearch<'a> {
         let mut objects = self.retention.list_job_objects(entry, scope).await?;
         if let (Purpose::Sweep { .. }, None) = (self.purpose, &entry.end) {
             let outputs = self.retention.list_known_outputs(entry).await?;
-            objects
-                .extend(outputs.into_iter().map(|hash| (hash, DeletionStatus::Result(entry.id))));
+            let outputs = self.retention.read_granted_objects(self.tenant, &outputs).await?;
+            objects.extend(
+                outputs.into_iter().map(|output| (output.hash, DeletionStatus::Result(entry.id))),
+            );
         }
         Ok(objects)
     }
