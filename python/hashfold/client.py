@@ -66,6 +66,7 @@ class JobStatus:
     memo_hit_count: int
     transferred_bytes: int
     price: int
+    is_price_provisional: bool
     label: str | None = None
 
     @classmethod
