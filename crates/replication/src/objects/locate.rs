@@ -49,6 +49,15 @@ impl State {
     ) -> Set<Hash> {
         let mut records = self.find_object_records(Some(tenant), hashes, minimum_state).await;
         self.discard_records_without_copies(hashes, &mut records).await;
+        // The caller skips its upload, but a replica may show a write that was never acknowledged.
+        // A replica that has the record writes nothing. An input's record is written with its pin.
+        if minimum_state != GrantState::Input {
+            let found = hashes.iter().zip(&records);
+            let found = found.filter_map(|(hash, record)| Some((*hash, record.clone().ok()?)));
+            if self.write_records_across_views(&found.collect::<Vec<_>>()).await.is_err() {
+                return Set::default();
+            }
+        }
         let router = self.create_router();
         let epoch = self.get_closed_epoch(tenant);
         let (mut stored_hashes, mut unconfirmed, mut renewed) =

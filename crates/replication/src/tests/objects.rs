@@ -365,3 +365,24 @@ async fn two_lost_nodes_never_hide_that_an_object_is_absent() {
     let results = cluster.get_replication(0).locate_objects(Some(TENANT), &hashes).await;
     assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_that_reached_one_replica_is_made_durable_before_it_counts_as_stored() {
+    use crate::objects::ObjectRecord;
+    use crate::records::Record;
+    let mut cluster = TestCluster::start(5);
+    let objects = create_placed_blobs(0..1);
+    let hashes = list_hashes(&objects);
+    cluster.get_replication(0).store_placed_objects(OTHER_TENANT, objects).await.unwrap();
+    // As after an upload whose node failed while it wrote the record.
+    let holder = cluster.list_expected_holders(hashes[0].get_prefix())[0];
+    let record: ObjectRecord = cluster.read_local_record(holder, &hashes[0]).unwrap();
+    let mut bytes = Vec::new();
+    record.with_grant(&crate::Grant::for_upload(TENANT, 0)).encode_into(&mut bytes);
+    let replication = cluster.get_replication(holder);
+    replication.state.object_table.table.write_batch(&[(hashes[0], Some(&bytes))]).unwrap();
+
+    assert_eq!(replication.find_stored_objects(TENANT, &hashes, false).await.len(), 1);
+    cluster.wipe_node(holder);
+    assert!(cluster.get_replication(holder).locate_objects(Some(TENANT), &hashes).await[0].is_ok());
+}
