@@ -116,3 +116,25 @@ gets one request, because its read-ahead past each range would be wasted.
 A manifest named each object by 4 bytes, on the assumption that a collision only decodes a pack in vain.
 That was wrong: packs mix tenants, and a restoration grants every match. A test with colliding blobs
 gave one tenant another's object. The names now have 12 bytes, so such a blob takes 2^96 attempts.
+
+## Where an upload's CPU time goes
+
+200 files of 4 to 8 MB, 1.2 GB in all, were uploaded to 8 local nodes and packed, on an otherwise idle 8-core virtual machine. Allocating
+page cache took 28% of the samples, BLAKE3 7%, copies 7%, AES 5% and Reed-Solomon under 1%. Fragments now leave the page cache when they
+are synced, a large one is written without a copy, and a third as many are in flight. These were measured together.
+
+| three alternating runs, each after 15 idle seconds | commit `e766293` | after |
+| --- | --- | --- |
+| Uploading | 3.9, 3.8, 3.9 s | 3.7, 3.5, 3.6 s |
+| Uploading and packing | 5.4, 5.1, 5.5 s | 4.6, 4.5, 4.6 s |
+| CPU time of the nodes for each GB | 30.9, 30.3, 31.5 s | 25.8, 23.9, 25.0 s |
+
+Runs without the idle time first suggested a gain of 35% to 50%. That was an artefact: the host reclaims free pages, and each run of the new
+version reused the pages that the old one had just freed.
+
+A one-core machine thus needs about 8 s of CPU time for 300 MB, far below the target of 90 s. At 1,000 nodes its link is the likelier
+limit: the upload, two replicas and fragments on two hops make about 7.4 times the data (arithmetic). That run has not been repeated.
+Releasing the second and third replicas from the page cache too was not tried, since a stolen step would then read from the disk.
+
+Two behaviours still depend on the cluster's size, because a small cluster would pay for them. Filling a batch with other requests'
+objects would delay a small job's acceptance, and sending missing fragments again would wait twice for a hung disk.
