@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use tempfile::NamedTempFile;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Eight entries, whatever their tokens.
 const MAX_FILE_COUNT: usize = 16;
 const SKETCH_LENGTH: usize = 32;

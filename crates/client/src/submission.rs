@@ -7,11 +7,15 @@ use crate::base_cache::{
 use crate::buckets::resolve_path;
 use crate::client::{join_task, run_blocking};
 use crate::connection::{MAX_SMALL_BODY_BYTES, Request};
-use crate::graph_file::{DataLine, FileLayout, Retention};
-use crate::{Client, ClientError, Result, validate_output_names};
+use crate::graph_file::{
+    DataLine, FileLayout, GraphFile, MAX_FILE_BYTES, MIN_PREFIXED_FILE_BYTES, Retention,
+    read_prefix,
+};
+use crate::{Client, ClientError, LocalObject, Result, validate_output_names};
 use bytes::Bytes;
-use hashfold_model::{Graph, GraphDelta, JobId, Kind, MIN_BASE_STEP_COUNT};
+use hashfold_model::{Graph, GraphDelta, Hash, JobId, Kind, MIN_BASE_STEP_COUNT, Set};
 use hyper::Method;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,6 +23,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 /// No smaller file has `MIN_BASE_STEP_COUNT` steps.
 const MIN_BASE_FILE_BYTES: usize = 16 * MIN_BASE_STEP_COUNT;
+/// Hashing more files takes longer than parsing, and would be repeated if the base is gone.
+const MAX_UNPARSED_FILE_COUNT: usize = 64;
 
 /// The graph file that a submission comes from.
 #[derive(Clone)]
@@ -34,6 +40,10 @@ pub struct Submission<'a> {
     milestone: Milestone,
     /// The options, as part of a query string.
     parameters: String,
+    /// No option limits or changes how steps execute.
+    allows_prefix: bool,
+    /// Files that are probably stored. They are uploaded if necessary before a whole graph is sent.
+    deferred_objects: Vec<LocalObject>,
 }
 
 /// A delta, with the job and the cache entry of its base.
@@ -45,12 +55,6 @@ struct Changes {
 
 /// An entry that is being written beside the request.
 type Staging = JoinHandle<io::Result<StagedEntry>>;
-
-impl SourceFile {
-    fn get_key(&self) -> FileKey {
-        FileKey { size: self.bytes.len(), retention: self.retention }
-    }
-}
 
 impl Changes {
     fn new(entry: &Entry, delta: &GraphDelta) -> Self {
@@ -77,11 +81,45 @@ impl Client {
             ("label", label),
         );
         let parameters = serde_urlencoded::to_string(parameters).expect("every value is a scalar");
-        Ok(Submission { client: self, job: JobId(rand::random()), milestone, parameters })
+        let allows_prefix = !execute_twice && budget.is_none();
+        Ok(Submission {
+            client: self,
+            job: JobId(rand::random()),
+            milestone,
+            parameters,
+            allows_prefix,
+            deferred_objects: Vec::new(),
+        })
     }
 }
 
 impl Submission<'_> {
+    /// Like [`Client::upload_files`] for a job's inputs. It leaves the files of the latest large graph
+    /// to [`Self::send_graph`], which need not ask for them while that graph's job keeps them.
+    pub async fn upload_files(
+        &mut self,
+        file: &mut GraphFile<'_>,
+        directory: &Path,
+    ) -> Result<Vec<Hash>> {
+        let uploader = self.client.for_job_inputs();
+        let (hashes, mut objects) = uploader.hash_files(file, directory).await?;
+        self.deferred_objects.clear();
+        if let Some(cache) =
+            self.client.base_cache.as_ref().filter(|_| hashes.len() > MAX_UNPARSED_FILE_COUNT)
+        {
+            let known = cache.list_entries().first().and_then(Entry::read_bindings);
+            let known: Set<Hash> =
+                known.into_iter().flat_map(|bindings| bindings.objects).collect();
+            // A new tree may have any of them as an entry.
+            if objects.iter().all(|object| object.handle.kind == Kind::Blob) {
+                self.deferred_objects =
+                    objects.extract_if(.., |object| known.contains(&object.handle.hash)).collect();
+            }
+        }
+        uploader.store_objects(objects, false, Some(file)).await?;
+        Ok(hashes)
+    }
+
     /// Submits `graph`, whose objects must be stored. With the file that it was built from, the next
     /// such file may be submitted by [`Self::send_changed_inputs`].
     pub async fn send_graph(
@@ -91,9 +129,7 @@ impl Submission<'_> {
     ) -> Result<JobReport> {
         let cache = self.client.base_cache.clone();
         let Some(cache) = cache.filter(|_| graph.step_count() >= MIN_BASE_STEP_COUNT) else {
-            return self
-                .wait_for_job(self.post_body(graph.encode().into(), None).await?, None)
-                .await;
+            return self.wait_for_job(self.post_graph(graph.encode().into()).await?, None).await;
         };
         let (job, graph) = (self.job, graph.clone());
         let (own_cache, own_graph) = (cache.clone(), graph.clone());
@@ -102,44 +138,50 @@ impl Submission<'_> {
         let (changes, description) =
             tokio::join!(comparing, run_blocking(move || Bytes::from(own_graph.encode())));
         let own_description = description.clone();
-        let staging = spawn_blocking(move || {
+        let stage_entry = move || {
             let (summary, bindings) = describe_graph(job, &graph, &own_description, source);
             cache.stage_entry(&summary, &bindings, Some(&own_description))
-        });
-        let mut report = None;
-        if let Some(changes) = changes.filter(|changes| 2 * changes.delta.len() < description.len())
-        {
-            report = self.post_changes(&changes).await?;
-        }
-        let report = match report {
+        };
+        let Some(changes) = changes.filter(|changes| 2 * changes.delta.len() < description.len())
+        else {
+            // The reply comes once a large job has started, and the entry must not delay that.
+            let report = self.post_graph(description).await?;
+            return self.wait_for_job(report, Some(spawn_blocking(stage_entry))).await;
+        };
+        let staging = spawn_blocking(stage_entry);
+        let report = match self.post_changes(&changes).await? {
             Some(report) => report,
-            None => self.post_body(description, None).await?,
+            None => self.post_graph(description).await?,
         };
         self.wait_for_job(report, Some(staging)).await
     }
 
-    /// Submits `source` without parsing it, and uploads its changed files, whose paths are relative
-    /// to `directory`. Returns `None` unless it differs from an earlier file only in its inputs, and
-    /// the cluster still has that one's graph. With `requires_path_names`, it also returns `None`
-    /// unless `validate_output_names` accepts the outputs.
+    /// Submits the graph file at `path` without parsing it, and uploads its changed files, whose paths
+    /// are relative to `directory`. Returns `None` unless it differs from an earlier file only in its
+    /// inputs, and the cluster accepts those. With `requires_path_names`, it also returns `None` unless
+    /// `validate_output_names` accepts the outputs.
     pub async fn send_changed_inputs(
         &self,
-        source: &SourceFile,
+        path: &Path,
+        retention: Retention,
         directory: &Path,
         requires_path_names: bool,
     ) -> Result<Option<JobReport>> {
         let cache = self.client.base_cache.clone();
-        let Some(cache) = cache.filter(|_| source.bytes.len() >= MIN_BASE_FILE_BYTES) else {
+        let Some((cache, (file, size))) = cache.zip(open_large_file(path, MIN_BASE_FILE_BYTES))
+        else {
             return Ok(None);
         };
-        let (own_cache, source) = (cache.clone(), source.clone());
+        let own_cache = cache.clone();
         let match_entry = move |entry: Entry| {
             let Summary { file_key, has_path_names, .. } = entry.summary;
-            (file_key == Some(source.get_key()) && (has_path_names || !requires_path_names))
+            (file_key == Some(FileKey { size, retention })
+                && (has_path_names || !requires_path_names))
                 .then_some(())?;
             let Bindings { objects, layout } = entry.read_bindings()?;
-            let changes = layout.as_ref()?.compare_values(&source.bytes, &objects)?;
-            Some((entry, objects, layout?, changes))
+            let layout = layout.filter(|layout| layout.files.len() <= MAX_UNPARSED_FILE_COUNT)?;
+            let changes = layout.compare_values(&file, size, &objects)?;
+            Some((entry, objects, layout, changes))
         };
         let matching = move || own_cache.list_entries().into_iter().find_map(match_entry);
         let Some((entry, objects, layout, mut changes)) = run_blocking(matching).await else {
@@ -165,25 +207,29 @@ impl Submission<'_> {
         }
 
         let changes = Changes::new(&entry, &GraphDelta::from_bindings(changes));
-        let (job, has_files) = (self.job, !layout.files.is_empty());
+        let job = self.job;
         let staging = spawn_blocking(move || {
             let sketch = entry.summary.sketch.with_objects(&objects);
             let summary = Summary { job, sketch, ..entry.summary };
             cache.stage_entry(&summary, &Bindings { objects, layout: Some(layout) }, None)
         });
-        match self.post_changes(&changes).await {
-            Ok(Some(report)) => self.wait_for_job(report, Some(staging)).await.map(Some),
-            // A deletion or a release has removed a file, which the caller then uploads again.
-            Err(ClientError::Rejected(body))
-                if body.code == ErrorCode::UnknownObjects && has_files =>
-            {
-                Ok(None)
-            }
-            other => other,
+        let Some(report) = self.post_changes(&changes).await? else { return Ok(None) };
+        self.wait_for_job(report, Some(staging)).await.map(Some)
+    }
+
+    /// Lets the cluster execute the first steps of the graph file at `path`, while the caller reads
+    /// all of it. A failure costs only time.
+    pub async fn send_prefix(&self, path: &Path) {
+        let file = open_large_file(path, MIN_PREFIXED_FILE_BYTES).filter(|_| self.allows_prefix);
+        let Some((file, _)) = file else { return };
+        if let Some(body) = run_blocking(move || Some(read_prefix(&file)?.encode())).await {
+            let path = format!("/v1/jobs/{}/prefix", self.job);
+            let request = Request::new_binary(Method::POST, path, body.into());
+            self.client.connection.call(&request, &[], |_| Ok(())).await.ok();
         }
     }
 
-    /// Returns `None` if the cluster cannot use the base.
+    /// Returns `None` if the whole graph must be sent.
     async fn post_changes(&self, changes: &Changes) -> Result<Option<JobReport>> {
         match self.post_body(changes.delta.clone(), Some(changes.base)).await {
             Err(ClientError::Rejected(body))
@@ -192,8 +238,17 @@ impl Submission<'_> {
                 remove_entry(&changes.head_path);
                 Ok(None)
             }
+            // The whole submission uploads a removed file again, or names the line of an unknown hash.
+            Err(ClientError::Rejected(body)) if body.code == ErrorCode::UnknownObjects => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    async fn post_graph(&self, description: Bytes) -> Result<JobReport> {
+        if !self.deferred_objects.is_empty() {
+            self.client.for_job_inputs().upload_objects(self.deferred_objects.clone()).await?;
+        }
+        self.post_body(description, None).await
     }
 
     async fn post_body(&self, body: Bytes, base: Option<JobId>) -> Result<JobReport> {
@@ -220,6 +275,16 @@ impl Submission<'_> {
     }
 }
 
+/// Returns the file with its size. A pipe can be read only once, so it is left to the parser.
+fn open_large_file(path: &Path, min_bytes: usize) -> Option<(File, usize)> {
+    path.metadata()
+        .ok()
+        .filter(|metadata| metadata.is_file() && metadata.len() >= min_bytes as u64)?;
+    let file = File::open(path).ok()?;
+    let size = file.metadata().ok()?.len() as usize;
+    (size <= MAX_FILE_BYTES).then_some((file, size))
+}
+
 fn compare_with_cache(cache: &BaseCache, graph: &Graph) -> Option<Changes> {
     let entry = cache.find_similar_entry(graph)?;
     Some(Changes::new(&entry, &GraphDelta::compare_graphs(&entry.read_graph()?, graph)))
@@ -236,7 +301,9 @@ fn describe_graph(
         job,
         description_hash: Kind::Blob.hash_bytes(description),
         sketch: Sketch::new(graph),
-        file_key: source.as_ref().map(|(source, _)| source.get_key()),
+        file_key: source
+            .as_ref()
+            .map(|(source, _)| FileKey { size: source.bytes.len(), retention: source.retention }),
         has_path_names: validate_output_names(outputs.map(|label| &*label.name)).is_ok(),
     };
     let objects = graph.objects().to_vec();

@@ -199,15 +199,23 @@ impl Client {
         graph: &mut GraphFile<'_>,
         directory: &Path,
     ) -> Result<Vec<Hash>> {
+        let (hashes, objects) = self.hash_files(graph, directory).await?;
+        self.store_objects(objects, false, Some(graph)).await?;
+        Ok(hashes)
+    }
+
+    /// Resolves the `file` lines of `graph`. Returns their hashes, and the objects to store.
+    pub(crate) async fn hash_files(
+        &self,
+        graph: &mut GraphFile<'_>,
+        directory: &Path,
+    ) -> Result<(Vec<Hash>, Vec<LocalObject>)> {
         let paths: Vec<_> =
             graph.list_files().iter().map(|file| resolve_path(directory, file.path)).collect();
         if paths.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
-        let (hashes, objects) =
-            resolve_files(graph, self.hash_or_ingest_paths(paths, false).await?)?;
-        self.store_objects(objects, false, Some(graph)).await?;
-        Ok(hashes)
+        resolve_files(graph, self.hash_or_ingest_paths(paths, false).await?)
     }
 
     /// Stores those of `objects` that the tenant lacks. They should be in order of first use, and
@@ -218,7 +226,7 @@ impl Client {
 
     /// With `confirms_copies`, an object that is already stored gets three live copies too. A job
     /// does not wait for that, since its acceptance protects its inputs. `graph` reads the objects.
-    async fn store_objects(
+    pub(crate) async fn store_objects(
         &self,
         mut objects: Vec<LocalObject>,
         confirms_copies: bool,

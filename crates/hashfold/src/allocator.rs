@@ -13,6 +13,24 @@ fn is_huge(size_bytes: usize) -> bool {
     size_bytes as u64 > HUGE_BUFFER_BYTES
 }
 
+/// mimalloc does the same for its own memory. It saves 511 of 512 page faults.
+///
+/// # Safety
+/// `block` is null, or is from the system's allocator.
+unsafe fn advise_huge_pages(block: *mut u8) -> *mut u8 {
+    #[cfg(target_os = "linux")]
+    if !block.is_null() {
+        // SAFETY: the range is the block's mapping, which must stay whole to be remapped, and the
+        // advice changes no byte.
+        unsafe {
+            let offset = block.addr() % libc::sysconf(libc::_SC_PAGESIZE) as usize;
+            let length = offset + libc::malloc_usable_size(block.cast());
+            libc::madvise(block.sub(offset).cast(), length, libc::MADV_HUGEPAGE);
+        }
+    }
+    block
+}
+
 /// Keeps mimalloc from creating an arena until `allow_arenas`, so that a node's resident heap is the
 /// oldest one. It must precede the first allocation.
 pub extern "C" fn defer_arenas() {
@@ -37,13 +55,17 @@ pub fn release_freed_memory() {
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         unsafe {
-            if is_huge(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+            if is_huge(layout.size()) {
+                advise_huge_pages(System.alloc(layout))
+            } else {
+                MiMalloc.alloc(layout)
+            }
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         match is_huge(layout.size()) {
-            true => unsafe { System.alloc_zeroed(layout) },
+            true => unsafe { advise_huge_pages(System.alloc_zeroed(layout)) },
             false => unsafe { MiMalloc.alloc_zeroed(layout) },
         }
     }

@@ -19,13 +19,18 @@ pub struct GraphSource {
 }
 
 impl GraphSource {
-    /// `-` is standard input. The paths in a pipe are relative to the working directory.
-    pub fn read(path: &Path) -> anyhow::Result<Self> {
+    /// The file that `path` names, and the base of its relative paths. `-` is standard input. The
+    /// paths in a pipe are relative to the working directory.
+    pub fn resolve_path(path: &Path) -> (&Path, &Path) {
         let path = if path == "-" { Path::new("/dev/stdin") } else { path };
+        let has_directory = path.is_file() && !path.starts_with("/dev/fd") && path != "/dev/stdin";
+        (path, path.parent().filter(|_| has_directory).unwrap_or(Path::new("")))
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let (path, directory) = Self::resolve_path(path);
         let bytes =
             read_graph_file(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let has_directory = path.is_file() && !path.starts_with("/dev/fd") && path != "/dev/stdin";
-        let directory = path.parent().filter(|_| has_directory).unwrap_or(Path::new(""));
         Ok(Self { path: path.into(), directory: directory.into(), bytes: bytes.into() })
     }
 

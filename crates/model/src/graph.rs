@@ -223,7 +223,14 @@ impl Graph {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode_versioned(FORMAT_VERSION, &(SEMANTICS_VERSION, self))
+        // Growing the output would touch twice its size, and reserved pages cost nothing.
+        let Template { steps, edges, labels, .. } = &*self.template;
+        let mut bytes = Vec::with_capacity(
+            33 * self.objects.len() + 10 * steps.len() + 5 * edges.len() + 32 * labels.len(),
+        );
+        postcard::to_extend(&(FORMAT_VERSION, SEMANTICS_VERSION, self), &mut bytes)
+            .expect("every sequence has a known length");
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {

@@ -48,18 +48,52 @@ pub struct Dependency<'a> {
     pub access: Access,
 }
 
+/// A [`Dependency`] in a third of its size, since new memory is the parser's largest cost.
+#[derive(Clone, Copy)]
+pub struct PackedDependency {
+    /// Of the name in the file. With the length `ESCAPED`, its index in `Block::escaped_names`.
+    offset: u32,
+    length: u32,
+    pub access: Access,
+}
+
+const ESCAPED: u32 = u32::MAX;
+
 #[derive(Clone, Default)]
 pub struct Block<'a> {
+    file: &'a [u8],
     pub lines: Vec<Line<'a>>,
     pub summaries: Vec<LineSummary>,
     /// The arguments of all lines, each line's in the order that its operation expects.
-    pub dependencies: Vec<Dependency<'a>>,
+    pub dependencies: Vec<PackedDependency>,
+    escaped_names: Vec<String>,
     /// Distinct within the block.
     pub operations: Vec<Operation>,
     pub has_files: bool,
 }
 
 impl<'a> Block<'a> {
+    pub fn get_name(&self, PackedDependency { offset, length, .. }: PackedDependency) -> &[u8] {
+        match length {
+            ESCAPED => self.escaped_names[offset as usize].as_bytes(),
+            _ => &self.file[offset as usize..][..length as usize],
+        }
+    }
+
+    #[inline]
+    fn add_dependency(&mut self, Dependency { name, access }: Dependency<'a>) {
+        let (offset, length) = match name {
+            Cow::Borrowed(name) => {
+                (name.as_ptr().addr() - self.file.as_ptr().addr(), name.len() as u32)
+            }
+            Cow::Owned(name) => {
+                self.escaped_names.push(name);
+                (self.escaped_names.len() - 1, ESCAPED)
+            }
+        };
+        self.dependencies.push(PackedDependency { offset: offset as u32, length, access });
+    }
+
     /// Call it after adding the line's dependencies.
     fn add_line(&mut self, name: Cow<'a, str>, definition: Definition<'a>, is_marked_output: bool) {
         self.has_files |= matches!(definition, Definition::File(_));
@@ -76,18 +110,22 @@ pub struct BlockParser<'a> {
     block: Block<'a>,
     patterns: Patterns<'a>,
     operation_indexes: HashMap<Operation, u32, foldhash::fast::RandomState>,
+    /// Those of the line that is being parsed.
+    dependencies: Vec<Dependency<'a>>,
     /// Scratch space for one line's paths and their arguments.
     bindings: Vec<(String, Dependency<'a>)>,
 }
 
 impl<'a> BlockParser<'a> {
-    pub fn new(line_count: usize) -> Self {
+    /// The lines are parts of `file`.
+    pub fn new(file: &'a [u8], line_count: usize) -> Self {
         let (lines, summaries) = (Vec::with_capacity(line_count), Vec::with_capacity(line_count));
-        let block = Block { lines, summaries, ..Block::default() };
+        let block = Block { file, lines, summaries, ..Block::default() };
         Self {
             block,
             patterns: Patterns::new(),
             operation_indexes: HashMap::default(),
+            dependencies: Vec::new(),
             bindings: Vec::new(),
         }
     }
@@ -96,6 +134,7 @@ impl<'a> BlockParser<'a> {
         let mut operations: Vec<_> = self.operation_indexes.into_iter().collect();
         operations.sort_unstable_by_key(|(_, index)| *index);
         self.block.operations = operations.into_iter().map(|(operation, _)| operation).collect();
+        self.block.dependencies.shrink_to_fit();
         self.block
     }
 
@@ -104,17 +143,15 @@ impl<'a> BlockParser<'a> {
         let text =
             str::from_utf8(bytes).map_err(|error| format!("the text is not UTF-8: {error}"))?;
         if let Some((pattern, variables, definition)) = self.patterns.match_line(text) {
-            let rename = |(dependency, name): (&Dependency, &&'a str)| Dependency {
-                name: (*name).into(),
-                access: dependency.access,
-            };
-            self.block
-                .dependencies
-                .extend(pattern.dependencies.iter().zip(&variables[1..]).map(rename));
+            for (Dependency { access, .. }, name) in
+                pattern.dependencies.iter().zip(&variables[1..])
+            {
+                self.block.add_dependency(Dependency { name: (*name).into(), access: *access });
+            }
             self.block.add_line(variables[0].into(), definition, pattern.is_marked_output);
             return Ok(());
         }
-        let (mut fields, dependency_start) = (Fields::parse(text)?, self.block.dependencies.len());
+        let mut fields = Fields::parse(text)?;
         if fields.name.0.is_empty() {
             return Err(r#"the key "name" is empty"#.into());
         }
@@ -122,9 +159,10 @@ impl<'a> BlockParser<'a> {
             .parse_definition(&mut fields)
             .map_err(|message| format!("{:?}: {message}", fields.name.0))?;
         let (Text(name), is_marked_output) = (fields.name, fields.output == Some(true));
-        let dependencies = &self.block.dependencies[dependency_start..];
+        let dependencies = &self.dependencies;
         self.patterns
             .add_pattern(|| Pattern::new(text, &name, &definition, dependencies, is_marked_output));
+        self.dependencies.drain(..).for_each(|dependency| self.block.add_dependency(dependency));
         self.block.add_line(name, definition, is_marked_output);
         Ok(())
     }
@@ -144,11 +182,11 @@ impl<'a> BlockParser<'a> {
             return Ok(Definition::File(path));
         }
         let operation = if let Some(Text(name)) = fields.procedure.take() {
-            self.block.dependencies.push(Dependency { name, access: Access::Bytes });
+            self.dependencies.push(Dependency { name, access: Access::Bytes });
             Operation::Apply(self.parse_application(fields)?)
         } else {
             let Text(name) = fields.select.take().expect("one key defines the line");
-            self.block.dependencies.push(Dependency { name, access: Access::Reference });
+            self.dependencies.push(Dependency { name, access: Access::Reference });
             let selector = match (fields.path.take(), fields.offset, fields.length) {
                 (Some(path), None, None) => Selector::Path(normalize_path(path)),
                 (None, Some(Integer(offset)), Some(Integer(length))) => {
@@ -189,7 +227,7 @@ impl<'a> BlockParser<'a> {
         let mut paths = Vec::with_capacity(self.bindings.len());
         for (path, dependency) in self.bindings.drain(..) {
             paths.push(path);
-            self.block.dependencies.push(dependency);
+            self.dependencies.push(dependency);
         }
         let env = require_map("env", fields.env.take())?.into_iter();
         let mut env: Vec<_> = env.map(|(name, value)| (name.0.into(), value.0.into())).collect();

@@ -12,6 +12,7 @@ use hashbrown::HashTable;
 use hashfold_model::{
     Edge, Graph, GraphTables, Hash, Kind, Label, Limits, Map, Operation, Step, StepIndex,
 };
+use rayon::prelude::*;
 use std::hash::BuildHasher;
 
 const UNASSIGNED: u32 = u32::MAX;
@@ -47,9 +48,9 @@ impl GraphFile<'_> {
             );
         }
         let (step_lines, data_lines): (Vec<_>, Vec<_>) =
-            (0..self.line_count()).partition(|line| self.is_step(*line));
+            (0..self.line_count() as LineIndex).partition(|line| self.is_step(*line as usize));
         merger.tables.labels = map_indexes(step_lines.len(), |index| {
-            let line = step_lines[index];
+            let line = step_lines[index] as usize;
             let is_output = retention == Retention::All || self.is_output[line];
             let name = self.get_line(line).name.as_ref().to_owned();
             Label { name, step: table_indexes[line], is_output }
@@ -58,9 +59,13 @@ impl GraphFile<'_> {
             offset: self.source.line_offsets[line],
             object: Some(table_indexes[line]).filter(|index| *index != UNASSIGNED),
         };
+        let data_lines = data_lines.into_iter().map(|line| describe_line(line as usize)).collect();
+        if self.blocks.len() > 1 {
+            self.blocks.into_par_iter().for_each(drop);
+        }
         let graph = Graph::from_tables(merger.tables);
         let graph = graph.map_err(|error| GraphFileError::File(error.to_string()))?;
-        Ok((graph, data_lines.into_iter().map(describe_line).collect()))
+        Ok((graph, data_lines))
     }
 
     /// Returns the distinct operations, and for each block the index of each of its operations.
@@ -203,6 +208,12 @@ impl StepMerger {
     }
 
     fn intern_limits(&mut self, limits: Limits) -> u32 {
+        let last_index = self.tables.steps.last().map(|step| step.limits);
+        if let Some(index) =
+            last_index.filter(|index| self.tables.limits[*index as usize] == limits)
+        {
+            return index;
+        }
         *self.limits_indexes.entry(limits).or_insert_with(|| {
             self.tables.limits.push(limits);
             self.tables.limits.len() as u32 - 1

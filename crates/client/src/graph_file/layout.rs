@@ -7,12 +7,13 @@ use super::parallel::map_blocks;
 use super::syntax::InputFields;
 use hashfold_model::{Hash, Set};
 use serde::{Deserialize, Serialize};
+use std::{fs::File, os::unix::fs::FileExt};
 
 const DIGIT_COUNT: usize = 64;
-/// A block and its copy fit in a core's cache.
-const DIGEST_BLOCK_BYTES: usize = 128 << 10;
+/// A block fits in a core's cache.
+const BLOCK_BYTES: usize = 128 << 10;
 const BLOCKS_PER_TASK: usize = 8;
-const VALUES_PER_TASK: usize = 8192;
+const OBJECTS_PER_TASK: usize = 8192;
 
 /// A `file`, `hash` or `text` line.
 #[derive(Clone, Copy)]
@@ -49,24 +50,26 @@ impl FileLayout {
         }
         let shared_objects = (0..).zip(line_counts).filter(|(_, count)| *count > 1);
         let shared_objects = shared_objects.map(|(object, _)| object).collect();
-        Some(Self { digest: compute_digest(bytes, &values), values, files, shared_objects })
+        let read_at = |block: &mut [u8], start: usize| {
+            block.copy_from_slice(&bytes[start..start + block.len()]);
+            Some(())
+        };
+        let (digest, _) = scan_file(bytes.len(), &values, read_at, |_, _| false)?;
+        Some(Self { digest, values, files, shared_objects })
     }
 
-    /// The objects to which the `hash` lines of `bytes` give another hash than `objects` has.
-    /// Returns `None` if `bytes` differ from this layout's file in anything else.
-    pub fn compare_values(&self, bytes: &[u8], objects: &[Hash]) -> Option<Vec<(u32, Hash)>> {
-        let blocks = map_blocks(self.values.len(), VALUES_PER_TASK, |range| {
-            let mut changes = Vec::new();
-            for (offset, object) in &self.values[range] {
-                let digits = bytes.get(*offset as usize..*offset as usize + DIGIT_COUNT)?;
-                let hash: Hash = str::from_utf8(digits).ok()?.parse().ok()?;
-                let changed_object = object.filter(|object| objects[*object as usize] != hash);
-                changes.extend(changed_object.map(|object| (object, hash)));
-            }
-            Some(changes)
-        });
-        let changes = blocks.into_iter().collect::<Option<Vec<_>>>()?;
-        (compute_digest(bytes, &self.values) == self.digest).then(|| changes.concat())
+    /// The objects to which the `hash` lines of `file` give another hash than `objects` has.
+    /// Returns `None` if `file`, which has `size` bytes, differs from this layout in anything else.
+    pub fn compare_values(
+        &self,
+        file: &File,
+        size: usize,
+        objects: &[Hash],
+    ) -> Option<Vec<(u32, Hash)>> {
+        let read_at = |block: &mut [u8], start| file.read_exact_at(block, start as u64).ok();
+        let is_changed = |object, hash| objects[object as usize] != hash;
+        let (digest, changes) = scan_file(size, &self.values, read_at, is_changed)?;
+        (digest == self.digest).then_some(changes)
     }
 
     /// Applies `changes` to `objects`. Returns `None` if lines that had equal hashes may no longer,
@@ -81,33 +84,43 @@ impl FileLayout {
             objects[*object as usize] = *hash;
         }
         let new_hashes: Set<Hash> = changes.iter().map(|(_, hash)| *hash).collect();
-        let counts = map_blocks(objects.len(), VALUES_PER_TASK, |range| {
+        let counts = map_blocks(objects.len(), OBJECTS_PER_TASK, |range| {
             objects[range].iter().filter(|hash| new_hashes.contains(*hash)).count()
         });
         (counts.iter().sum::<usize>() == new_hashes.len()).then_some(objects)
     }
 }
 
-fn compute_digest(bytes: &[u8], values: &[(u32, Option<u32>)]) -> Hash {
-    let block_count = bytes.len().div_ceil(DIGEST_BLOCK_BYTES);
-    let hashes = map_blocks(block_count, BLOCKS_PER_TASK, |blocks| {
-        let (mut hasher, mut copy) = (blake3::Hasher::new(), Vec::new());
-        for start in blocks.map(|block| block * DIGEST_BLOCK_BYTES) {
-            let end = bytes.len().min(start + DIGEST_BLOCK_BYTES);
-            let first = values.partition_point(|value| value.0 as usize + DIGIT_COUNT <= start);
-            let last = values.partition_point(|value| (value.0 as usize) < end);
-            if first == last {
-                hasher.update(&bytes[start..end]);
-                continue;
+/// Returns the digest of a file, and the objects for which `is_changed` holds with their hashes. It
+/// reads a block at a time: touching new memory for the whole file would take longer than the rest.
+fn scan_file(
+    size: usize,
+    values: &[(u32, Option<u32>)],
+    read_at: impl Fn(&mut [u8], usize) -> Option<()> + Sync,
+    is_changed: impl Fn(u32, Hash) -> bool + Sync,
+) -> Option<(Hash, Vec<(u32, Hash)>)> {
+    // The offset at which a block starts, which is inside no value, and the index of its first value.
+    let find_boundary = |block: usize| {
+        let offset = size.min(block * BLOCK_BYTES);
+        let index = values.partition_point(|value| value.0 as usize + DIGIT_COUNT <= offset);
+        (values.get(index).map_or(offset, |value| offset.min(value.0 as usize)), index)
+    };
+    let parts = map_blocks(size.div_ceil(BLOCK_BYTES), BLOCKS_PER_TASK, |blocks| {
+        let (mut buffer, mut hashes, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+        for block in blocks {
+            let ((start, first), (end, last)) = (find_boundary(block), find_boundary(block + 1));
+            buffer.resize(end - start, 0);
+            read_at(&mut buffer, start)?;
+            for (offset, object) in &values[first..last] {
+                let digits = &mut buffer[*offset as usize - start..][..DIGIT_COUNT];
+                let hash: Hash = str::from_utf8(digits).ok()?.parse().ok()?;
+                changes.extend(object.filter(|object| is_changed(*object, hash)).zip(Some(hash)));
+                digits.fill(0);
             }
-            copy.clear();
-            copy.extend_from_slice(&bytes[start..end]);
-            for offset in values[first..last].iter().map(|value| value.0 as usize) {
-                copy[offset.max(start) - start..end.min(offset + DIGIT_COUNT) - start].fill(0);
-            }
-            hasher.update(&copy);
+            hashes.extend(blake3::hash(&buffer).as_bytes());
         }
-        *hasher.finalize().as_bytes()
+        Some((hashes, changes))
     });
-    blake3::hash(hashes.as_flattened()).into()
+    let (hashes, changes): (Vec<Vec<u8>>, Vec<_>) = parts.into_iter().collect::<Option<_>>()?;
+    Some((blake3::hash(&hashes.concat()).into(), changes.concat()))
 }

@@ -9,13 +9,15 @@ mod layout;
 mod order;
 mod parallel;
 mod pattern;
+mod prefix;
 mod syntax;
 
 use block::{Block, BlockParser, Definition, Line, LineSummary};
 use hashfold_model::{Argument, Hash};
 pub use layout::DataLine;
 pub(crate) use layout::FileLayout;
-use parallel::{BLOCK_LENGTH, KeyIndex, map_blocks};
+use parallel::{BLOCK_LENGTH, CachedIndex, KeyIndex, map_blocks};
+pub(crate) use prefix::{MIN_PREFIXED_FILE_BYTES, read_prefix};
 use rayon::prelude::*;
 use std::io::{self, Read, Write};
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
@@ -133,7 +135,7 @@ impl<'a> Source<'a> {
 
     fn parse_blocks(&self) -> Result<Vec<Block<'a>>, GraphFileError> {
         let blocks = map_blocks(self.line_offsets.len(), BLOCK_LENGTH, |lines| {
-            let mut parser = BlockParser::new(lines.len());
+            let mut parser = BlockParser::new(self.bytes, lines.len());
             for line in lines {
                 let text = self.get_text(line);
                 if text.len() > MAX_LINE_BYTES {
@@ -189,6 +191,7 @@ impl<'a> GraphFile<'a> {
         let (arguments, is_output, step_order) = Default::default();
         let mut file = Self { source, blocks, arguments, is_output, step_order };
         file.arguments = file.resolve_names().map_err(|error| file.source.create_error(error))?;
+        file.blocks.iter_mut().for_each(|block| block.dependencies = Vec::new());
         file.is_output = file.find_outputs();
         file.step_order = file.order_steps()?;
         Ok(file)
@@ -227,7 +230,7 @@ impl<'a> GraphFile<'a> {
     }
 
     fn resolve_names(&self) -> Result<Vec<Vec<Argument<LineIndex>>>, (usize, String)> {
-        let names = KeyIndex::new(self.line_count(), |line| &*self.get_line(line).name);
+        let names = KeyIndex::new(self.line_count(), |line| self.get_line(line).name.as_bytes());
         if let Some(&(line, first_line)) = names.duplicates.iter().min() {
             let name = &self.get_line(line as usize).name;
             let line_number = self.source.compute_line_number(first_line as usize);
@@ -235,20 +238,30 @@ impl<'a> GraphFile<'a> {
             return Err((line as usize, message));
         }
         let blocks = map_blocks(self.line_count(), BLOCK_LENGTH, |lines| {
-            let dependencies = &self.blocks[lines.start / BLOCK_LENGTH].dependencies;
+            let block = &self.blocks[lines.start / BLOCK_LENGTH];
+            let (dependencies, mut names) =
+                (&block.dependencies, CachedIndex::new(&names, lines.len()));
             let mut arguments = Vec::with_capacity(dependencies.len());
             for line in lines {
                 let (step_name, end) =
                     (&self.get_line(line).name, self.get_summary(line).dependency_end);
+                names.insert_index(line);
                 for dependency in &dependencies[arguments.len()..end as usize] {
-                    let name = &*dependency.name;
-                    let target = names
-                        .find_key(name)
-                        .ok_or_else(|| (line, format!("{step_name:?}: unknown name {name:?}")))?;
+                    let name = block.get_name(*dependency);
+                    let format_name = || format!("{:?}", String::from_utf8_lossy(name));
+                    let target = names.find_key(name).ok_or_else(|| {
+                        (line, format!("{step_name:?}: unknown name {}", format_name()))
+                    })?;
                     let is_step = self.is_step(target as usize);
                     let argument = dependency.access.create_argument(target, is_step);
                     arguments.push(argument.ok_or_else(|| {
-                        (line, format!(r#"{step_name:?}: {name:?} in "thunks" is not a step"#))
+                        (
+                            line,
+                            format!(
+                                r#"{step_name:?}: {} in "thunks" is not a step"#,
+                                format_name()
+                            ),
+                        )
                     })?);
                 }
             }

@@ -74,11 +74,37 @@ impl<K: Hash + Eq, F: Fn(usize) -> K + Sync> KeyIndex<F> {
         let (shards, duplicates): (Vec<_>, Vec<_>) = results.into_iter().unzip();
         Self { get_key, hasher, shards, duplicates: duplicates.concat() }
     }
+}
 
-    pub fn find_key(&self, key: K) -> Option<u32> {
-        let hash = self.hasher.hash_one(&key);
-        let shard = &self.shards[select_shard(hash, self.shards.len())];
-        shard.find(hash, |index| (self.get_key)(*index as usize) == key).copied()
+/// Finds keys that were used or inserted recently without the cache misses of a [`KeyIndex`].
+pub struct CachedIndex<'a, F> {
+    index: &'a KeyIndex<F>,
+    /// Direct-mapped: the high half of a key's hash, and its index.
+    slots: Vec<(u32, u32)>,
+}
+
+impl<'a, K: Hash + Eq, F: Fn(usize) -> K> CachedIndex<'a, F> {
+    /// `index` has at least one key, and no duplicates.
+    pub fn new(index: &'a KeyIndex<F>, key_count: usize) -> Self {
+        Self { index, slots: vec![(0, 0); (2 * key_count).next_power_of_two()] }
+    }
+
+    pub fn insert_index(&mut self, index: usize) {
+        let hash = self.index.hasher.hash_one((self.index.get_key)(index));
+        let slot = hash as usize & (self.slots.len() - 1);
+        self.slots[slot] = ((hash >> 32) as u32, index as u32);
+    }
+
+    pub fn find_key(&mut self, key: K) -> Option<u32> {
+        let KeyIndex { get_key, hasher, shards, .. } = self.index;
+        let (hash, is_equal) =
+            (hasher.hash_one(&key), |index: &u32| get_key(*index as usize) == key);
+        let (slot, tag) = (hash as usize & (self.slots.len() - 1), (hash >> 32) as u32);
+        if self.slots[slot].0 != tag || !is_equal(&self.slots[slot].1) {
+            self.slots[slot] =
+                (tag, *shards[select_shard(hash, shards.len())].find(hash, is_equal)?);
+        }
+        Some(self.slots[slot].1)
     }
 }
 

@@ -7,7 +7,7 @@ use crate::extract::{Formats, Path, Query};
 use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, body::Body, extract::State};
+use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bytes::Bytes;
 use hashfold_client::api::{
     Answer, AnswerRecord, AnswerStatus, ErrorCode, JobReport, JobReportRecord, JobState, JobStatus,
@@ -25,6 +25,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_TIMEOUT_MS: u64 = 60_000;
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
+const MAX_PREFIX_BYTES: usize = 16 << 20;
 const MAX_FAILURE_COUNT: usize = 10;
 /// A smaller graph file is parsed without waiting for the large ones.
 const SMALL_GRAPH_FILE_BYTES: usize = 256 << 10;
@@ -32,6 +33,7 @@ const SMALL_GRAPH_FILE_BYTES: usize = 256 << 10;
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .routes(routes!(submit_job))
+        .routes(routes!(submit_prefix))
         .routes(routes!(get_job_summary))
         .routes(routes!(get_job_status))
         .routes(routes!(get_job_report))
@@ -337,6 +339,26 @@ async fn submit_job(
     drop(submission);
     let report = gateway.poll_job(caller.tenant, job, milestone, timeout_ms);
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
+}
+
+/// Start the first steps of a graph that is about to be submitted
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/prefix", params(("job" = String, Path)),
+    request_body(content((String = "application/vnd.hashfold.binary"))),
+    responses((status = 204))
+)]
+async fn submit_prefix(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Path(job): Path<JobId>,
+    body: Body,
+) -> Result<StatusCode> {
+    caller.require_submitter()?;
+    gateway.write_limiter.admit_request(caller.tenant)?;
+    let (description, _reservation) =
+        gateway.read_body(caller.tenant, body, MAX_PREFIX_BYTES).await?;
+    gateway.node.jobs.start_prefix(caller.tenant, job, description);
+    Ok(StatusCode::NO_CONTENT)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -98,20 +98,22 @@ impl Context {
         milestone: Milestone,
         requires_path_names: bool,
     ) -> anyhow::Result<JobReport> {
-        let source = GraphSource::read(&arguments.graph.graph)?;
-        let explain_error = |error| source.explain_error(error);
+        let (path, directory) = GraphSource::resolve_path(&arguments.graph.graph);
         let retention = arguments.graph.get_retention();
-        let source_file = SourceFile { bytes: source.bytes.clone(), retention };
-        let submission = self.client.create_submission(&arguments.get_options(), milestone)?;
+        let mut submission = self.client.create_submission(&arguments.get_options(), milestone)?;
         let sending =
-            submission.send_changed_inputs(&source_file, &source.directory, requires_path_names);
-        if let Some(report) = sending.await.map_err(explain_error)? {
+            submission.send_changed_inputs(path, retention, directory, requires_path_names);
+        if let Some(report) = sending.await? {
             return Ok(report);
         }
-        let (uploader, mut attempt_count) = (self.client.for_job_inputs(), 0);
+        submission.send_prefix(path).await;
+        let source = GraphSource::read(path)?;
+        let explain_error = |error| source.explain_error(error);
+        let source_file = SourceFile { bytes: source.bytes.clone(), retention };
+        let mut attempt_count = 0;
         loop {
             let mut file = source.parse_with_steps()?;
-            let uploading = uploader.upload_files(&mut file, &source.directory);
+            let uploading = submission.upload_files(&mut file, &source.directory);
             let file_hashes = uploading.await.map_err(explain_error)?;
             let (graph, lines) = file
                 .into_graph_with_lines(retention)

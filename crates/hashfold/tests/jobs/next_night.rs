@@ -1,7 +1,7 @@
-//! `run` sends only what changed since an earlier graph, and its answers never depend on that.
+//! `run` sends a large graph as its changes, or after its prefix. Its answers never depend on that.
 
 use crate::common::graph::GraphText;
-use crate::common::{Cluster, get_count, get_text, hash_blob};
+use crate::common::{Cluster, get_count, get_text, hash_blob, wait_until};
 use hashfold_model::MIN_BASE_STEP_COUNT;
 use serde_json::json;
 
@@ -23,24 +23,29 @@ fn write_night(cluster: &Cluster, stored_values: [u64; 2], local_value: u64, cou
     graph.add_reduction("total", "sum", &inputs, 64).write_file(&cluster.workspace, "night.jsonl");
 }
 
-fn count_received_deltas(cluster: &Cluster) -> usize {
+fn start_logging_cluster() -> Cluster {
+    Cluster::start_with(3, &[], &[("HASHFOLD_LOG", "hashfold_node::jobs=debug")])
+}
+
+fn count_messages(cluster: &Cluster, message: &str) -> usize {
     let directory =
         hashfold_client::ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
     let read_log = |node| std::fs::read_to_string(directory.get_log_path(node)).unwrap();
-    (0..3).map(|node| read_log(node).matches("applied the changes").count()).sum()
+    (0..3).map(|node| read_log(node).matches(message).count()).sum()
 }
 
 #[test]
 fn later_nights_are_sent_as_changes_while_their_base_exists() {
-    let cluster = Cluster::start_with(3, &[], &[("HASHFOLD_LOG", "hashfold_node::jobs=debug")]);
+    let cluster = start_logging_cluster();
+    let count_received_deltas = || count_messages(&cluster, "applied the changes");
     let run_night = |stored_values: [u64; 2], local_value, count: usize| {
         write_night(&cluster, stored_values, local_value, count);
-        let initial_count = count_received_deltas(&cluster);
+        let initial_count = count_received_deltas();
         let output = cluster.expect_success(&["run", "night.jsonl"]);
         let expected =
             stored_values[0] + stored_values[1] + local_value + (0..count as u64).sum::<u64>();
         assert_eq!(output.find_record("total")["result"], hash_blob(expected.to_string()));
-        (count_received_deltas(&cluster) > initial_count, output.get_last_record())
+        (count_received_deltas() > initial_count, output.get_last_record())
     };
     let count = MIN_BASE_STEP_COUNT + 10;
     assert!(!run_night([1001, 1002], 1003, count).0);
@@ -70,4 +75,57 @@ fn later_nights_are_sent_as_changes_while_their_base_exists() {
         std::fs::write(path, bytes).unwrap();
     }
     assert!(!run_night([7001, 4002], 3003, count + 5).0);
+}
+
+#[test]
+fn first_steps_of_a_large_file_are_sent_before_the_rest_is_parsed() {
+    let cluster = start_logging_cluster();
+    GraphText::new()
+        .add_step("first", "sum 1 2", &[])
+        .write_file(&cluster.workspace, "local.jsonl");
+    cluster.expect_success(&["upload", "local.jsonl", "-o", "stored.jsonl"]);
+    let blank_lines = format!("{}\n", " ".repeat(1023)).repeat(64 << 10);
+    let run_with_last_line = |line: &str| {
+        let parts =
+            [&cluster.workspace.read_file("stored.jsonl"), blank_lines.as_bytes(), line.as_bytes()];
+        cluster.workspace.write_file("large.jsonl", parts.concat());
+        cluster.run_command(&["run", "large.jsonl"])
+    };
+    run_with_last_line("invalid").expect_invalid_input(&["expected one JSON object"]);
+    wait_until("the prefix has ended", || count_messages(&cluster, "ended the prefix") == 1);
+    assert!(cluster.sum_metric("hashfold_executions_total") > 0);
+    assert!(cluster.expect_success(&["jobs"]).parse_records().is_empty());
+
+    let line =
+        r#"{"name": "last", "procedure": "toolbox", "args": ["increment"], "inputs": ["first"]}"#;
+    let output = run_with_last_line(line).expect_status(0);
+    assert_eq!(output.find_record("last")["result"], hash_blob("4"));
+    assert_eq!(get_count(&output.get_last_record(), "execution_count"), 2);
+}
+
+#[test]
+fn unchanged_files_are_uploaded_again_after_their_job_is_released() {
+    let cluster = start_logging_cluster();
+    let run_night = |file_count: usize| {
+        let mut graph = GraphText::new();
+        for index in 0..file_count {
+            let name = format!("day-{index}");
+            cluster.workspace.write_file(&name, index.to_string());
+            graph.add_line(json!({"name": name, "file": name}));
+            graph.add_step(&format!("next-{index}"), "increment", &[&name]);
+        }
+        let steps: Vec<String> = (0..file_count).map(|index| format!("next-{index}")).collect();
+        graph
+            .add_reduction("total", "sum", &steps, 64)
+            .write_file(&cluster.workspace, "night.jsonl");
+        let output = cluster.expect_success(&["run", "night.jsonl"]);
+        let expected: usize = (1..=file_count).sum();
+        assert_eq!(output.find_record("total")["result"], hash_blob(expected.to_string()));
+        get_text(&output.get_last_record(), "job").to_owned()
+    };
+    let jobs = [run_night(MIN_BASE_STEP_COUNT), run_night(MIN_BASE_STEP_COUNT + 1)];
+    assert_eq!(count_messages(&cluster, "applied the changes"), 1);
+    jobs.iter().for_each(|job| _ = cluster.expect_success(&["release", job]));
+    run_night(MIN_BASE_STEP_COUNT + 2);
+    assert_eq!(cluster.expect_success(&["get", &hash_blob("500")]).stdout, b"500");
 }

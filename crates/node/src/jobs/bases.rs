@@ -101,10 +101,13 @@ impl Jobs {
             return Ok(None);
         };
         let is_released = self.control.is_job_released(tenant, job)?;
+        // A whole submission finds the inputs that were lost since, and the client stores them again.
+        let (has_losses, view_version) = (self.storage.has_losses(), self.get_view().version());
         let mut bases = self.bases.lock();
         let index = bases.iter().position(|base| base.job == job);
         let base = index.and_then(|index| bases.remove(index));
         let base = base.filter(|base| base.report == end.report && !is_released);
+        let base = base.filter(|base| !has_losses || base.view_version == view_version);
         bases.extend(base.clone());
         Ok(base)
     }
@@ -135,16 +138,15 @@ impl Jobs {
     }
 
     /// The values of `base`, unless the job must read the records: after a fault or a new suspect
-    /// they decide what still counts (I4), and after a loss every input must be located.
+    /// they decide what still counts (I4).
     pub(super) fn create_inheritance(
         &self,
         base: &Base,
         origins: StepOrigins,
         context: &RunContext,
     ) -> Option<Inheritance> {
-        let is_current = base.fault_count == self.get_faults().count()
-            && base.suspects == context.suspects
-            && !self.storage.may_have_lost_replicas();
+        let is_current =
+            base.fault_count == self.get_faults().count() && base.suspects == context.suspects;
         (is_current && !context.executes_twice)
             .then(|| Inheritance { manifest: base.manifest.clone(), origins })
     }

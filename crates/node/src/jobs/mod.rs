@@ -11,6 +11,7 @@ mod lost_objects;
 mod memoized;
 mod origins;
 mod paid_steps;
+mod prefixes;
 mod preparation;
 mod queries;
 mod recent_inputs;

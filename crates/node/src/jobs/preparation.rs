@@ -63,7 +63,7 @@ impl Jobs {
         context: RunContext,
         base: Option<(Arc<Base>, StepOrigins)>,
     ) -> Result<RunDriver, JobError> {
-        let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
+        let RunContext { job, tenant, is_resumed, is_prefix, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
         let topology = base.as_ref().filter(|base| base.shares_template(&description));
         let topology = topology.map(|base| base.manifest.topology.clone());
@@ -86,8 +86,7 @@ impl Jobs {
         });
         tracing::debug!(%job, "pruned the graph");
 
-        // A step whose demands have lost their records may still have its own.
-        let lookups = match is_resumed || self.storage.may_have_lost_replicas() {
+        let lookups = match is_resumed {
             true => {
                 self.coordinator.start_lookups(&context, &hashes, |step| is_needed[step as usize])
             }
@@ -124,7 +123,8 @@ impl Jobs {
         let is_inherited = |step| inheritance.as_ref().is_some_and(|i| i.has_value(step));
         self.coordinator.resolve_stored_selections(&mut progress, is_inherited).await;
         tracing::debug!(%job, "located the inputs");
-        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
+        let goal = if is_prefix { RunGoal::Evaluate } else { RunGoal::Return };
+        let mut driver = RunDriver::new(&self.coordinator, progress, goal);
         if let Some((base, inheritance)) = base.zip(inheritance)
             && base.view_version == driver.get_confirmed_view_version()
         {

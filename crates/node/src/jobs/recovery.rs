@@ -129,8 +129,11 @@ impl Jobs {
 
 impl Storage {
     pub(super) fn may_have_lost_replicas(&self) -> bool {
-        self.has_three_nodes_down()
-            || self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
+        self.has_three_nodes_down() || self.has_losses()
+    }
+
+    pub(super) fn has_losses(&self) -> bool {
+        self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
     }
 
     /// Whether the record of `key` may be on nodes that are down, or not yet repaired.

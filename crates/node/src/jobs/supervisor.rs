@@ -10,7 +10,7 @@ use crate::coordinator::Coordinator;
 use crate::faults::{FaultLog, Reviewer};
 use crate::rpc::GetLiveStatus;
 use hashfold_control::{JobSpec, JobTotals};
-use hashfold_model::{JobId, Map, TenantId};
+use hashfold_model::{JobId, Map, Set, TenantId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -54,6 +54,8 @@ pub struct JobsParts {
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
     pub(super) bases: Mutex<Bases>,
+    /// The tenants for which this node runs a prefix.
+    pub(super) prefix_tenants: Mutex<Set<TenantId>>,
     /// Of unfinished jobs, for their next coordinators.
     pub(super) timeline_copies: Mutex<Map<JobId, Timeline>>,
 }
@@ -89,6 +91,7 @@ impl Jobs {
             prepared: Mutex::default(),
             admitted_step_counts: Mutex::default(),
             bases: Mutex::default(),
+            prefix_tenants: Mutex::default(),
             timeline_copies: Mutex::default(),
         });
         jobs.start_supervisor();

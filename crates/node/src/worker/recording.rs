@@ -104,7 +104,7 @@ impl CompletedStep {
         cost: Option<Cost>,
     ) -> Self {
         let context = &task.run.context;
-        let is_described = context.depth == 0 && task.computation.is_none();
+        let is_described = context.is_described() && task.computation.is_none();
         let key_prefix = continuation.get_first_key().get_prefix();
         Self {
             ticket: task.ticket,

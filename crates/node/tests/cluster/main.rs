@@ -14,6 +14,7 @@ mod large_cluster;
 mod limits;
 mod maintenance;
 mod next_night;
+mod prefixes;
 mod recording_engine;
 mod release;
 mod relocation;

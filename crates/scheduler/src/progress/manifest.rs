@@ -3,7 +3,7 @@
 use super::Progress;
 use super::steps::Availability;
 use crate::Topology;
-use hashfold_model::{Handle, Hash, NodeIndex, Outcome, StepIndex, StepOrigins};
+use hashfold_model::{Handle, Hash, Location, NodeIndex, Outcome, StepIndex, StepOrigins};
 use std::sync::Arc;
 
 /// The values that a job has settled and paid for. It has the demands of each of its steps too, so a
@@ -18,8 +18,9 @@ pub struct Manifest {
 #[derive(Clone, Copy)]
 struct Entry {
     handle: Handle,
-    executor: Option<NodeIndex>,
-    holder: Option<NodeIndex>,
+    executor: NodeIndex,
+    /// The value's holder, and the node that read it, to which a wide step then returns.
+    holders: [NodeIndex; 2],
     availability: Availability,
     is_persisted: bool,
     is_unconfirmed: bool,
@@ -57,14 +58,22 @@ impl Progress {
                 && state.cause.is_none()
                 && !self.is_beyond_budget(step)
                 && self.graph.iterate_demands(step).all(|input| entries[input as usize].is_some());
-            entries.push(state.find_value().filter(|_| is_included).map(|value| Entry {
-                handle: value.handle,
-                executor: state.executor,
-                holder: value.holders.first().copied(),
-                availability: state.availability,
-                is_persisted: state.is_output && state.is_persisted,
-                is_unconfirmed: state.is_unconfirmed,
-            }));
+            let create_entry = |(value, executor): (&Location, NodeIndex)| {
+                let holder = value.holders.first().copied().unwrap_or(executor);
+                let consumer = self.topology.get_consumers(step).first();
+                let reader = consumer.and_then(|consumer| self.steps[*consumer].executor);
+                Entry {
+                    handle: value.handle,
+                    executor,
+                    holders: [holder, reader.unwrap_or(holder)],
+                    availability: state.availability,
+                    is_persisted: state.is_output && state.is_persisted,
+                    is_unconfirmed: state.is_unconfirmed,
+                }
+            };
+            entries.push(
+                state.find_value().zip(state.executor).filter(|_| is_included).map(create_entry),
+            );
         }
         Manifest { topology: self.topology.clone(), trees: self.list_located_trees(), entries }
     }
@@ -81,8 +90,10 @@ impl Progress {
                 }
                 continue;
             };
-            state.set_outcome(Outcome::Value(entry.handle), entry.holder.into_iter().collect());
-            (state.executor, state.unsettled_input_count) = (entry.executor, 0);
+            let holders =
+                entry.holders[..1 + usize::from(entry.holders[0] != entry.holders[1])].into();
+            state.set_outcome(Outcome::Value(entry.handle), holders);
+            (state.executor, state.unsettled_input_count) = (Some(entry.executor), 0);
             (state.availability, state.is_unconfirmed) = (entry.availability, entry.is_unconfirmed);
             (state.is_paid, state.has_origin, state.has_lifted_limits) = (true, true, true);
             self.steps.settle_outcome(step);

@@ -274,6 +274,8 @@ impl PlanningState for Progress {
     fn find_location(&self, value: ValueId) -> Option<&Location> {
         match value {
             ValueId::Object(index) => self.objects.locations[index as usize].as_ref(),
+            // The planner's order would otherwise miss the cache for every input of a new graph.
+            ValueId::Step(_) if self.plan_count == 0 && self.steps.settled_count() == 0 => None,
             ValueId::Step(step) => self.steps[step].find_available_value(),
         }
     }

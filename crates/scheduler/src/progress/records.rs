@@ -36,7 +36,7 @@ impl ComputationRecord {
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
             cost: self.cost.as_deref().cloned(),
-            origins: (context.depth == 0 && !self.is_repeated)
+            origins: (context.is_described() && !self.is_repeated)
                 .then_some(origin)
                 .into_iter()
                 .collect(),

@@ -104,7 +104,7 @@ impl Progress {
             pushes_bytes,
             is_shared: self.topology.is_shared(ValueId::Step(step)),
             is_output: state.is_output,
-            is_returned: self.context.depth == 0
+            is_returned: self.context.is_described()
                 && !self.context.is_check
                 && state.is_output
                 && !state.is_settled(),

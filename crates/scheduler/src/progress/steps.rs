@@ -146,8 +146,13 @@ impl StepState {
     }
 }
 
+const CHUNK_LENGTH: usize = 1 << 15;
+
 pub(super) struct StepTable {
-    states: Vec<StepState>,
+    /// Of `CHUNK_LENGTH` states. The allocator would take one huge block from the kernel, whose new
+    /// pages cost more than filling those of an earlier job.
+    chunks: Vec<Vec<StepState>>,
+    step_count: usize,
     settled_count: u64,
     pub errors: BTreeMap<StepIndex, StepError>,
     pub diagnostics: Map<StepIndex, String>,
@@ -159,21 +164,34 @@ impl StepTable {
             unsettled_input_count: graph.iterate_demands(step).count() as u32,
             ..StepState::default()
         };
-        let mut states: Vec<_> = (0..graph.step_count() as StepIndex).map(create_state).collect();
-        outputs.iter().for_each(|output| states[*output as usize].is_output = true);
-        Self { states, settled_count: 0, errors: BTreeMap::new(), diagnostics: Map::default() }
+        let step_count = graph.step_count();
+        let create_chunk = |start: usize| {
+            (start as StepIndex..step_count.min(start + CHUNK_LENGTH) as StepIndex)
+                .map(create_state)
+                .collect()
+        };
+        let chunks = (0..step_count).step_by(CHUNK_LENGTH).map(create_chunk).collect();
+        let mut table = Self {
+            chunks,
+            step_count,
+            settled_count: 0,
+            errors: BTreeMap::new(),
+            diagnostics: Map::default(),
+        };
+        outputs.iter().for_each(|output| table[*output].is_output = true);
+        table
     }
 
     pub fn len(&self) -> usize {
-        self.states.len()
+        self.step_count
     }
 
     pub fn get(&self, step: StepIndex) -> Option<&StepState> {
-        self.states.get(step as usize)
+        self.chunks.get(step as usize / CHUNK_LENGTH)?.get(step as usize % CHUNK_LENGTH)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut StepState> {
-        self.states.iter_mut()
+        self.chunks.iter_mut().flatten()
     }
 
     pub fn settled_count(&self) -> u64 {
@@ -198,7 +216,7 @@ impl StepTable {
     /// # Panics
     /// If a count of one of `demanded_steps` is wrong, or its fields contradict one another.
     pub fn check_invariants(&self, graph: &Graph, demanded_steps: &[StepIndex]) {
-        let settled_count = self.states.iter().filter(|state| state.is_settled()).count();
+        let settled_count = self.chunks.iter().flatten().filter(|state| state.is_settled()).count();
         assert_eq!(self.settled_count, settled_count as u64);
         let is_unsettled =
             |input: &StepIndex| !self[*input].is_settled() || self[*input].find_value().is_none();
@@ -221,13 +239,13 @@ impl Index<StepIndex> for StepTable {
 
     #[inline]
     fn index(&self, step: StepIndex) -> &StepState {
-        &self.states[step as usize]
+        &self.chunks[step as usize / CHUNK_LENGTH][step as usize % CHUNK_LENGTH]
     }
 }
 
 impl IndexMut<StepIndex> for StepTable {
     #[inline]
     fn index_mut(&mut self, step: StepIndex) -> &mut StepState {
-        &mut self.states[step as usize]
+        &mut self.chunks[step as usize / CHUNK_LENGTH][step as usize % CHUNK_LENGTH]
     }
 }

@@ -4,8 +4,8 @@ use super::{Client, Result, describe_error};
 use crate::checker::{Job, Query, QueryKind};
 use crate::workload::Workload;
 use bytes::Bytes;
-use hashfold_model::{Graph, GraphDelta, Hash, JobId, TenantId};
-use hashfold_node::{Answer, AnswerStatus, GraphChanges, JobError, JobOptions};
+use hashfold_model::{Graph, GraphDelta, Hash, JobId, StepIndex, TenantId};
+use hashfold_node::{Answer, AnswerStatus, GraphChanges, JobError, JobOptions, extract_ancestry};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,9 @@ impl Client {
             });
         }
         tracing::info!(%id, ?tenant, step_count = job.workload.steps.len(), ?job.options, job.is_limited, "submitting");
+        if !job.is_limited && !job.options.execute_twice && self.random.draw_bool(0.15) {
+            self.send_prefix(&job).await;
+        }
         self.call(|node| {
             let (checker, description, job) = (checker.clone(), description.clone(), job.clone());
             let changes = changes.clone();
@@ -65,6 +68,20 @@ impl Client {
         })
         .await??;
         Ok(job)
+    }
+
+    /// The job follows before, while or after its prefix executes.
+    async fn send_prefix(&mut self, job: &Job) {
+        let step = self.random.draw_count(0..job.graph.step_count()) as StepIndex;
+        tracing::info!(id = %job.id, step, "sending a prefix");
+        if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
+            node.jobs.start_prefix(
+                job.tenant,
+                job.id,
+                extract_ancestry(&job.graph, step).encode().into(),
+            );
+        }
+        tokio::time::sleep(self.random.draw_duration(500)).await;
     }
 
     /// The base usually has the graph's module and tenant. It may also be unrelated, another tenant's,
