@@ -168,6 +168,7 @@ impl Worker {
             prefetch_budget_bytes: options
                 .prefetch_budget_bytes
                 .min(options.memory_cache_bytes / 2),
+            gathering_budget_bytes: options.memory_cache_bytes / 4 * 3,
             shared_input_limit_bytes: options.disk_cache_bytes / 2,
         };
         let (group_batches, group_receiver) = mpsc::unbounded_channel();

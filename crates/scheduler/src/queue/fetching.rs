@@ -7,8 +7,8 @@
 use super::handover::MIN_LISTED_SHARED_BYTES;
 use super::steps::Stage;
 use super::values::SlotIndex;
-use super::{Queue, QueueData, RunEditor, Turn};
-use crate::RunId;
+use super::{Queue, QueueData, QueueOptions, RunEditor, Turn};
+use crate::{RunId, ValueId};
 use hashfold_model::{Hash, Location, Set, StepIndex, TenantId};
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::{cmp::Reverse, time::Duration};
@@ -39,6 +39,15 @@ pub(super) enum Locality {
     Local,
     /// The last fetch did not find this object, which the value reaches.
     Missing(Hash),
+}
+
+/// Why a value is fetched. The later two are *early*: no reader has all its arguments yet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Awaited,
+    /// It is live somewhere anyway, and a wide step would otherwise wait for all its inputs to move.
+    Intermediate,
+    Stored,
 }
 
 /// Bytes that count toward a budget until a reader starts.
@@ -78,8 +87,8 @@ impl<D: QueueData> Fetch<D> {
 #[derive(Default)]
 pub(super) struct Fetcher {
     budgets: BTreeMap<TenantId, Budget>,
-    /// Values to fetch, each with its first reader's turn. Early ones, which have `true`, come last.
-    requests: BinaryHeap<Reverse<(bool, Turn, SlotIndex)>>,
+    /// Values to fetch, each with its first reader's turn.
+    requests: BinaryHeap<Reverse<(Urgency, Turn, SlotIndex)>>,
     early_bytes: u64,
     window_bytes: u64,
     measured_bytes: u64,
@@ -89,6 +98,17 @@ pub(super) struct Fetcher {
     prepared_modules: Set<Hash>,
     /// The hash prefixes of the large shared inputs that were fetched last.
     shared_inputs: VecDeque<u64>,
+}
+
+impl QueueOptions {
+    /// A fetch of this urgency starts only while early fetches hold fewer bytes.
+    fn get_early_limit(&self, urgency: Urgency) -> u64 {
+        match urgency {
+            Urgency::Awaited => u64::MAX,
+            Urgency::Intermediate if self.prefetch_budget_bytes > 0 => self.gathering_budget_bytes,
+            _ => self.prefetch_budget_bytes / 2,
+        }
+    }
 }
 
 impl Fetcher {
@@ -199,10 +219,11 @@ impl<D: QueueData> Queue<D> {
         }
         while let fetcher = &mut self.shared.fetcher
             && fetcher.window_bytes < WINDOW_BYTES
-            && let Some(&Reverse((is_early, turn, slot))) = fetcher.requests.peek()
-            && (!is_early || fetcher.early_bytes < budget_bytes / 2)
+            && let Some(&Reverse((urgency, turn, slot))) = fetcher.requests.peek()
+            && fetcher.early_bytes < self.shared.options.get_early_limit(urgency)
         {
             fetcher.requests.pop();
+            let is_early = urgency != Urgency::Awaited;
             self.edit_run(turn.ticket.run, |editor| editor.start_fetch(slot, is_early));
         }
     }
@@ -226,17 +247,21 @@ impl<D: QueueData> RunEditor<'_, D> {
     }
 
     /// Fetches a value before its readers have all their arguments: at once if it is shared or a
-    /// module, and otherwise within half of the budget.
+    /// module, and otherwise within the limit on early bytes.
     pub fn prefetch_value(&mut self, index: SlotIndex) {
         let (slot, options) = (&self.run.values[index], &self.shared.options);
         let is_needed = slot.locality == Locality::Remote && slot.reader_rank != u32::MAX;
         let Some(location) = slot.location.as_ref().filter(|_| is_needed) else { return };
         let size = location.handle.size;
+        let urgency = match slot.id {
+            ValueId::Step(_) => Urgency::Intermediate,
+            ValueId::Object(_) => Urgency::Stored,
+        };
         if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
             self.request_value(index);
-        } else if size < options.prefetch_budget_bytes / 2 {
+        } else if size < options.get_early_limit(urgency) {
             let turn = self.get_turn(0, slot.reader_rank);
-            self.shared.fetcher.requests.push(Reverse((true, turn, index)));
+            self.shared.fetcher.requests.push(Reverse((urgency, turn, index)));
         }
     }
 
@@ -248,7 +273,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             self.start_fetch(index, false);
         } else {
             let turn = self.get_turn(0, rank);
-            self.shared.fetcher.requests.push(Reverse((false, turn, index)));
+            self.shared.fetcher.requests.push(Reverse((Urgency::Awaited, turn, index)));
         }
     }
 

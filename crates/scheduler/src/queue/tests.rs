@@ -83,6 +83,7 @@ impl Worker {
             local_node,
             slot_count: 1,
             prefetch_budget_bytes,
+            gathering_budget_bytes: 256 * MEGABYTE,
             shared_input_limit_bytes,
         };
         let mut queue = Queue::new(options, 0);
@@ -353,4 +354,26 @@ fn worker_asks_for_no_steps_while_its_assignments_arrive() {
     worker.queue.handle_advertisement(0, Some(Duration::from_secs(1)));
     assert!(worker.poll_at(100).step_request.is_none());
     assert!(worker.take_assignment(create_assignment(&[], Vec::new())).step_request.is_some());
+}
+
+#[test]
+fn a_waiting_step_gathers_more_intermediates_than_stored_inputs() {
+    let create_intermediate = |index| (Edge::Strict(index), ValueId::Step(index));
+    let create_object = |index| (Edge::Object(index), ValueId::Object(index));
+    for (create_input, expected_megabytes) in
+        [(create_intermediate as fn(_) -> _, 256), (create_object, 32)]
+    {
+        let (mut edges, ids): (Vec<_>, Vec<_>) = (2..400).map(create_input).unzip();
+        edges.push(Edge::Strict(1));
+        let values = ids.into_iter().map(|id| create_value(id, MEGABYTE, &[1])).collect();
+        let mut worker = Worker::new(0);
+        let mut fetches = worker.take_assignment(create_assignment(&[&edges], values)).fetches;
+        let mut fetch_count = 0;
+        while let Some(fetch) = fetches.pop() {
+            fetch_count += 1;
+            worker.queue.handle_fetch(&fetch, Ok(Rc::default()));
+            fetches.extend(worker.poll_effects().fetches);
+        }
+        assert_eq!(fetch_count, expected_megabytes);
+    }
 }
