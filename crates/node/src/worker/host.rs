@@ -5,7 +5,7 @@ use super::Worker;
 use super::chunk_reader::{ChunkReader, ChunkRequest};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending, Stop};
-use super::read_ahead::{ArgumentReadAhead, find_next_blob};
+use super::read_ahead::{ArgumentReadAhead, list_next_blobs};
 use super::relocation::ReplayEstimate;
 use super::rereads::ReadPolicy;
 use bytes::Bytes;
@@ -21,6 +21,8 @@ const INSTANCE_RETENTION: Duration = Duration::from_secs(10);
 const MAX_WINDOW_BYTES: u64 = 16 * CHUNK_BYTES;
 /// A step may read several remote blobs in turn.
 const MAX_STREAM_COUNT: usize = 8;
+/// One connection seldom fills a link, so this many arguments are requested at once.
+const NEXT_ARGUMENT_COUNT: usize = 5;
 
 /// Verified bytes of a remote blob, and the request for the bytes after them.
 struct Stream {
@@ -174,20 +176,17 @@ impl<'a> NodeHost<'a> {
         self.worker.tasks.spawn_with_result(request).map(|result| result?.ok()).boxed()
     }
 
-    /// Requests the start of the argument after `blob`, which a wide reduce reads next.
-    fn read_ahead_next_argument(&mut self, blob: &Handle) {
+    /// Requests the starts of the arguments after `blob`, which a wide reduce reads next.
+    fn read_ahead_next_arguments(&mut self, blob: &Handle) {
         let Continuation { operation, values, .. } = &*self.continuation;
-        if let Some(next) = &find_next_blob(operation, values, blob)
-            && self.worker.store.find_handle(&next.hash).is_none()
-            && self.streams.iter().all(|stream| stream.blob != next.hash)
-        {
-            let read_ahead = Some(self.request_range(next, 0, MAX_WINDOW_BYTES / 2));
-            self.streams.push(Stream {
-                blob: next.hash,
-                offset: 0,
-                window: Bytes::new(),
-                read_ahead,
-            });
+        for next in list_next_blobs(operation, values, blob, NEXT_ARGUMENT_COUNT) {
+            if self.worker.store.find_handle(&next.hash).is_none()
+                && self.streams.iter().all(|stream| stream.blob != next.hash)
+            {
+                let read_ahead = Some(self.request_range(&next, 0, MAX_WINDOW_BYTES / 2));
+                let (blob, window) = (next.hash, Bytes::new());
+                self.streams.push(Stream { blob, offset: 0, window, read_ahead });
+            }
         }
     }
 
@@ -257,8 +256,8 @@ impl<'a> NodeHost<'a> {
                 let window = self.wait_for_data(blob, request)?;
                 let mut stream = Stream { blob: blob.hash, offset, window, read_ahead: None };
                 let is_selection = self.continuation.find_procedure().is_none();
-                if stream.get_end() == blob.size && offset > 0 {
-                    self.read_ahead_next_argument(blob);
+                if stream.get_end() == blob.size && (offset > 0 || is_sequential) {
+                    self.read_ahead_next_arguments(blob);
                 } else if stream.get_end() < blob.size && is_sequential && !is_selection {
                     let length = (2 * stream.window.len() as u64).next_multiple_of(CHUNK_BYTES);
                     let length = length.min(MAX_WINDOW_BYTES);
@@ -269,8 +268,10 @@ impl<'a> NodeHost<'a> {
         };
         let bytes = stream.window.slice((offset - stream.offset) as usize..);
         self.streams.push(stream);
-        if self.streams.len() > MAX_STREAM_COUNT {
-            self.streams.remove(0);
+        while self.streams.len() > MAX_STREAM_COUNT {
+            let earlier = &self.streams[..self.streams.len() - 1];
+            let ended = earlier.iter().position(|stream| stream.read_ahead.is_none());
+            self.streams.remove(ended.unwrap_or(0));
         }
         Ok(bytes)
     }

@@ -58,15 +58,19 @@ fn iterate_blobs<'a>(
     })
 }
 
-/// The argument that a procedure probably reads after `blob`.
-pub(super) fn find_next_blob(
+/// The `count` arguments that a procedure probably reads after `blob`.
+pub(super) fn list_next_blobs(
     operation: &Operation,
     values: &[Value],
     blob: &Handle,
-) -> Option<Handle> {
+    count: usize,
+) -> Vec<Handle> {
     let blobs = iterate_blobs(operation, values);
-    let (key, ..) = blobs.clone().find(|(_, _, handle)| handle == blob)?;
-    Some(blobs.filter(|entry| entry.0 > key).min_by_key(|entry| entry.0)?.2)
+    let first = blobs.clone().find(|(_, _, handle)| handle == blob);
+    let find_next = |(key, ..): &(_, usize, Handle)| {
+        blobs.clone().filter(|entry| entry.0 > *key).min_by_key(|entry| entry.0)
+    };
+    std::iter::successors(first, find_next).skip(1).take(count).map(|entry| entry.2).collect()
 }
 
 impl ArgumentReadAhead {
