@@ -262,6 +262,7 @@ impl Jobs {
         let sample = self.coordinator.create_sample_command(&driver.progress);
         while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok()
             && !driver.progress.ledger().lacks_cost()
+            && let mut guard = RemovalGuard::for_inputs(&self.retention, entry.spec.tenant)
             && let Ok(settlement) = driver.seal_settlement().await
         {
             let settle = Command::Settle(settlement);
@@ -269,7 +270,6 @@ impl Jobs {
             let report = build_report(&mut driver.progress, live, observer.options);
             let report = StoredReport { outputs: Vec::new(), ..report };
             let totals = live.status.lock().totals;
-            let mut guard = RemovalGuard::for_inputs(&self.retention, entry.spec.tenant);
             let finish = self.create_finish_command(entry, EndState::Cancelled, totals, &report);
             if let Ok(finish) = finish.await
                 && let commands = sample.iter().cloned().chain([settle, finish]).collect()

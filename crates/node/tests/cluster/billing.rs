@@ -1,7 +1,8 @@
 //! A tenant pays once for each answer, whatever other tenants, concurrent jobs and faults do.
 
+use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::{Command, Lookup};
+use hashfold_control::{Attachment, Command, Lookup};
 use hashfold_model::{JobId, NodeIndex, Object, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState, Node};
 use serde_json::{Value, json};
@@ -353,6 +354,24 @@ async fn price_becomes_final_beside_two_failed_nodes_and_a_draining_one() {
     sleep(hashfold_replication::PREVIOUS_VIEW_RETENTION).await;
     cluster.start_node(4).await;
     wait_for_final_prices(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_keys_of_a_provisional_payment_are_removed_once_it_is_final() {
+    let (mut cluster, mut lines) = start_cluster(7).await;
+    lines.extend(create_reduction(4096, |index| format!("sum {index}")));
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    assert!(run_as(&cluster, TENANT, &lines, None).await.status.is_price_provisional);
+    let control = cluster.get_gateway().control().clone();
+    let charges = control.read_provisional_payment(TENANT, 0).unwrap().unwrap().charges;
+    let Attachment::Stored(handle) = charges else { panic!("the keys are inline") };
+
+    for node in [4, 5, 6] {
+        cluster.start_node(node).await;
+    }
+    wait_for_final_prices(&cluster).await;
+    wait_until("the keys are collected", || count_copies(&cluster, &handle.hash) == 0).await;
 }
 
 /// A failure ends the job early. Steps that await finish one by one, while it writes its records.

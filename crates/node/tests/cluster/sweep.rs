@@ -5,8 +5,8 @@ use crate::deletion::{
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::{send_inputs, wait_until_indexed};
-use hashfold_control::Attachment;
-use hashfold_model::{Hash, JobId, Location, Object};
+use hashfold_control::{Attachment, Command, Settlement};
+use hashfold_model::{Hash, JobId, Location, Object, StatementId};
 use hashfold_node::{JobOptions, NodeOptions};
 use hashfold_replication::Grant;
 use serde_json::Value;
@@ -174,6 +174,23 @@ async fn an_unfinished_job_keeps_the_outputs_that_it_has_stored() {
     // No root lists the output of a cancelled job.
     cluster.get_gateway().jobs.cancel_job(TENANT, job).await.unwrap();
     wait_until_collected(&cluster, output).await;
+}
+
+/// The payment stays in its queue, because its job does not end.
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_provisional_payment_stay() {
+    let mut cluster = start_cluster().await;
+    let lines = create_outputs(&mut cluster, 1).await;
+    let job = start_blocked_job(&mut cluster, lines).await;
+    let charges = Object::from_blob("charges");
+    let mut settlement = Settlement::create_guard(job, 0);
+    settlement.statements.push(StatementId(7));
+    settlement.verification.provisional_charges = Some(Attachment::Stored(charges.handle()));
+    let hash = store_for_root(&cluster, charges).await;
+    let control = cluster.get_gateway().control();
+    control.propose(Command::Settle(settlement)).await.unwrap();
+    wait_for_sweeps(&cluster, "provisional").await;
+    assert_eq!(control.read_tombstone(TENANT, hash), Ok(0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -203,7 +203,8 @@ impl Retention {
         Err(create_contention_error())
     }
 
-    /// [`Self::propose_root`] for the results among `answers`, and the report of a `Finish`.
+    /// [`Self::propose_root`] for the results among `answers`, the report of a `Finish` and the
+    /// provisional charges of a `Settle`.
     pub(in crate::jobs) async fn propose_results(
         &self,
         guard: &mut RemovalGuard,
@@ -211,11 +212,14 @@ impl Retention {
         commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
         let results = answers.iter().filter_map(Answer::get_result).map(|result| result.hash);
-        let reports = commands.iter().filter_map(|command| match command {
+        let attachments = commands.iter().filter_map(|command| match command {
             Command::Finish { end, .. } => find_stored_hash(&end.report),
+            Command::Settle(settlement) => {
+                find_stored_hash(settlement.verification.provisional_charges.as_ref()?)
+            }
             _ => None,
         });
-        let hashes: Vec<Hash> = results.chain(reports).collect();
+        let hashes: Vec<Hash> = results.chain(attachments).collect();
         // A worker may have granted one in an epoch that had already ended.
         self.check_tombstones(guard.tenant, &hashes).await?;
         self.propose_root(guard, &hashes, commands).await

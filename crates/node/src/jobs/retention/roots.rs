@@ -203,6 +203,22 @@ impl Retention {
         Ok(hash.map(|hash| (hash, DeletionStatus::UsedByJob(entry.id))))
     }
 
+    /// The stored keys of the payments that are not verified yet. They outlast a job's release.
+    pub(super) fn list_provisional_charges(
+        &self,
+        tenant: TenantId,
+    ) -> Result<Vec<NamedObject>, JobError> {
+        let (queue, mut objects) = (self.control.get_provisional_queue(tenant), Vec::new());
+        for queue_index in queue.verified_count..queue.added_count {
+            if let Some(payment) = self.control.read_provisional_payment(tenant, queue_index)?
+                && let Some(hash) = find_stored_hash(&payment.charges)
+            {
+                objects.push((hash, DeletionStatus::UsedByJob(payment.job)));
+            }
+        }
+        Ok(objects)
+    }
+
     /// The root's job, unless it is a tree root or is released.
     pub(super) fn read_retained_job(
         &self,

@@ -103,6 +103,9 @@ impl<'a> RootSearch<'a> {
             objects.extend(is_given_up.then_some(object));
         }
 
+        for object in retention.list_provisional_charges(tenant)? {
+            self.needed.insert_object(object);
+        }
         let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
         for object in &objects {
             // A record that was written again after its loss lacks the pins of earlier roots.
