@@ -44,6 +44,7 @@ pub(super) struct ChunkRequest<'a> {
     pub length_hint: u64,
     /// The chunks enter the memory cache.
     pub is_kept: bool,
+    pub needs_page_cache: bool,
 }
 
 /// The most recently used stream is last.
@@ -56,8 +57,8 @@ fn read_chunk(store: &ObjectStore, blob: &Hash, index: u64, read: ChunkRead) -> 
 }
 
 impl Stream {
-    fn request_chunks(&mut self, worker: &Worker, end: u64, tier: ChunkTier) {
-        let options = ChunkRead { is_kept: self.is_kept, is_direct: tier == ChunkTier::Device };
+    fn request_chunks(&mut self, worker: &Worker, end: u64, is_direct: bool) {
+        let options = ChunkRead { is_kept: self.is_kept, is_direct };
         while self.requested_end < end {
             let indexes = self.requested_end..end.min(self.requested_end + BATCH_CHUNK_COUNT);
             let chunk_count = (indexes.end - indexes.start) as usize;
@@ -78,7 +79,7 @@ impl ChunkReader {
     /// Makes the stream of `request` current, and requests chunks ahead of it. Returns those that
     /// the execution should await without its slot, and then pass to [`Self::finish_read`].
     pub fn start_read(&mut self, worker: &Worker, request: &ChunkRequest) -> Option<PendingChunks> {
-        let ChunkRequest { blob, offset, length_hint, is_kept } = *request;
+        let ChunkRequest { blob, offset, length_hint, is_kept, needs_page_cache } = *request;
         let index = offset / CHUNK_BYTES;
         let position = self.0.iter().position(|stream| stream.blob == blob.hash);
         let previous = position.map(|position| self.0.remove(position));
@@ -109,17 +110,16 @@ impl ChunkReader {
         if worker.tasks.is_simulated() || !(is_due || is_start) {
             return None;
         }
-        let tier = worker.store.locate_chunk(&blob.hash, end - 1)?;
-        match tier {
+        match worker.store.locate_chunk(&blob.hash, end - 1)? {
             ChunkTier::Device if is_idle => {
-                stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT), tier);
+                stream.request_chunks(worker, limit_end(MAX_DEVICE_CHUNK_COUNT), !needs_page_cache);
                 return Some(
                     join_all(stream.pending.drain(..)).map(|batches| batches.concat()).boxed(),
                 );
             }
-            ChunkTier::Device => stream.request_chunks(worker, end, tier),
+            ChunkTier::Device => stream.request_chunks(worker, end, !needs_page_cache),
             ChunkTier::PageCache if is_due && worker.state.lock().count_free_slots() > 0 => {
-                stream.request_chunks(worker, end, tier)
+                stream.request_chunks(worker, end, false)
             }
             ChunkTier::PageCache | ChunkTier::Memory => {}
         }

@@ -218,8 +218,9 @@ impl<'a> NodeHost<'a> {
             true => self.worker.start_reading(self.task, blob, offset / CHUNK_BYTES),
             false => ReadPolicy::default(),
         };
-        let is_kept = self.read_policies.entry(blob.hash).or_insert_with(start_reading).is_kept;
-        let request = ChunkRequest { blob, offset, length_hint, is_kept };
+        let ReadPolicy { is_kept, needs_page_cache, .. } =
+            *self.read_policies.entry(blob.hash).or_insert_with(start_reading);
+        let request = ChunkRequest { blob, offset, length_hint, is_kept, needs_page_cache };
         let awaited = match self.chunks.start_read(self.worker, &request) {
             Some(pending) => (self.wait_for_data(blob, pending.map(Some)))
                 .inspect_err(|_| self.chunks = ChunkReader::default())?,

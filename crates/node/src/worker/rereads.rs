@@ -17,10 +17,12 @@ const PAGE_CACHE_BYTES_PER_SLOT: u64 = 128 << 20;
 pub(super) struct Rereads(Mutex<Map<Hash, (Arc<CacheReservation>, u32)>>);
 
 /// How one execution reads a blob.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct ReadPolicy {
     /// The chunks that it reads enter the memory cache.
     pub is_kept: bool,
+    /// Another reader will come, and the memory cache has no room for the blob.
+    pub needs_page_cache: bool,
     _reservation: Option<Arc<CacheReservation>>,
 }
 
@@ -34,7 +36,11 @@ impl Worker {
             let (reservation, waiting_count) = entry.get_mut();
             // A reader may have moved to another node.
             *waiting_count = reader_count.min(*waiting_count) - 1;
-            let policy = ReadPolicy { is_kept: true, _reservation: Some(reservation.clone()) };
+            let policy = ReadPolicy {
+                is_kept: true,
+                needs_page_cache: false,
+                _reservation: Some(reservation.clone()),
+            };
             if *waiting_count == 0 {
                 entry.remove();
             }
@@ -52,7 +58,12 @@ impl Worker {
             }
             reservation
         });
-        ReadPolicy { is_kept: is_shared || reservation.is_some(), _reservation: reservation }
+        let is_kept = is_shared || reservation.is_some();
+        ReadPolicy {
+            is_kept,
+            needs_page_cache: reader_count > 1 && !is_kept,
+            _reservation: reservation,
+        }
     }
 
     /// A shared blob stays cached after its last reader, since later steps and jobs may read it.
