@@ -11,6 +11,9 @@ environment=$PWD/target/python-venv
 [ -x "$environment/bin/pip" ] || "${PYTHON:-python3}" -m venv "$environment"
 export PATH=$environment/bin:$PATH XDG_DATA_HOME=$PWD/target/python-data
 
+# Link-time optimization would add minutes to the build.
+export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
+
 # pip would build the extension, build the command and install the dependencies one after another.
 # It reuses this build of the command.
 cargo build --quiet --release --manifest-path crates/hashfold/Cargo.toml --bin hashfold &
