@@ -36,6 +36,12 @@ The lock is still held for about 6 µs a step, which limits a node to about 150,
 Finding an input read and checked a 4 KiB block of the index, 1.8 µs a step at 200,000 steps. The index now keeps those blocks. A larger
 memory table would do the same, but every page of a repair's scan passes over it. This was not timed alone.
 
+## Link-time optimization
+
+Thin LTO, with one code generation unit for each of our crates, took 52, 50, 51 µs a step against 56, 53, 52. The build without it was
+incremental and had frame pointers, so the gain is at most 5%, and not the 10% to 13% that we expected. A clean build of the command took
+4 min 36 s on 8 cores. CI's Python build turns it off.
+
 ## What is left
 
 Of about 50 µs a step, the procedure takes 5.5, BLAKE3 4.6, reading the input 2.6, the queue 4.5, zeroing the memory 2, and lookups in

@@ -35,13 +35,16 @@ some jobs, such as `statistics`, never use. A job without stored inputs gains no
 731. The standard library allocates before `main`, so mimalloc had created an older arena and preferred it. A constructor now
 defers arenas, and a debug assertion checks which one is used.
 
+At first a node populated at most 384 MiB for each slot. In a job over 64 MB inputs that outgrew its populated pages, half of the executions' samples were page faults, so the
+amount now follows the stored data up to the whole arena.
+
 mimalloc also moves a block that grows beyond 32 MiB to a new mapping. With 64 MB inputs, faults in the result buffer had 11% of
 the samples. That move is now off.
 
 ## The page cache
 
 The records' log took a new page for every 4 KiB: 82% of the samples of file writes were in allocating pages, and 4% in copying.
-The log now releases what it has synced. This was not timed alone.
+The log now releases what it has synced, and so do the packs. Neither was timed alone.
 
 Reading 2 GB that were not cached took 5.8 s through the page cache and 1.1 s directly (`dd`). [real-size.md](real-size.md) had
 dismissed direct reads, because it compared steady states. But inputs that exceed memory pay for reclaiming pages instead. Also, the test
