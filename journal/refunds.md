@@ -39,6 +39,8 @@ I had rejected corrections earlier, because no bill would be final. A flag on th
 - **That second payment is as doubtful as the first.** Then each would make the next provisional, without end in a busy tenant. Only
   a payment that could not read, or wrote to the wrong nodes, affects others.
 - **A refund can rewrite the job's row.** A replay would then subtract it twice, or not see the job. It is a row of its own.
+- **The stored keys stay until the refund removes them.** No root named them, so the sweep removed them in 5 of 40,320 seeds, and the
+  tenant's queue never advanced. A removal now reads the queue.
 
 ## Cost
 
