@@ -179,6 +179,7 @@ node had found the damage, cleared the table's marker at once, and remembered th
 | 3004765 | A search required an answer from the holders of each recent view. One view had only two, and both were then lost. A learner beside two silent nodes had the same effect. | That rule applies only to clusters of under five nodes, where fewer than three acknowledge. |
 | 5203611, on a later commit | An upload's record reached one replica of three. The next upload read that replica, sent nothing and succeeded; then the replica was lost. | The query for stored objects writes the records back first. Reading three replicas costs as many messages, and would not show that they are synced. |
 | 3008151 | The simulated operator caused two more failures while the ledger still listed a lost disk, which `ok-to-stop` refuses. | It waits for `unrepaired_disk_count`. |
+| 5310366, on a later commit | The same operator forgot a removed node's lost disk although its wait for repair had timed out. | The disk counts until a wait succeeds. |
 | 3055875 | A deletion took an entry before its tree was stored. The real client starts again, and the simulated one did not. | It does too. The checker still judges each refusal. |
 
 Treating every restarted node as incomplete would need no marker, and would also cover damage to a log's last commit, which looks like

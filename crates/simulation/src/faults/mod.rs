@@ -402,16 +402,15 @@ impl FaultInjector {
         // Every node must have seen the last change of the members first.
         sleep(Duration::from_secs(1)).await;
         let cluster = &self.cluster;
-        if wait_until(Duration::from_secs(20), || {
-            cluster.list_running_nodes().iter().all(is_repaired)
-        })
-        .await
-        {
-            self.damaged_nodes.retain(|index, damage| {
-                *damage == Damage::Latent || self.leaving_nodes.contains(index)
-            });
-            tracing::info!(?self.damaged_nodes, "repaired");
+        let are_all_repaired = || cluster.list_running_nodes().iter().all(is_repaired);
+        // A removed node's lost disk still counts as a failure until then.
+        if !wait_until(Duration::from_secs(20), are_all_repaired).await {
+            return;
         }
+        self.damaged_nodes.retain(|index, damage| {
+            *damage == Damage::Latent || self.leaving_nodes.contains(index)
+        });
+        tracing::info!(?self.damaged_nodes, "repaired");
         let Some(node) = cluster.find_most_current_node() else { return };
         let view = node.control().subscribe_view().borrow().clone();
         let has_left = |index: &NodeIndex| view.find_member(*index).is_none();
