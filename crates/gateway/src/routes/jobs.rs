@@ -357,7 +357,7 @@ async fn submit_prefix(
     gateway.write_limiter.admit_request(caller.tenant)?;
     let (description, _reservation) =
         gateway.read_body(caller.tenant, body, MAX_PREFIX_BYTES).await?;
-    gateway.node.jobs.start_prefix(caller.tenant, job, description);
+    gateway.node.jobs.start_prefix(caller.tenant, job, &description).map_err(convert_error(job))?;
     Ok(StatusCode::NO_CONTENT)
 }
 

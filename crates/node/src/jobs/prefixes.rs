@@ -5,11 +5,10 @@
 
 use super::submission::list_outputs;
 use super::{JobError, JobOptions, Jobs};
-use bytes::Bytes;
 use hashfold_control::{Lookup, Quotas};
-use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_model::{Graph, Hash, JobId, TenantId};
 use hashfold_scheduler::RunContext;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// Bounds the unpaid work for a job that never starts.
 const PREFIX_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,29 +27,42 @@ impl Drop for PrefixGuard {
 impl Jobs {
     /// Executes `description` in the background until `job` starts. It does nothing for a tenant
     /// whose work has a quota, which the prefix would evade.
-    pub fn start_prefix(&self, tenant: TenantId, job: JobId, description: Bytes) {
+    pub fn start_prefix(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        description: &[u8],
+    ) -> Result<(), JobError> {
+        tracing::debug!(%job, "received a prefix");
+        let graph = self.storage.decode_description(description)?;
+        if graph.step_count() > MAX_PREFIX_STEP_COUNT {
+            let (count, limit) = (graph.step_count(), MAX_PREFIX_STEP_COUNT);
+            return Err(JobError::TooLarge(format!(
+                "the prefix has {count} steps; the limit is {limit}"
+            )));
+        }
         let quotas = self.control.get_tenant(tenant).map(|tenant| tenant.quotas);
         let Quotas { unfinished_job_count, queued_step_count, .. } = quotas.unwrap_or_default();
         let has_quota = unfinished_job_count.is_some() || queued_step_count.is_some();
         if has_quota || !self.prefix_tenants.lock().insert(tenant) {
-            return;
+            return Ok(());
         }
         let guard = PrefixGuard(self.clone(), tenant);
         self.tasks.spawn(async move {
-            let running = guard.0.run_prefix(tenant, job, description);
+            let running = guard.0.run_prefix(tenant, job, graph);
             if let Ok(Err(error)) = tokio::time::timeout(PREFIX_TIMEOUT, running).await {
                 tracing::debug!(%job, %error, "cannot execute the prefix");
             }
         });
+        Ok(())
     }
 
-    async fn run_prefix(&self, tenant: TenantId, job: JobId, bytes: Bytes) -> Result<(), JobError> {
-        tracing::debug!(%job, "received a prefix");
-        let graph = self.storage.decode_description(&bytes)?;
-        if graph.step_count() > MAX_PREFIX_STEP_COUNT {
-            let (count, limit) = (graph.step_count(), MAX_PREFIX_STEP_COUNT);
-            return Err(JobError::TooLarge(format!("it has {count} steps; the limit is {limit}")));
-        }
+    async fn run_prefix(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        graph: Arc<Graph>,
+    ) -> Result<(), JobError> {
         let description = self.storage.hash_description(graph).await;
         let outputs = list_outputs(&description.graph).into_iter();
         let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();

@@ -14,7 +14,7 @@ async fn run_prefix(cluster: &mut Cluster, tenant: TenantId) -> Vec<Value> {
     let mut lines = vec![cluster.upload_module("toolbox").await];
     lines.extend(create_reduction(16, |index| format!("sum {}", 1 << index)));
     let prefix = parse_graph(&lines[..=PREFIX_STEP_COUNT]);
-    cluster.get_gateway().jobs.start_prefix(tenant, JOB, prefix.encode().into());
+    cluster.get_gateway().jobs.start_prefix(tenant, JOB, &prefix.encode()).unwrap();
     tokio::time::sleep(Duration::from_secs(60)).await;
     lines
 }

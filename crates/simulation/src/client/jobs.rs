@@ -75,11 +75,8 @@ impl Client {
         let step = self.random.draw_count(0..job.graph.step_count()) as StepIndex;
         tracing::info!(id = %job.id, step, "sending a prefix");
         if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
-            node.jobs.start_prefix(
-                job.tenant,
-                job.id,
-                extract_ancestry(&job.graph, step).encode().into(),
-            );
+            let description = extract_ancestry(&job.graph, step).encode();
+            node.jobs.start_prefix(job.tenant, job.id, &description).expect("the graph is valid");
         }
         tokio::time::sleep(self.random.draw_duration(500)).await;
     }
