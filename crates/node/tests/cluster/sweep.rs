@@ -215,6 +215,9 @@ async fn inputs_whose_job_never_starts_are_removed_after_many_sweeps() {
 async fn a_result_that_was_absent_when_its_job_was_indexed_stays() {
     let mut cluster = start_cluster().await;
     let lines = create_outputs(&mut cluster, 1).await;
+    // The module gets a pin that the result does not share.
+    cluster.run_checked(&[lines[0].clone(), create_step("other", "toolbox", "echo 1", &[])]).await;
+    wait_until_indexed(&cluster).await;
     let (first_job, output) =
         (cluster.run_checked(&lines).await.status.job, Object::from_blob("0"));
     let (node, hash) = (cluster.get_gateway().clone(), output.handle().hash);
