@@ -55,6 +55,7 @@ impl Progress {
             self.objects.missing.insert(object);
         }
         if let Some(delay_count) = delay_count {
+            self.doubt_referenced_values(step);
             self.retry_later_elsewhere(step, node, delay_count);
         }
         let is_lazy_input = || {

@@ -132,3 +132,27 @@ fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
     }
     assert!(progress.dispatcher.find_worker(entry).is_some());
 }
+
+#[test]
+fn durable_output_that_a_reader_of_its_tree_keeps_missing_is_computed_again() {
+    let mut scenario = Scenario::default();
+    let entry = scenario.add_step("entry", &[]);
+    let reader = scenario.add_step("reader", &[Edge::Shallow(entry)]);
+    let mut progress = scenario.start_run(3);
+    progress.report_execution(progress.get_assignee(entry), entry);
+    progress.handle_persistence(entry, None);
+    let object = progress.find_value(entry).unwrap().handle.hash;
+    for elapsed_s in 0..10 {
+        if let Some(node) = progress.dispatcher.find_worker(reader) {
+            progress.handle_missing_input(node, reader, MissingInput { object, inputs: vec![] });
+        }
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.release_delayed_steps();
+        progress.update_plan();
+        while progress.take_value_requests().is_some() {
+            progress.handle_lenders(std::iter::empty());
+            progress.update_plan();
+        }
+    }
+    assert!(progress.dispatcher.find_worker(entry).is_some());
+}
