@@ -59,6 +59,8 @@ pub struct RepairState {
     changes: Mutex<Changes>,
     /// The last view whose changes are in `changes`.
     watched_view_version: AtomicU64,
+    /// See [`crate::Replication::get_placed_view_version`].
+    placed_view_version: AtomicU64,
     /// Has a further reference for each request for a repair that a neighbour has not received.
     pending_requests: Arc<()>,
     /// Objects without a reachable copy, with their tenants.
@@ -83,8 +85,6 @@ struct Handoff {
     request: Notify,
     /// The view for which the last pass counted misplaced and under-replicated data.
     counted_view_version: AtomicU64,
-    /// The last view for which a pass left nothing misplaced.
-    completed_view_version: AtomicU64,
 }
 
 impl RepairState {
@@ -249,9 +249,9 @@ impl crate::Replication {
         self.state.repair.disk_replaced_at.lock().take_if(|_| is_filled());
     }
 
-    /// The last view to whose holders this node has handed off all its records.
+    /// The last view in which this node has no record that a search would not ask it for.
     pub fn get_placed_view_version(&self) -> u64 {
-        self.state.repair.record_handoff.completed_view_version.load(SeqCst)
+        self.state.repair.placed_view_version.load(SeqCst)
     }
 }
 
@@ -281,8 +281,8 @@ async fn watch_view(state: Arc<State>) {
         if state.is_empty() {
             for handoff in [&state.repair.record_handoff, &state.repair.object_handoff] {
                 handoff.counted_view_version.fetch_max(view.version(), SeqCst);
-                handoff.completed_view_version.fetch_max(view.version(), SeqCst);
             }
+            state.repair.placed_view_version.fetch_max(view.version(), SeqCst);
         }
         // Dates the view in the placement history.
         state.create_router();
@@ -305,8 +305,7 @@ async fn run_handoffs<F: Future<Output = bool>>(
     interval: Duration,
     hand_off: fn(Arc<State>, Router) -> F,
 ) {
-    let Handoff { request, counted_view_version, completed_view_version } =
-        get_handoff(&state.repair);
+    let Handoff { request, counted_view_version } = get_handoff(&state.repair);
     loop {
         request.notified().await;
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -318,7 +317,6 @@ async fn run_handoffs<F: Future<Output = bool>>(
             let is_complete = hand_off(state.clone(), router).await;
             counted_view_version.fetch_max(view_version, SeqCst);
             if is_complete {
-                completed_view_version.fetch_max(view_version, SeqCst);
                 break;
             }
             _ = timeout(retry_delay, request.notified()).await;

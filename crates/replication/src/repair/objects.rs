@@ -164,7 +164,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn process_page(&mut self, replicas: Vec<Replica>) {
-        self.restore_placement(replicas).await;
+        self.restore_placement(replicas, false).await;
         if self.revoked_replicas.len() + self.failed_replicas.len() >= MAX_DEFERRED_COUNT {
             self.process_deferred_replicas().await;
         }
@@ -195,12 +195,14 @@ impl<'a> Pass<'a> {
             tracing::debug!(object_count = replicas.len(), "repeating the repair of some objects");
             sleep(delay).await;
             self.failed_nodes.clear();
-            self.restore_placement(replicas).await;
+            // Silent nodes can prevent a collection for long, and may have a newer grant.
+            let keeps_revoked = retry_delays.len() == 0;
+            self.restore_placement(replicas, keeps_revoked).await;
         }
     }
 
     /// Copies each object to the holders that lack it, and updates its record.
-    async fn restore_placement(&mut self, replicas: Vec<Replica>) {
+    async fn restore_placement(&mut self, replicas: Vec<Replica>, keeps_revoked: bool) {
         if replicas.is_empty() {
             return;
         }
@@ -209,7 +211,10 @@ impl<'a> Pass<'a> {
         let records = self.read_object_records(&replicas).await;
         let (revoked, kept): (Vec<_>, Vec<_>) =
             replicas.into_iter().zip(records).partition(|(replica, record)| {
-                record.as_ref().is_some_and(|record| state.is_revoked(replica.handle.hash, record))
+                !keeps_revoked
+                    && record
+                        .as_ref()
+                        .is_some_and(|record| state.is_revoked(replica.handle.hash, record))
             });
         self.revoked_replicas.extend(revoked.into_iter().map(|(replica, _)| replica));
         let (replicas, records): (Vec<_>, Vec<_>) = kept.into_iter().unzip();

@@ -3,13 +3,14 @@
 use super::changes::Changes;
 use super::{Pacer, TABLES};
 use crate::messages::{CompareRecords, Comparison, WriteRecords};
-use crate::placement::Router;
+use crate::placement::{Router, SEARCH_WIDTH};
 use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, PositionRange, TableId};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_model::{Hash, NodeIndex, NodeList, Position, Set};
+use hashfold_model::{Hash, Member, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Update;
+use std::sync::atomic::Ordering::SeqCst;
 use std::{mem::take, sync::Arc};
 
 const PAGE_RECORD_COUNT: usize = 8192;
@@ -98,7 +99,7 @@ async fn list_segments(
 pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
     let changes = state.repair.changes.lock().clone();
     let (mut misplaced_count, mut under_replicated_count) = (0, 0);
-    let mut failed_nodes = Set::default();
+    let (mut failed_nodes, mut is_searchable) = (Set::default(), true);
     for table in TABLES {
         let (segments, version) = list_segments(&state, &router, table).await;
         let mut scanner = RangeScanner::new(&state, table, Pacer::new());
@@ -127,9 +128,16 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 state.get_table(table).populated_ranges.lock().remove(range, version);
             } else {
                 misplaced_count += 1;
+                let searched_nodes =
+                    router.view().select_nodes(range.0, SEARCH_WIDTH, Member::can_hold_replicas);
+                is_searchable &= searched_nodes.contains(&state.local_index);
                 under_replicated_count += u64::from(is_under_replicated);
             }
         }
+    }
+    // A holder with a full disk can block the handoff for long, but a search still finds these.
+    if is_searchable {
+        state.repair.placed_view_version.fetch_max(router.view().version(), SeqCst);
     }
     let mut health = state.repair.health.lock();
     health.misplaced_record_segment_count = misplaced_count;

@@ -223,3 +223,19 @@ async fn an_upload_outlasts_a_version_1_deletion_that_one_replica_had_missed() {
     write_version_1_grant(1).await;
     assert!(replication.locate_objects(Some(TENANT), &[hash]).await[0].is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_ends_although_revoked_copies_cannot_be_collected() {
+    let (cluster, log) = TombstoneLog::start_cluster(7);
+    let objects = create_placed_blobs(0..50);
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    log.add_tombstones(TENANT, &list_hashes(&objects));
+    for node in 4..7 {
+        cluster.crash_node(node);
+        cluster.set_up(node, false);
+    }
+    let is_repaired = |cluster: &TestCluster| {
+        (0..4).all(|node| cluster.get_replication(node).get_health().pending_repair_count == 0)
+    };
+    cluster.wait_until("repair ends", is_repaired).await;
+}

@@ -358,3 +358,20 @@ async fn a_copy_that_never_gets_a_record_is_handed_off() {
     assert_holders_after_drain(&cluster, hash, draining_node).await;
     assert_eq!(cluster.list_object_holders(&hash).len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_that_a_search_reaches_count_as_placed_while_their_handoff_is_blocked() {
+    let cluster = TestCluster::start(5);
+    cluster.crash_node(4);
+    cluster.set_up(4, false);
+    cluster.get_replication(0).write_step_records(create_step_records(0..200)).await.unwrap();
+    // The node counts as up, but stores nothing.
+    cluster.set_up(4, true);
+    let is_placed = |cluster: &TestCluster| {
+        let version = cluster.get_view().version();
+        (0..4).all(|node| cluster.get_replication(node).get_placed_view_version() == version)
+    };
+    cluster.wait_until("the records count as placed", is_placed).await;
+    let get_health = |node| cluster.get_replication(node).get_health();
+    assert!((0..4).any(|node| get_health(node).misplaced_record_segment_count > 0));
+}
