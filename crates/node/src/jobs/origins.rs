@@ -89,6 +89,8 @@ impl Jobs {
         computation: Hash,
         is_searched: impl Fn(&JobEntry) -> bool,
     ) -> Result<Candidate, JobError> {
+        // The job that has just returned the step may be new to this node.
+        self.control.wait_for_read_barrier().await?;
         let mut first_error = JobError::NotFound;
         // A new job shifts the pages, which repeats entries but omits none.
         for skip_count in (0..).step_by(PAGE_JOB_COUNT) {

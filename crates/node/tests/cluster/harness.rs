@@ -164,6 +164,10 @@ impl Cluster {
         self.nodes.values().map(|node| get_count(node.worker.get_worker_load())).sum()
     }
 
+    pub fn get_disk(&self, node: NodeIndex) -> &SimulatedDisk {
+        &self.disks[node as usize]
+    }
+
     pub fn get_gateway(&self) -> &Node {
         self.nodes.values().next().unwrap()
     }

@@ -320,3 +320,17 @@ async fn a_release_whose_objects_are_unreachable_is_completed_later() {
     cluster.start_node(holder).await;
     wait_until("the input is collected", || count_copies(&cluster, &file) == 0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_log_is_behind_finds_the_job_that_has_replaced_a_released_one() {
+    let mut cluster = Cluster::start(5).await;
+    let (lines, _) = create_graph(&mut cluster, "replaced").await;
+    let report = cluster.run_checked(&lines).await;
+    let leader = cluster.get_gateway().control().get_status().leader;
+    let index = if leader == Some(4) { 3 } else { 4 };
+    cluster.nodes[&index].retention.release_job(TENANT, report.status.job).await.unwrap();
+    cluster.get_disk(index).set_sync_latency(Duration::from_millis(500));
+    cluster.run_checked(&lines).await;
+    let computation = report.outputs[0].computation;
+    cluster.nodes[&index].jobs.describe_step(TENANT, computation).await.unwrap();
+}
