@@ -55,18 +55,38 @@ impl Storage {
         job: JobId,
         hashes: &[Hash],
     ) -> Set<Hash> {
-        match self.control.get_job(job) {
-            Err(_)
-            | Ok(Some(JobEntry { end: None, coverage: Some(Coverage::Packs { .. }), .. })) => {
-                Set::default()
-            }
-            Ok(_) => self.find_lost_objects(hashes).await,
+        match self.has_decodable_packs(job) {
+            true => Set::default(),
+            false => self.find_lost_objects(hashes).await,
         }
+    }
+
+    fn has_decodable_packs(&self, job: JobId) -> bool {
+        matches!(
+            self.control.get_job(job),
+            Err(_) | Ok(Some(JobEntry { end: None, coverage: Some(Coverage::Packs { .. }), .. }))
+        )
     }
 
     pub(super) async fn is_attachment_lost(&self, job: JobId, attachment: &Attachment) -> bool {
         let Attachment::Stored(handle) = attachment else { return false };
-        !self.find_unrecoverable_objects(job, &[handle.hash]).await.is_empty()
+        !self.has_decodable_packs(job)
+            && (!self.find_lost_objects(&[handle.hash]).await.is_empty()
+                || self.has_vanished(handle.hash).await)
+    }
+
+    /// Whether no node has a record or a copy of a stored object, after some loss. The disk ledger
+    /// may miss the segment of a record that was on substitutes.
+    async fn has_vanished(&self, hash: Hash) -> bool {
+        let view = self.get_view();
+        let are_all_reachable = || view.members().iter().all(|m| self.is_reachable(&view, m.index));
+        self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
+            && are_all_reachable()
+            && self.locate_in_parts(None, &[hash]).await == [Err(LocateError::NotFound)]
+            && self.store.find_handle(&hash).is_none()
+            && !self.replication.find_missing_objects(vec![hash]).await.is_empty()
+            && are_all_reachable()
+            && self.replication.is_view_current(&view).await
     }
 
     /// Returns if `graph` has a lost input, with which its job can never be accepted.
