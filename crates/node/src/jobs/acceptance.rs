@@ -7,7 +7,7 @@ use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::{Attachment, Command, JobEntry};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Member, Set, TenantId};
 use std::time::Duration;
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
@@ -26,7 +26,10 @@ impl Jobs {
         live: &LiveJob,
     ) {
         let accept_in_background = async {
-            tokio::time::sleep(ACCEPTANCE_DELAY).await;
+            // The coverage of a resumed job may need renewal at once.
+            if self.storage.find_coverage(entry.id).is_none() {
+                tokio::time::sleep(ACCEPTANCE_DELAY).await;
+            }
             self.accept_repeatedly(entry, graph, Priority::Background).await;
         };
         // Packing keeps its progress when it restarts with a higher priority.
@@ -51,11 +54,14 @@ impl Jobs {
     async fn accept_repeatedly(&self, entry: &JobEntry, graph: &Graph, priority: Priority) {
         let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
         loop {
-            let is_accepted = self.storage.find_coverage(entry.id).is_some();
+            let coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
+            let is_accepted = coverage.is_some();
             if is_accepted && priority == Priority::Background {
                 return;
             }
-            if is_accepted && !self.control.list_blocking_jobs().contains(&entry.id) {
+            if coverage.is_some_and(|coverage| !self.lacks_replica_holder(&coverage))
+                && !self.control.list_blocking_jobs().contains(&entry.id)
+            {
                 retry_delay = MIN_RETRY_DELAY;
                 tokio::time::timeout(MAX_RETRY_DELAY, views.changed()).await.ok();
                 continue;
@@ -66,6 +72,14 @@ impl Jobs {
             tokio::time::sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
+    }
+
+    /// A handoff moves replicas to a new voter, whose replacement must then wait for the job too.
+    fn lacks_replica_holder(&self, coverage: &Coverage) -> bool {
+        let Coverage::Replicas { disks } = coverage else { return false };
+        let is_new =
+            |m: &Member| m.can_hold_replicas() && !disks.contains(&(m.index, m.incarnation));
+        self.get_view().members().iter().any(is_new)
     }
 
     async fn accept_job(

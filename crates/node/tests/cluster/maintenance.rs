@@ -1,7 +1,8 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
+use crate::faulty_engine::{set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
-use hashfold_model::{Hash, NodeIndex, Object};
+use hashfold_model::{Coverage, Hash, NodeIndex, Object};
 use hashfold_node::{AnswerStatus, DeletionStatus, JobOptions};
 use hashfold_replication::LocateError;
 use serde_json::Value;
@@ -321,4 +322,19 @@ async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost(
     wait_until_repaired(&cluster).await;
     upload_inputs(&mut cluster, 1).await;
     assert_eq!(delete_input(&cluster).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_packs_is_accepted_again_for_a_disk_that_is_promoted() {
+    let (mut cluster, engines) = start_faulty_cluster(|_| {}).await;
+    set_refusal(&engines, |_| true);
+    let lines = [cluster.upload_module("toolbox").await, create_step("a", "toolbox", "echo", &[])];
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    replace_disks(&mut cluster, &[4]).await;
+    wait_until("the coverage includes the new disk", async || {
+        let coverage = cluster.get_gateway().control().get_job(job).unwrap().unwrap().coverage;
+        matches!(coverage, Some(Coverage::Replicas { disks }) if disks.contains(&(4, 1)))
+    })
+    .await;
 }
