@@ -20,6 +20,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [What limits a large run](coordination.md): batches of records, group owners and the coordinator.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
 - [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).
+- [The next night](next-night.md), and the start of a large job.
 
 ## Durability
 
