@@ -3,7 +3,7 @@
 use crate::jobs::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
-use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepRecord, TenantId};
+use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Loan, Report, RunContext, RunId, Spending, Standing,
@@ -58,12 +58,20 @@ define_rpc!(ReleaseLoans, 461, ());
 #[derive(Serialize, Deserialize)]
 pub struct BorrowValues {
     pub run: RunId,
-    pub values: Vec<Handle>,
+    pub values: Vec<(StepIndex, Handle)>,
 }
-define_rpc!(BorrowValues, 465, Vec<Option<LentValue>>, Lane::Bulk);
+define_rpc!(BorrowValues, 465, LentValues, Lane::Bulk);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct LentValues {
+    pub values: Vec<LentValue>,
+    /// The requested steps whose values a step on the sender may still read.
+    pub awaited_steps: Vec<StepIndex>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct LentValue {
+    pub step: StepIndex,
     pub loan: Loan,
     /// The loan includes every object that the value reaches.
     pub has_closure: bool,

@@ -130,6 +130,12 @@ impl Dispatcher {
         self.placements[step as usize].worker
     }
 
+    /// Whether the step is on a worker that got it from another.
+    pub fn is_handed_over(&self, step: StepIndex) -> bool {
+        let Placement { worker, binding, .. } = self.get_placement(step);
+        worker.is_some() && binding.has_handover()
+    }
+
     pub fn assigned_count(&self) -> usize {
         self.assigned_count as usize
     }

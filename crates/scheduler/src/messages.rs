@@ -160,6 +160,10 @@ impl Binding {
         Self(self.0 + 1)
     }
 
+    pub(crate) fn has_handover(self) -> bool {
+        self.0 & Self::HANDOVER_MASK > 0
+    }
+
     pub(crate) fn allows_handover(self) -> bool {
         self.0 & Self::HANDOVER_MASK < Self::HANDOVER_MASK
     }

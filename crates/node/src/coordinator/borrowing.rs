@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
-use crate::rpc::{BorrowValues, CALL_TIMEOUT, LentValue};
+use crate::rpc::{BorrowValues, CALL_TIMEOUT, LentValue, LentValues};
 use crate::worker::{Hold, Release};
 use futures::future::join_all;
 use hashfold_model::{Handle, NodeIndex, StepIndex};
@@ -11,7 +11,11 @@ use hashfold_scheduler::{Lender, RunId};
 /// Keeps a request below 1 MiB.
 const MAX_REQUESTED_VALUE_COUNT: usize = 16_384;
 
-pub(super) type BorrowedValue = (StepIndex, Lender, Hold);
+#[derive(Default)]
+pub(crate) struct BorrowedValues {
+    loans: Vec<(StepIndex, Lender, Hold)>,
+    awaited_steps: Vec<StepIndex>,
+}
 
 impl Coordinator {
     /// A node that does not answer lends nothing.
@@ -20,17 +24,15 @@ impl Coordinator {
         run: RunId,
         node: NodeIndex,
         values: &[(StepIndex, Handle)],
-    ) -> Vec<BorrowedValue> {
-        let request = BorrowValues { run, values: values.iter().map(|value| value.1).collect() };
+    ) -> BorrowedValues {
+        let request = BorrowValues { run, values: values.to_vec() };
         let reply = self.transport.call(node, request, CALL_TIMEOUT).await;
         let log_error = |error: &_| tracing::debug!(%error, node, "cannot borrow values");
-        let take_loan = |((step, _), lent): (&(StepIndex, Handle), Option<LentValue>)| {
-            let LentValue { loan, has_closure } = lent?;
-            let hold = self.loans.create_hold(Release::Loan(run, loan));
-            Some((*step, Lender { node, has_closure }, hold))
+        let take_loan = |LentValue { step, loan, has_closure }| {
+            (step, Lender { node, has_closure }, self.loans.create_hold(Release::Loan(run, loan)))
         };
-        let loans = reply.inspect_err(log_error).unwrap_or_default();
-        values.iter().zip(loans).filter_map(take_loan).collect()
+        let LentValues { values, awaited_steps } = reply.inspect_err(log_error).unwrap_or_default();
+        BorrowedValues { loans: values.into_iter().map(take_loan).collect(), awaited_steps }
     }
 }
 
@@ -47,15 +49,24 @@ impl RunDriver {
             });
             let calls = batches.map(|(node, batch)| coordinator.borrow_from_node(run, node, batch));
             let calls: Vec<_> = calls.collect();
-            Event::Borrowed(join_all(calls).await.into_iter().flatten().collect())
+            let mut values = BorrowedValues::default();
+            for BorrowedValues { loans, awaited_steps } in join_all(calls).await {
+                values.loans.extend(loans);
+                values.awaited_steps.extend(awaited_steps);
+            }
+            Event::Borrowed(values)
         });
     }
 
     /// Keeps one loan of each value.
-    pub(super) fn handle_borrowed_values(&mut self, mut values: Vec<BorrowedValue>) {
+    pub(super) fn handle_borrowed_values(&mut self, borrowed: BorrowedValues) {
+        let BorrowedValues { loans: mut values, awaited_steps } = borrowed;
         values.sort_by_key(|(step, lender, _)| (*step, !lender.has_closure));
         values.dedup_by_key(|(step, ..)| *step);
-        self.progress.handle_lenders(values.iter().map(|(step, lender, _)| (*step, *lender)));
+        self.progress.handle_lenders(
+            values.iter().map(|(step, lender, _)| (*step, *lender)),
+            &awaited_steps,
+        );
         self.borrowed_values.extend(values.into_iter().map(|(step, _, hold)| (step, hold)));
     }
 

@@ -1,7 +1,7 @@
 //! The event loop of one run.
 
 use super::Coordinator;
-use super::borrowing::BorrowedValue;
+use super::borrowing::BorrowedValues;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
@@ -48,7 +48,7 @@ pub(crate) enum Event {
     RecordsWritten(Vec<(Hash, Standing)>),
     CostsRead(Vec<RecordedCost>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
-    Borrowed(Vec<BorrowedValue>),
+    Borrowed(BorrowedValues),
     Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
 }
 
@@ -271,7 +271,11 @@ impl RunDriver {
                 self.progress.ledger_mut().handle_reads(costs);
             }
             Event::Persisted(node, results) => self.handle_persistence(node, results),
-            Event::Borrowed(values) => self.handle_borrowed_values(values),
+            Event::Borrowed(values) => {
+                self.handle_borrowed_values(values);
+                // Workers may be idle until the plan that this survey belongs to.
+                self.next_replanning = now;
+            }
             Event::Located { locations, lost_hashes } => {
                 self.is_locating = false;
                 self.progress.finish_locating();

@@ -1,22 +1,23 @@
 //! Lends cached values to a coordinator that plans steps again.
 
 use super::{Hold, Worker};
-use crate::rpc::{BorrowValues, LentValue};
+use crate::rpc::{BorrowValues, LentValue, LentValues};
 use hashfold_model::{Handle, Kind, Set, Tree};
 
 impl Worker {
-    pub(super) async fn lend_values(self, request: BorrowValues) -> Vec<Option<LentValue>> {
+    pub(super) async fn lend_values(self, request: BorrowValues) -> LentValues {
         let (BorrowValues { run, values }, worker) = (request, self.clone());
-        let hold_values = move || Vec::from_iter(values.iter().map(|v| worker.hold_closure(v)));
-        let holds = self.tasks.run_blocking(hold_values).await;
-        let lend_value = |(hold, has_closure)| LentValue {
-            loan: self.loans.lend_value(self.index, run, hold),
-            has_closure,
+        let steps = values.iter().map(|(step, _)| *step).collect();
+        let lend_value = move |(step, handle)| {
+            let (hold, has_closure) = worker.hold_closure(&handle)?;
+            let loan = worker.loans.lend_value(worker.index, run, hold);
+            Some(LentValue { step, loan, has_closure })
         };
-        let loans = holds.into_iter().map(|held| held.map(lend_value)).collect();
-        // The queue notices the end of the run, even if this node gets none of its steps.
-        self.update_worker(|state| state.queue.handle_deliveries(run, std::iter::empty()));
-        loans
+        let values =
+            self.tasks.run_blocking(|| values.into_iter().filter_map(lend_value).collect());
+        let values = values.await;
+        let awaited_steps = self.update_worker(|state| state.queue.list_awaited_steps(run, steps));
+        LentValues { values, awaited_steps }
     }
 
     /// Pins `value` and what it reaches in the local store, and tells whether that is all of it.

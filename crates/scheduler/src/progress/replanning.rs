@@ -41,10 +41,16 @@ impl Progress {
     pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
         self.survey.retain_loans(|_, lender| is_reachable(lender.node));
         let is_nested = self.context.depth > 0;
-        for state in self.steps.iter_mut().filter(|state| is_nested || !state.is_output) {
-            let holder = state.find_value().and_then(|value| value.holders.first());
-            if state.availability == Availability::Assumed
-                && holder.is_some_and(|node| !is_reachable(*node))
+        let has_lost_worker = self.dispatcher.iterate_totals().any(|(node, _)| !is_reachable(node));
+        for step in self.topology.order() {
+            // The worker that handed a consumer over may have been the one to keep the value live.
+            let has_moved = |consumer: &StepIndex| self.dispatcher.is_handed_over(*consumer);
+            let state = &mut self.steps[*step];
+            if let Some(holder) = state.find_value().and_then(|value| value.holders.first())
+                && state.availability == Availability::Assumed
+                && (is_nested || !state.is_output)
+                && (!is_reachable(*holder)
+                    || has_lost_worker && self.topology.get_consumers(*step).iter().any(has_moved))
             {
                 state.availability = Availability::Doubtful;
                 self.needs_replanning = true;
@@ -58,8 +64,13 @@ impl Progress {
     }
 
     /// `lenders` has at most one entry for each step. Keep its loan while `is_borrowed` holds.
-    pub fn handle_lenders(&mut self, lenders: impl Iterator<Item = (StepIndex, Lender)>) {
-        self.survey.finish_round(lenders);
+    /// Workers still need the values of `awaited_steps`.
+    pub fn handle_lenders(
+        &mut self,
+        lenders: impl Iterator<Item = (StepIndex, Lender)>,
+        awaited_steps: &[StepIndex],
+    ) {
+        self.survey.finish_round(lenders, awaited_steps);
         self.needs_replanning = true;
     }
 
@@ -184,6 +195,10 @@ impl Progress {
                 let holders = [node].into_iter().chain(others).collect();
                 state.set_outcome(Outcome::Value(value.handle), holders);
             }
+            // Its readers have finished, and their records were waiting for the lost node.
+            None if demand == Demand::Bytes
+                && !state.is_output
+                && !self.survey.is_awaited(step) => {}
             None => state.availability = Availability::Lost,
         }
         true

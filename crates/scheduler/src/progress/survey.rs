@@ -68,6 +68,8 @@ pub(super) struct Survey {
     lenders: Map<StepIndex, Lender>,
     /// The values that were requested for the next plan.
     requested_steps: Set<StepIndex>,
+    /// Those of them that an unfinished step on some worker refers to.
+    awaited_steps: Set<StepIndex>,
     unsent_requests: Option<ValueRequests>,
     is_running: bool,
     round_count: usize,
@@ -85,6 +87,10 @@ impl Survey {
     /// Whether `find_lender` is the nodes' answer.
     pub fn has_answer(&self, step: StepIndex) -> bool {
         self.lenders.contains_key(&step) || self.requested_steps.contains(&step)
+    }
+
+    pub fn is_awaited(&self, step: StepIndex) -> bool {
+        self.awaited_steps.contains(&step)
     }
 
     /// Requests the values of `steps` and of their ancestors. Returns false if the plan must not wait.
@@ -119,14 +125,19 @@ impl Survey {
         self.unsent_requests.take()
     }
 
-    pub fn finish_round(&mut self, lenders: impl Iterator<Item = (StepIndex, Lender)>) {
+    pub fn finish_round(
+        &mut self,
+        lenders: impl Iterator<Item = (StepIndex, Lender)>,
+        awaited_steps: &[StepIndex],
+    ) {
         self.lenders.extend(lenders);
+        self.awaited_steps.extend(awaited_steps);
         self.is_running = false;
     }
 
     /// The next plan asks again for each value that is not borrowed.
     pub fn finish_plan(&mut self) {
-        (self.requested_steps, self.round_count) = Default::default();
+        (self.requested_steps, self.awaited_steps, self.round_count) = Default::default();
     }
 
     /// Discards the answer for a value that has been missed or produced since.

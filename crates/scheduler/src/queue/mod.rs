@@ -17,7 +17,7 @@ mod values;
 
 use crate::{
     Assignment, Binding, ExecutionMode, KnownValue, RunContext, RunId, ShippedOperation,
-    StepReport, StepRequest, WorkerStatus,
+    StepReport, StepRequest, ValueId, WorkerStatus,
 };
 use balancing::Balancer;
 use fairness::{Account, FairQueue};
@@ -344,6 +344,18 @@ impl<D: QueueData> Queue<D> {
         self.edit_run(id, |editor| {
             values.for_each(|(v, arrival)| editor.take_delivery(v, arrival))
         });
+    }
+
+    /// Those of `steps` whose values a step here may still read. It opens the run, so that its end is
+    /// noticed.
+    pub fn list_awaited_steps(&mut self, id: RunId, mut steps: Vec<StepIndex>) -> Vec<StepIndex> {
+        let run = self.open_run(id);
+        let expects_steps = run.has_more_steps && run.header.is_some();
+        steps.retain(|step| {
+            let slot = run.values.find_slot(ValueId::Step(*step));
+            expects_steps || slot.is_some_and(|index| run.values[index].reference_count > 0)
+        });
+        steps
     }
 
     /// Removes the run, and returns its attachment so that the driver can cancel its work.

@@ -103,7 +103,10 @@ fn lost_delivery_is_repaired_while_retries_keep_its_consumer_busy() {
     let missing = MissingInput { object: create_handle("entry", 8).hash, inputs: Vec::new() };
     progress.report_step(1, (CONSUMER, Binding::default()), StepResult::Missing(missing));
     progress.update_plan();
-    progress.handle_lenders([(PRODUCER, crate::Lender { node: 0, has_closure: true })].into_iter());
+    progress.handle_lenders(
+        [(PRODUCER, crate::Lender { node: 0, has_closure: true })].into_iter(),
+        &[],
+    );
     progress.update_plan();
     take_assignments(&mut progress);
     let is_repaired = (1..50).any(|sequence| {

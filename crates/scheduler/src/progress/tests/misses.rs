@@ -54,6 +54,15 @@ const LAST: StepIndex = CHAIN_LENGTH - 1;
 
 /// A chain whose last step, its only output, has missed its input.
 fn start_chain_with_miss() -> Progress {
+    let mut progress = start_chain();
+    let object = progress.find_value(LAST - 1).unwrap().handle.hash;
+    let missing = MissingInput { object, inputs: vec![ValueId::Step(LAST - 1)] };
+    progress.handle_missing_input(progress.get_assignee(LAST), LAST, missing);
+    progress
+}
+
+/// A chain of which all steps but the last have finished.
+fn start_chain() -> Progress {
     let mut scenario = Scenario::default();
     let mut step = scenario.add_step("first", &[]);
     while step < LAST {
@@ -62,9 +71,6 @@ fn start_chain_with_miss() -> Progress {
     scenario.steps = vec![LAST];
     let mut progress = scenario.start_run(3);
     (0..LAST).for_each(|step| progress.report_execution(progress.get_assignee(step), step));
-    let object = progress.find_value(LAST - 1).unwrap().handle.hash;
-    let missing = MissingInput { object, inputs: vec![ValueId::Step(LAST - 1)] };
-    progress.handle_missing_input(progress.get_assignee(LAST), LAST, missing);
     progress
 }
 
@@ -76,7 +82,8 @@ fn plan_with_cache(progress: &mut Progress, cached_steps: &[StepIndex]) -> usize
         assert_eq!(progress.count_assigned_steps(), 0);
         let steps = requests[&2].iter().map(|(step, _)| *step);
         let lender = Lender { node: 2, has_closure: true };
-        progress.handle_lenders(steps.filter(|s| cached_steps.contains(s)).map(|s| (s, lender)));
+        progress
+            .handle_lenders(steps.filter(|s| cached_steps.contains(s)).map(|s| (s, lender)), &[]);
     }
     unreachable!("the range has no end")
 }
@@ -126,7 +133,7 @@ fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
         progress.handle_persistence(tree, Some(removed_hash));
         progress.update_plan();
         while progress.take_value_requests().is_some() {
-            progress.handle_lenders(std::iter::empty());
+            progress.handle_lenders(std::iter::empty(), &[]);
             progress.update_plan();
         }
     }
@@ -150,9 +157,22 @@ fn durable_output_that_a_reader_of_its_tree_keeps_missing_is_computed_again() {
         progress.release_delayed_steps();
         progress.update_plan();
         while progress.take_value_requests().is_some() {
-            progress.handle_lenders(std::iter::empty());
+            progress.handle_lenders(std::iter::empty(), &[]);
             progress.update_plan();
         }
     }
     assert!(progress.dispatcher.find_worker(entry).is_some());
+}
+
+#[test]
+fn value_of_a_lost_node_is_recomputed_only_if_its_consumer_has_not_finished() {
+    for awaited_steps in [&[][..], &[LAST - 1]] {
+        let mut progress = start_chain();
+        progress.discard_unreachable_values(|_| false);
+        progress.update_plan();
+        let lender = Lender { node: 2, has_closure: true };
+        progress.handle_lenders([(LAST - 2, lender)].into_iter(), awaited_steps);
+        progress.update_plan();
+        assert_eq!(list_assigned_steps(&progress), [awaited_steps, &[LAST]].concat());
+    }
 }
