@@ -112,6 +112,8 @@ fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
             (Request::Get(hash) | Request::GetRange { hash, .. }, Reply::Absent(_)) => {
                 std::slice::from_ref(hash)
             }
+            // These requests have no code for a lost object.
+            _ if history.is_under(FaultClass::EmptiedMinority, event.end_us) => continue,
             (Request::Submit(job, _), Reply::Absent(_)) => &history.jobs[job].inputs,
             (Request::Delete { .. }, Reply::Deleted(hashes)) => {
                 let mut hashes = hashes.iter().map(std::slice::from_ref);
@@ -373,8 +375,11 @@ fn check_memoization(history: &History, facts: &Facts) -> Vec<String> {
 }
 
 fn check_error_codes(history: &History, _: &Facts) -> Vec<String> {
-    let events = history.events.iter().filter(|event| matches!(event.reply, Reply::Unexpected(_)));
-    events.map(describe_event).collect()
+    let is_wrong = |event: &&Event| match event.reply {
+        Reply::Lost(_) => !history.is_under(FaultClass::EmptiedMinority, event.end_us),
+        _ => matches!(event.reply, Reply::Unexpected(_)),
+    };
+    history.events.iter().filter(is_wrong).map(describe_event).collect()
 }
 
 #[cfg(test)]

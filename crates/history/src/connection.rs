@@ -79,6 +79,7 @@ fn decode_reply(request: &Request, response: &hyper::Response<Bytes>) -> Result<
         return Ok(match error["code"].as_str() {
             Some("unavailable" | "overloaded") => Reply::Indefinite(error.to_string()),
             Some("not_found" | "unknown_objects") => Reply::Absent(error.to_string()),
+            Some("lost") => Reply::Lost(error.to_string()),
             _ => Reply::Unexpected(error.to_string()),
         });
     }

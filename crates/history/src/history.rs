@@ -27,8 +27,10 @@ pub struct History {
 pub enum FaultClass {
     /// One node computes wrong outputs.
     FaultyHardware,
-    /// More than two nodes, but fewer than half, are lost for good, and are not replaced.
+    /// More than two nodes, but fewer than half, are lost for good.
     MinorityLoss,
+    /// Those nodes return with empty disks, so the cluster may report unpacked data as lost.
+    EmptiedMinority,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -139,6 +141,8 @@ pub enum Reply {
     Indefinite(String),
     /// `not_found` or `unknown_objects`.
     Absent(String),
+    /// `lost`. It is wrong unless three or more disks were emptied.
+    Lost(String),
     /// Anything else. It is wrong for every request of the workload.
     Unexpected(String),
 }

@@ -49,6 +49,9 @@ struct RecordArguments {
     /// `accepted-jobs` permits the loss of any minority that stays down, and `everything` that of two nodes
     #[arg(long, default_value = "everything")]
     audit: AuditScope,
+    /// With `--audit accepted-jobs`: the lost nodes return with empty disks
+    #[arg(long)]
+    emptied_minority: bool,
     #[arg(long, default_value_t = 180, value_name = "SECONDS")]
     audit_timeout: u64,
     /// One node runs with HASHFOLD_FAULT=corrupt-output
@@ -68,6 +71,9 @@ fn record_history(arguments: RecordArguments) -> Result<History> {
     }
     if arguments.audit == AuditScope::AcceptedJobs {
         recorder.declare_fault_class(FaultClass::MinorityLoss);
+        if arguments.emptied_minority {
+            recorder.declare_fault_class(FaultClass::EmptiedMinority);
+        }
     }
     let duration = Duration::from_secs(arguments.seconds);
     let is_load_stopped = Arc::new(AtomicBool::new(false));

@@ -226,6 +226,23 @@ fn the_loss_of_a_minority_excuses_only_the_bytes_of_a_job_that_was_not_submitted
     assert_eq!(list_violated(&history), [Promise::Durability]);
 }
 
+#[test]
+fn only_an_emptied_minority_excuses_a_lost_object_and_never_that_of_an_accepted_job() {
+    let mut history = create_history(RESULT);
+    history.fault_classes.insert(FaultClass::MinorityLoss, 0);
+    history.audits[0].scope = AuditScope::AcceptedJobs;
+    let answers = create_answers(AnswerStatus::Ok, Some(RESULT));
+    add_event(&mut history, Request::Evaluate(STEP), answers);
+    add_event(&mut history, Request::Get(WRONG_RESULT), Reply::Lost(String::new()));
+    assert_eq!(list_violated(&history), [Promise::ErrorCodes]);
+
+    history.fault_classes.insert(FaultClass::EmptiedMinority, 0);
+    assert_eq!(list_violated(&history), []);
+
+    history.events[5].reply = Reply::Lost(String::new());
+    assert_eq!(list_violated(&history), [Promise::Durability]);
+}
+
 fn create_deletion() -> Request {
     Request::Delete { hashes: vec![INPUT], is_recursive: true }
 }
