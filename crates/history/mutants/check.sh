@@ -27,7 +27,7 @@ scenario=(--test fault_history)
 expect_failure simulation/mutants/no-verification Correctness "${scenario[@]}" flipped_and_truncated
 expect_failure simulation/mutants/no-comparison FaultReporting "${scenario[@]}" corrupts_outputs
 expect_failure simulation/mutants/no-pack "Completion|Durability" "${scenario[@]}" 12_of_25_nodes
-expect_failure history/mutants/false-absence Durability "${scenario[@]}" three_of_seven_nodes
+expect_failure history/mutants/false-absence Durability "${scenario[@]}" two_lost_disks
 expect_failure history/mutants/no-repacking "Completion|Durability" "${scenario[@]}" survive_a_minority
 expect_failure history/mutants/every-claimant-pays "Billing|Memoization" "${scenario[@]}" killed_and_paused
 # It needs a crash within one commit, which only a test that delivers each message can arrange.
