@@ -10,7 +10,8 @@ One virtual machine with 8 AMD EPYC vCPUs and 31 GiB, on a busy host, runs the c
 `hashfold-bench audit --data-size 1GB` and `audit --steps 2000000 --input-size 512B`. Each series starts a copy of a cluster that e766293
 uploaded to, and calls `hashfold run` on the cold graph, on the same graph again, and on the next night. The builds alternate, apart
 from the first new series of 2,000,000 steps. *New* is 783bb53 without its handling of `file` lines and lost disks, and includes other changes to
-the engine. Times are in seconds from the client's start, and a first assignment is read from the coordinator's log.
+the engine. These runs compared only counts and prices; a separate run of the benchmark on 5 nodes checked every answer.
+Times are in seconds from the client's start, and a first assignment is read from the coordinator's log.
 
 | steps | run | until | e766293 | new | target |
 | --- | --- | --- | --- | --- | --- |
@@ -28,7 +29,7 @@ the engine. Times are in seconds from the client's start, and a first assignment
 - With 2,000,000 steps it spends 0.1 s in the client, 0.15 s copying hashes, 0.2 s filling a state for each step, and 0.45 s in a
   planner whose vectors have an entry for each step.
 - The serial phases of a cold submission are not measurably shorter here. They are bound by the first touch of new pages, which was 44% of
-  the parser's samples. The same parser took from 0.9 to 3.4 s for 2,000,000 steps, apparently by how recently the free pages were used.
+  the parser's samples. The same parser took from 1.0 to 3.4 s for 2,000,000 steps, apparently by how recently the free pages were used.
 
 ## Designs for the next night
 
