@@ -282,9 +282,13 @@ impl<'a> Checks<'a> {
     }
 
     pub fn check_recomputation(&self, lost_node: NodeIndex, loss_time: Instant) -> Finding {
+        // A lost outcome is recomputed even after the last step, so those readers count too.
+        let is_read_after = |step: &Step, time| {
+            self.trace.attempts.iter().any(|a| step.consumers.contains(&a.step) && a.end > time)
+        };
         let find_reason = |(index, step, attempts): (usize, &Step, &[Attempt])| {
             let [first, second, later @ ..] = attempts else { return None };
-            let is_needed = self.find_end(&step.consumers).is_none_or(|end| end > second.end);
+            let is_needed = step.consumers.is_empty() || is_read_after(step, second.end);
             let is_unrecorded = first.node == lost_node && first.end + RECORDING_TIME > loss_time;
             let reason = if !later.is_empty() {
                 "is executed three times"
