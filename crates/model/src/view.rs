@@ -4,7 +4,7 @@ use crate::NodeIndex;
 use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 pub const REPLICA_COUNT: usize = 3;
 /// The ring positions searched for a new failure domain. There may be none, with two racks or with
@@ -75,6 +75,8 @@ pub struct ClusterView {
     members: Vec<Member>,
     ring: Arc<Ring>,
     has_failure_domains: bool,
+    /// A member without a failure domain counts as one.
+    domain_count: usize,
 }
 
 impl ClusterView {
@@ -83,7 +85,10 @@ impl ClusterView {
         members.sort_by_key(|member| member.index);
         let ring = Ring::find_or_create(members.iter().map(|member| member.index).collect());
         let has_failure_domains = members.iter().any(|member| !member.failure_domain.is_empty());
-        Self { version, members, ring, has_failure_domains }
+        let domains = members.iter().map(|member| member.failure_domain.as_str());
+        let (unnamed, named): (Vec<_>, Vec<_>) = domains.partition(|domain| domain.is_empty());
+        let domain_count = unnamed.len() + BTreeSet::from_iter(named).len();
+        Self { version, members, ring, has_failure_domains, domain_count }
     }
 
     pub fn version(&self) -> u64 {
@@ -143,7 +148,9 @@ impl ClusterView {
                 if distance == 2 * self.members.len() {
                     count = count.min(self.members.iter().filter(|m| predicate(m)).count());
                 }
-                if selected.len() >= count {
+                if selected.len() >= count
+                    || requires_new_domain && selected.len() == self.domain_count
+                {
                     break;
                 }
                 let member = &self.members[*offset as usize];
