@@ -16,6 +16,7 @@ use std::{cmp::Reverse, time::Duration};
 const WINDOW_BYTES: u64 = 16 << 20;
 /// The bounds of one value's share of the window. Long transfers share the link anyway.
 const WEIGHT_BOUNDS_BYTES: (u64, u64) = (4 << 10, 2 << 20);
+const MIN_SHUFFLED_BYTES: u64 = 256 << 10;
 const MAX_REMEMBERED_MODULE_COUNT: usize = 4096;
 const MAX_LISTED_SHARED_COUNT: usize = 64;
 const STREAMED_BUDGET_DIVISOR: u64 = 16;
@@ -87,8 +88,8 @@ impl<D: QueueData> Fetch<D> {
 #[derive(Default)]
 pub(super) struct Fetcher {
     budgets: BTreeMap<TenantId, Budget>,
-    /// Values to fetch, each with its first reader's turn.
-    requests: BinaryHeap<Reverse<(Urgency, Turn, SlotIndex)>>,
+    /// Values to fetch, each with its first reader's turn and its order among that reader's inputs.
+    requests: BinaryHeap<Reverse<(Urgency, Turn, u64, SlotIndex)>>,
     early_bytes: u64,
     window_bytes: u64,
     measured_bytes: u64,
@@ -219,7 +220,7 @@ impl<D: QueueData> Queue<D> {
         }
         while let fetcher = &mut self.shared.fetcher
             && fetcher.window_bytes < WINDOW_BYTES
-            && let Some(&Reverse((urgency, turn, slot))) = fetcher.requests.peek()
+            && let Some(&Reverse((urgency, turn, _, slot))) = fetcher.requests.peek()
             && fetcher.early_bytes < self.shared.options.get_early_limit(urgency)
         {
             fetcher.requests.pop();
@@ -260,21 +261,29 @@ impl<D: QueueData> RunEditor<'_, D> {
         if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
             self.request_value(index);
         } else if size < options.get_early_limit(urgency) {
-            let turn = self.get_turn(0, slot.reader_rank);
-            self.shared.fetcher.requests.push(Reverse((urgency, turn, index)));
+            self.queue_fetch(index, urgency);
         }
     }
 
     fn request_value(&mut self, index: SlotIndex) {
         let slot = &mut self.run.values[index];
         slot.locality = Locality::Requested;
-        let rank = slot.reader_rank;
         if slot.is_module {
             self.start_fetch(index, false);
         } else {
-            let turn = self.get_turn(0, rank);
-            self.shared.fetcher.requests.push(Reverse((Urgency::Awaited, turn, index)));
+            self.queue_fetch(index, Urgency::Awaited);
         }
+    }
+
+    /// Consecutive inputs of a step often have one holder, and one connection seldom fills a link. So
+    /// those that are too large to share a message are fetched in the order of their hashes.
+    fn queue_fetch(&mut self, index: SlotIndex, urgency: Urgency) {
+        let slot = &self.run.values[index];
+        let handle = slot.location.as_ref().map(|location| location.handle);
+        let large = handle.filter(|handle| handle.size >= MIN_SHUFFLED_BYTES);
+        let order = large.map_or(0, |handle| handle.hash.get_prefix());
+        let turn = self.get_turn(0, slot.reader_rank);
+        self.shared.fetcher.requests.push(Reverse((urgency, turn, order, index)));
     }
 
     fn start_fetch(&mut self, index: SlotIndex, is_early: bool) {
@@ -330,6 +339,8 @@ impl<D: QueueData> RunEditor<'_, D> {
         let is_streamed = sizes.fold(0, u64::saturating_add) / 2 > options.prefetch_budget_bytes;
         let mut remaining_bytes =
             options.prefetch_budget_bytes / if is_streamed { STREAMED_BUDGET_DIVISOR } else { 1 };
+        let mut gathering_bytes = (options.get_early_limit(Urgency::Intermediate))
+            .saturating_sub(self.shared.fetcher.early_bytes);
         for index in inputs {
             // The step may have the same input twice.
             if !is_remote(&index, &self.run.values) {
@@ -337,10 +348,14 @@ impl<D: QueueData> RunEditor<'_, D> {
             }
             let slot = &mut self.run.values[index];
             let size = slot.location.as_ref().map_or(0, |location| location.handle.size);
+            let allowance = match slot.id {
+                ValueId::Step(_) if size <= gathering_bytes => &mut gathering_bytes,
+                _ => &mut remaining_bytes,
+            };
             if slot.is_module || slot.is_shared && size <= options.shared_input_limit_bytes {
                 self.request_value(index);
-            } else if size <= remaining_bytes {
-                remaining_bytes -= size;
+            } else if size <= *allowance {
+                *allowance -= size;
                 self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, tenant);
                 self.request_value(index);
             }

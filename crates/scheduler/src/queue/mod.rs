@@ -55,7 +55,7 @@ pub struct QueueOptions {
     /// exceed it streams them. At 0 every input is read on demand, which gains nothing and exists
     /// to measure prefetching (journal/scheduling.md).
     pub prefetch_budget_bytes: u64,
-    /// Bounds the intermediates that are fetched for steps that still lack other arguments.
+    /// Intermediates have this larger budget, since they are live somewhere anyway.
     pub gathering_budget_bytes: u64,
     /// A shared input is fetched whole unless it exceeds this.
     pub shared_input_limit_bytes: u64,
