@@ -54,3 +54,16 @@ rate, not by measurement, a node with 300,000 copies and as many records takes 4
   report each time. The lost nodes now run during the releases and deletions, and stop before the wait.
 - The first check of quotas failed in 8 seeds of the `retention` scenario. In the one examined, requests that their clients had
   given up were still running during the final deletion. The audit now waits for them.
+
+## Other failures that the stricter check and new seeds showed
+
+Each seed passed with its change, on the commit where it had failed.
+
+| symptom | cause | change |
+| --- | --- | --- |
+| A step missed one object once a second without end. | The object was a removed output, inside a tree that the step read. | A repeated miss makes the values behind the step's trees doubtful. |
+| A deleted object stayed `unavailable`, with 11 nodes. | A full disk blocked every handoff, so no node could confirm that searches reach all records. | Records within the search width count as placed. |
+| The same, with two nodes down and two replaced disks. | A cycle: a revoked copy could not be collected, so repair never ended, so the disks never counted as filled, so no absence was proven. | Repair's last attempt treats such a copy like any other. |
+| No upload could be deleted after five disks were lost. | A job's attachment had neither a record nor a copy, in a segment that the disk ledger did not list as lost. | It counts as lost once every node has answered. |
+| `verify` refused a step that had just been returned. | The node's log had the released job, but not yet the new one. | The search of jobs follows a read barrier. |
+| An accepted job without packs lost an input's record to a minority. | A handoff had probably moved a replica to a promoted disk, which the coverage did not list, and that disk was replaced again. | The coordinator accepts the job again after each promotion. This leaves a short window, which only the control log could close. |
