@@ -46,3 +46,16 @@ I had rejected corrections earlier, because no bill would be final. A flag on th
 
 A job without faults reads two more counters. For ten minutes after a node restarts, the keys that it executes or coordinates take a
 search in addition to their claim. That was not measured.
+
+## Open: the cost of a coordinator's failure
+
+`audit --data-size 1GB --kill 2` on 8 cores took 5.97 s, against 2.93 s without faults and 4.04 s on commit e766293. Detection and
+rebuilding took 0.5 s. The resumed run had 70,000 hits and 150,000 steps to execute. It wrote 616,000 records and read 369,000,
+against 351,000 and 49,000 for a whole run. The code has these costs; their shares were not measured:
+
+- The failed coordinator's statements are never settled, so the successor claims every hit again, under both of its keys.
+- A hit whose lookup did not return its cost needs another read (`Billing::read_costs`).
+- A key with a failed holder is searched after its claim (`Billing::add_displaced_claims`), unless the tenant has only one job.
+
+A successor could avoid the first by settling its predecessor's statements. It would have to know every key and rival of each, which
+only the failed node did.
