@@ -228,3 +228,17 @@ The check itself is unchanged.
 ## 16 machines, commit e7c0cd1
 
 With power losses, a partition, two full disks and two emptied nodes, 36,757 attempts in 111 s gave no violation. With 7 of 16 machines destroyed at once, 11,156 attempts in 59 s gave one: two jobs paid for one step, before billing searched earlier graphs.
+
+## Runs on 12 machines
+
+These results are from release builds on 12 two-core virtual machines, with `--clients 16 --audit-timeout 90`,
+each on a fresh cluster.
+
+| faults under load | duration | attempts | indefinite | violations |
+| --- | --- | --- | --- | --- |
+| a power loss of one node, a partition of 2 and 10, a power loss of two nodes that return empty | 115 s | 44,009 | 874 | 0 |
+| a power loss of one node and two of all nodes, a partition of 5 and 7, a paused node, two nodes emptied | 184 s | 72,235 | 7,143 | 1, of `Billing` |
+
+An indefinite attempt is a timeout, a connection error or a retryable refusal. In the violation, a tenant was not
+charged for one step of 489, which cost one credit. That build did not charge a memo hit whose
+[cost was unreachable](../docs/billing.md#unreachable-records), but this cause was not confirmed.

@@ -60,3 +60,30 @@ Under the current bounds, the correct build has no violation. In 64 seeds, `no-h
 `NoCoordinator` at first missed `no-delivery`, because few graphs ended within the pause; those seeds now get short steps. No broken build tests that nothing is
 published during the pause. `Makespan` does not notice `no-handover`, so its bound is loose: the median seed is at 0.56 of it. A build whose store evicts pinned
 objects gave no report within a minute, which is why a seed now has a real-time timeout.
+
+## The exact bounds
+
+A seed draws 4 to 8 workers of 1 to 4 slots, the latency, both caches, the prefetch budget, and a graph: deep with neighbour
+exchange, wide, two-pass, or of long steps. Values have 50 bytes to 300 KB, and steps take 1 ms to 24 s, which the planner
+does not know. The job runs without faults, runs again with early cutoff, has its coordinator paused, or loses a worker.
+Every 16th seed instead runs small jobs beside the endless steps of up to 40 tenants, and another 16th runs long steps while
+one worker is paused for 90 ms of every 100 ms. The coordinator holds no replica of an input.
+
+A step's *transfer time* is one round trip and twice its inputs' bytes at 100 MB/s, as a worker predicts it.
+The *reference placement* divides each level of the graph into contiguous parts by slots.
+
+| statement | without faults, unless stated | broken build that it catches |
+| --- | --- | --- |
+| `SingleExecution` | No step executes twice, apart from sampled checks. | `preempt-any-step` |
+| `LiveValues` | No step misses an input. With faults too, nothing is pinned 30 s after the last execution. | `leak-loans` |
+| `ResidentBytes` | A node's objects in memory stay within its cache plus one step's values. | `no-spill` |
+| `DeadValues` | No value is pinned for more than 100 ms and four round trips after its last consumer ends. Workers have no admission by live bytes, so this replaces a bound on them. | `no-release` |
+| `IdleSlots` | Once a step has been ready for one latency and its transfer time, it waits beside an idle slot for at most three round trips. 5% of the steps, and one for each slot, may wait for up to 15. | `no-handover` |
+| `SingleArrival` | No value above 2 KiB is sent to a node that has it. A value reaches a node once, and once more for each consumer that is handed over to it. | `forget-pushed-bytes`, `resend-inputs` |
+| `MovedBytes` | The bytes moved are within 1.25 times those of the reference placement, plus one value for each slot, plus the inputs and results of the steps that workers without a free slot hand over. | `random-placement` |
+| `Makespan` | The steps take at most 1.25 times the sum of the work for each slot and the critical path, with a latency and the round trips of the fetches on each edge. | `no-delivery` |
+| `NoCoordinator` | With the coordinator paused and every sync stalled after the assignment, all short steps execute, and the result is not published. | `no-delivery` |
+| `Results` | With faults too, the job ends with the results and the price that the generator computed. | `charge-fetches` |
+| `Recomputation` | After a worker is lost, a step executes at most once more, and only if its outcome may be unrecorded, or its value is needed and no node has it. | `no-survey` |
+| `Stragglers` | A step that runs on the slow worker for 0.8 s beside an idle slot is copied. No step is copied twice, or from another worker. | `no-copy` |
+| `Tenants` | Beside endless steps, a one-step job returns within a second. | `no-sharing` |

@@ -184,3 +184,19 @@ node had found the damage, cleared the table's marker at once, and remembered th
 
 Treating every restarted node as incomplete would need no marker, and would also cover damage to a log's last commit, which looks like
 a torn write. It was rejected: after a power loss and the loss of two nodes, no absent object could ever be reported as absent.
+
+## Earlier campaigns
+
+On commit 0debf48, 77 of the 100,000 seeds from 3,000,000 failed. None returned a wrong result, and 57 kept a copy that nothing
+needed. Four did not end a sample. These were among the others:
+
+| failure | seeds |
+| --- | --- |
+| A tenant pays twice for a step, or a job's totals are wrong. | 3032512, 3084196, 3016395 |
+| A job's report lacks its usage items. | 3047717, 3070458, 3079445, 3097845 |
+| A request for a job times out. | 3025782 |
+
+On commit 9507f5f, a seed with 3,000 nodes forms its cluster, loses 1,499 nodes and then completes a new job without a violation.
+It needs 24 GB, and its final checks do not end within two hours.
+
+The broken builds were first reported by these numbers of 200 seeds: `no-sync` 27, `no-comparison` 10, `no-verification` 26 and `no-pack` 4.
