@@ -97,7 +97,7 @@ impl Jobs {
                 }
                 tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
                 live.status.lock().waiting_for = Some(format!("publication: {error}"));
-                tokio::time::sleep(RETRY_DELAY).await;
+                self.wait_for_finish_retry().await;
             }
             Ok(())
         };
@@ -238,6 +238,16 @@ impl Jobs {
         }
     }
 
+    /// Each attempt stores a new report, so a node that cannot reach the control log makes none.
+    async fn wait_for_finish_retry(&self) {
+        loop {
+            tokio::time::sleep(RETRY_DELAY).await;
+            if self.control.wait_for_read_barrier().await.is_ok() {
+                return;
+            }
+        }
+    }
+
     async fn create_finish_command(
         &self,
         entry: &JobEntry,
@@ -277,7 +287,7 @@ impl Jobs {
             {
                 return;
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.wait_for_finish_retry().await;
         }
         self.finish_unbilled_job(entry, live, sample).await;
     }
