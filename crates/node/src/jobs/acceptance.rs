@@ -5,6 +5,7 @@ use super::Jobs;
 use super::Storage;
 use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
+use super::types::JobSettings;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::{Attachment, Command, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Member, Set, TenantId};
@@ -118,8 +119,27 @@ impl Storage {
         if !matches!(entry.coverage, Some(Coverage::Packs { .. })) {
             return self.restore_from_recent_jobs(entry.spec.tenant, hashes).await;
         }
-        self.restore_packed_objects(&entry, hashes).await;
+        let kept_hashes = self.omit_removed_objects(job, hashes.to_vec()).await;
+        self.restore_packed_objects(&entry, &kept_hashes).await;
         !hashes.is_empty()
+    }
+
+    /// The packs of an ended job also have the objects that its tenant has removed since. A check
+    /// or a review of the job must not bring those back.
+    async fn omit_removed_objects(&self, job: JobId, mut hashes: Vec<Hash>) -> Vec<Hash> {
+        let Ok(Some(entry @ JobEntry { end: Some(_), .. })) = self.control.get_job(job) else {
+            return hashes;
+        };
+        let (tenant, epoch) =
+            (entry.spec.tenant, JobSettings::from_entry(&entry).options.removal_epoch);
+        let has_later_tombstone =
+            |hash: &Hash| self.control.read_tombstone(tenant, *hash).map_or(true, |e| e > epoch);
+        let candidates = Vec::from_iter(hashes.iter().copied().filter(has_later_tombstone));
+        if !candidates.is_empty() {
+            let removed_hashes = self.replication.find_deleted_objects(tenant, &candidates).await;
+            hashes.retain(|hash| !removed_hashes.contains(hash));
+        }
+        hashes
     }
 
     /// Returns those of `hashes` that were restored from the job's packs.
@@ -163,6 +183,7 @@ impl Storage {
             }
             tracing::info!(%job, lost_count = roots.len(), "restoring the job's inputs");
             roots.extend(list_stored_objects(graph).map(|(_, hash)| hash));
+            let roots = self.omit_removed_objects(job, roots).await;
             self.archive.restore_lost_objects(&coverage, tenant, roots).await
         };
         if let Err(error) = restoring.await {
