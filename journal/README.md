@@ -19,6 +19,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The engine](engine.md): lifetimes, plans and handovers. It replaced [the first scheduler](scheduling.md).
 - [What limits a large run](coordination.md): batches of records, group owners and the coordinator.
 - [Surveys](surveys.md): finding lost values before planning again.
+- [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
 - [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).
 - [The next night](next-night.md), and the start of a large job.

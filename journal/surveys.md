@@ -20,7 +20,7 @@ ask had the value, so every worker is now asked while that is cheap. The other w
 worker was lost, and its sampled checks counted as recomputations.
 
 On 8,000 seeds, 12 of 2,368 still failed. In one kind, a consumer had finished, but its record waited for the lost node, so its inputs looked needed.
-Workers now say which values their steps still refer to, which left 7. Six of those execute a step three times, after a later miss. The guess that a lost
+Workers now say which values their steps still refer to, which left 7. After a correction of the check and other changes, 5 remain, which execute a step three times. The guess that a lost
 worker had lent the value in a handover did not explain them, and their cause is not known.
 
 A new job's first plan has no survey. Its inputs are memo hits, whose readers may hit too, and a round trip would delay every job.
