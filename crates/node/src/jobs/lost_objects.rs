@@ -75,13 +75,12 @@ impl Storage {
                 || self.has_vanished(handle.hash).await)
     }
 
-    /// Whether no node has a record or a copy of a stored object, after some loss. The disk ledger
-    /// may miss the segment of a record that was on substitutes.
+    /// Whether no node has a record or a copy of a stored object. The disk ledger misses the loss
+    /// of a record that was on substitutes, or in a damaged file.
     async fn has_vanished(&self, hash: Hash) -> bool {
         let view = self.get_view();
         let are_all_reachable = || view.members().iter().all(|m| self.is_reachable(&view, m.index));
-        self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
-            && are_all_reachable()
+        are_all_reachable()
             && self.locate_in_parts(None, &[hash]).await == [Err(LocateError::NotFound)]
             && self.store.find_handle(&hash).is_none()
             && !self.replication.find_missing_objects(vec![hash]).await.is_empty()
