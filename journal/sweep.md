@@ -67,3 +67,5 @@ Each seed passed with its change, on the commit where it had failed.
 | No upload could be deleted after five disks were lost. | A job's attachment had neither a record nor a copy, in a segment that the disk ledger did not list as lost. | It counts as lost once every node has answered. |
 | `verify` refused a step that had just been returned. | The node's log had the released job, but not yet the new one. | The search of jobs follows a read barrier. |
 | An accepted job without packs lost an input's record to a minority. | A handoff had probably moved a replica to a promoted disk, which the coverage did not list, and that disk was replaced again. | The coordinator accepts the job again after each promotion. This leaves a short window, which only the control log could close. |
+| A deleted input was readable again. | A sampled check of an ended job restored every lost input of its graph from packs. | The restoration omits what was removed after the job started. |
+| A copy that nothing needed was always present. | A coordinator without contact to the control log stored a new report at each attempt to finish. | It repeats the attempt only after a read barrier. |
