@@ -59,3 +59,6 @@ against 351,000 and 49,000 for a whole run. The code has these costs; their shar
 
 A successor could avoid the first by settling its predecessor's statements. It would have to know every key and rival of each, which
 only the failed node did.
+
+A profile of both runs shows where the time goes. The threads that execute steps took 14.0 s of CPU time without faults and 16.6 s
+with them. The threads that read, merge and write records took 10.7 s and 24.7 s.

@@ -13,6 +13,7 @@ mod component;
 mod coordinator;
 mod faults;
 mod jobs;
+mod logging;
 mod maintenance;
 mod options;
 mod rpc;

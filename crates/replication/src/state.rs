@@ -99,7 +99,12 @@ impl State {
         } else {
             self.transport.call(node, request, timeout).await
         };
-        reply.inspect_err(|error| tracing::debug!(node, method = R::METHOD, %error)).ok().flatten()
+        match &reply {
+            Ok(Some(_)) => {}
+            Ok(None) => tracing::debug!(node, method = R::METHOD, "the node refused a call"),
+            Err(error) => tracing::debug!(node, method = R::METHOD, %error, "a call failed"),
+        }
+        reply.ok().flatten()
     }
 
     /// Registers `handler` on both lanes. The transport does not keep the state alive.

@@ -86,8 +86,14 @@ impl Storage {
         self.replication.fetch_objects(vec![location], &TransferMeter::default()).await;
         let store = self.store.clone();
         let object = self.tasks.run_blocking(move || store.read_object(&handle.hash)).await;
-        let message = || format!("no reachable node holds object {}", handle.hash);
-        Ok(object.ok().flatten().ok_or_else(|| JobError::Unavailable(message()))?.bytes().clone())
+        let message = match object {
+            Ok(Some(object)) => return Ok(object.bytes().clone()),
+            Ok(None) => format!("no reachable node holds object {}", handle.hash),
+            Err(error) => {
+                format!("node {} cannot read object {}: {error}", self.index, handle.hash)
+            }
+        };
+        Err(JobError::Unavailable(message))
     }
 
     pub(super) fn decode_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {

@@ -3,6 +3,7 @@
 use super::attachments::Description;
 use super::submission::list_outputs;
 use super::{Estimate, JobError};
+use crate::logging::LogError;
 use crate::{Jobs, billing::Payments};
 use bytes::Bytes;
 use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
@@ -51,7 +52,12 @@ impl Jobs {
             jobs.iter().filter(|job| job.end.as_ref().is_some_and(|end| end.totals.price > 0));
         for entry in paid.take(RECENT_JOB_COUNT) {
             // An unreachable report only leaves more steps in `unpriced_step_count`.
-            for usage in self.load_job_usage(entry).await.unwrap_or_default() {
+            for usage in self
+                .load_job_usage(entry)
+                .await
+                .log_error("read the usage of a job")
+                .unwrap_or_default()
+            {
                 if let Ok(module) = usage.procedure.parse() {
                     let total = totals.entry(module).or_default();
                     *total = (total.0 + usage.price, total.1 + usage.execution_count);

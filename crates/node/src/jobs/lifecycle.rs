@@ -9,6 +9,7 @@ use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
 use super::{AnswerStatus, JobError, JobOptions};
 use crate::billing::sum_payments;
 use crate::coordinator::RunDriver;
+use crate::logging::LogError;
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
 };
@@ -296,7 +297,11 @@ impl Jobs {
     async fn finish_unbilled_job(&self, entry: &JobEntry, live: &LiveJob, sample: Option<Command>) {
         let report = StoredReport::default();
         loop {
-            let payments = self.control.list_payments(entry.id).unwrap_or_default();
+            let payments = self
+                .control
+                .list_payments(entry.id)
+                .log_error("list the payments of a job")
+                .unwrap_or_default();
             let guard = Command::Settle(Settlement::create_guard(entry.id, payments.len() as u32));
             let Bill { execution_count, price, .. } = sum_payments(&payments);
             let totals = JobTotals { execution_count, price, ..live.status.lock().totals };

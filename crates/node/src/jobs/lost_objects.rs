@@ -3,6 +3,7 @@
 use super::Storage;
 use super::submission::list_stored_objects;
 use super::{AnswerStatus, JobError};
+use crate::logging::LogError;
 use hashfold_control::{Attachment, EndState, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
 use hashfold_replication::LocateError;
@@ -107,7 +108,13 @@ impl Storage {
         if !has_failed || entry.coverage.is_some() {
             return Ok(());
         }
-        for answer in self.load_stored_report(entry).await.unwrap_or_default().outputs {
+        for answer in self
+            .load_stored_report(entry)
+            .await
+            .log_error("read the report of a job")
+            .unwrap_or_default()
+            .outputs
+        {
             if let AnswerStatus::Failed(error) = answer.status
                 && error.ends_with(LOST_OBJECT_SUFFIX)
             {

@@ -3,6 +3,7 @@
 use super::Storage;
 use super::attachments::Description;
 use super::submission::list_outputs;
+use crate::logging::LogError;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{Hash, Set, TenantId};
 use hashfold_scheduler::Topology;
@@ -20,7 +21,11 @@ impl Storage {
             entry.end.as_ref().is_some_and(|end| end.state == EndState::Succeeded)
         };
         let search = async {
-            let jobs = self.control.list_jobs(tenant, 0, MAX_JOB_COUNT).unwrap_or_default();
+            let jobs = self
+                .control
+                .list_jobs(tenant, 0, MAX_JOB_COUNT)
+                .log_error("list the recent jobs")
+                .unwrap_or_default();
             for entry in jobs.into_iter().filter(has_succeeded) {
                 let Ok(Description { graph, hashes }) = self.load_job_description(&entry).await
                 else {

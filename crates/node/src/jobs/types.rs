@@ -109,7 +109,8 @@ impl JobSettings {
         let bytes = &entry.spec.options;
         wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
-            .unwrap_or_default()
+            // Defaults would drop the job's budget and its checks.
+            .unwrap_or_else(|error| panic!("the settings of job {} are invalid: {error}", entry.id))
     }
 }
 

@@ -7,6 +7,7 @@
 use super::create_unavailable_error;
 use super::roots::{InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, ReachedObjects};
 use crate::jobs::types::JobSettings;
+use crate::logging::LogError;
 use crate::{JobError, JobOptions, Retention};
 use hashfold_control::{Command, RetentionCommand, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
@@ -89,7 +90,7 @@ impl Retention {
                 self.control.wait_for_read_barrier().await?;
                 result = Err(error);
                 for contents in group.chunks(1).filter(|_| group.len() > 1) {
-                    self.index_group(tenant, contents).await.ok();
+                    self.index_group(tenant, contents).await.log_error("index a group of roots");
                 }
             }
             (group, object_count) = (Vec::new(), 0);

@@ -1,5 +1,6 @@
 //! The background tasks of retention: collecting copies, indexing roots, and expiring jobs.
 
+use crate::logging::LogError;
 use crate::{JobError, Retention};
 use hashfold_control::{CLOCK_STEP_MS, Command, RetentionCommand, RetentionStatus};
 use hashfold_model::{ClusterView, Hash, Map, NodeIndex, TenantId};
@@ -149,7 +150,10 @@ impl Retention {
             if self.control.get_status().leader == Some(self.index)
                 && self.control.list_retention_statuses().iter().any(has_deadline)
             {
-                self.control.propose(Command::AdvanceClock { from_ms }).await.ok();
+                self.control
+                    .propose(Command::AdvanceClock { from_ms })
+                    .await
+                    .log_error("advance the clock");
             }
         }
     }

@@ -8,6 +8,7 @@ use super::roots::{InputScope, MAX_GROUP_ROOT_COUNT, ReachedObjects, find_descri
 use super::search::{Purpose, RootSearch, Verdict};
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::types::JobSettings;
+use crate::logging::LogError;
 use crate::{JobError, Retention};
 use hashfold_control::{Command, EndState, JobEntry, RetentionCommand, RootSet};
 use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
@@ -87,7 +88,11 @@ impl Retention {
             if result.is_err() && retention.control.is_job_released(tenant, job)? {
                 let (roots, pins, expiries) = (RootSet::default(), Vec::new(), vec![(job, 0)]);
                 let command = RetentionCommand::IndexRoots { roots, pins, expiries };
-                retention.control.propose(Command::Retention(tenant, command)).await.ok();
+                retention
+                    .control
+                    .propose(Command::Retention(tenant, command))
+                    .await
+                    .log_error("schedule the expiry of a job");
             }
             result
         })
@@ -101,7 +106,7 @@ impl Retention {
         jobs: &[JobId],
     ) -> Result<u64, JobError> {
         // An unindexed root only makes the search longer.
-        self.index_roots(tenant).await.ok();
+        self.index_roots(tenant).await.log_error("index the roots");
         let (mut removed_bytes, mut result) = (0, Ok(()));
         for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT) {
             let entries = self.list_jobs_with_descendants(tenant, jobs).await?;
@@ -178,7 +183,12 @@ impl Retention {
         if self.get_faults().count() > 0
             || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
         {
-            hashes.extend(self.list_known_outputs(entry).await.unwrap_or_default());
+            hashes.extend(
+                self.list_known_outputs(entry)
+                    .await
+                    .log_error("list the outputs of a job")
+                    .unwrap_or_default(),
+            );
         }
         Ok(hashes)
     }
@@ -219,7 +229,7 @@ impl Retention {
     ) -> Result<Verdict, JobError> {
         self.migrate_trees(tenant).await?;
         if !matches!(purpose, Purpose::Release(_)) {
-            self.index_roots(tenant).await.ok();
+            self.index_roots(tenant).await.log_error("index the roots");
         }
         let mut jobs = Vec::new();
         if let Purpose::Release(released_jobs) = purpose {

@@ -2,6 +2,7 @@
 
 use super::{DeletionStatus, create_unavailable_error};
 use crate::jobs::submission::{list_needed_objects, list_outputs};
+use crate::logging::LogError;
 use crate::{Answer, JobError, Retention};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root, TreeRoot};
 use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Outcome, Set, TenantId};
@@ -82,7 +83,11 @@ impl ReachedObjects {
             if trees.is_empty() {
                 break;
             }
-            retention.storage.fetch_or_restore_objects(self.tenant, &trees).await.ok();
+            retention
+                .storage
+                .fetch_or_restore_objects(self.tenant, &trees)
+                .await
+                .log_error("fetch the trees of a root");
             for (location, tree) in
                 trees.iter().zip(retention.replication.fetch_trees(&trees).await)
             {

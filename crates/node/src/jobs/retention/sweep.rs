@@ -9,6 +9,7 @@ use super::index::REPORT_PIN;
 use super::maintenance::select_maintainer;
 use super::removal::MAX_REMOVAL_OBJECT_COUNT;
 use super::search::Purpose;
+use crate::logging::LogError;
 use crate::rpc::{CALL_TIMEOUT, ReportUnusedObjects};
 use crate::{JobError, Retention};
 use hashfold_control::{Root, TreeRoot};
@@ -126,7 +127,7 @@ impl Retention {
             if !copies.is_empty() && !is_exhaustive {
                 self.maintenance.confirm_record_handoff().await;
             } else if !copies.is_empty() && self.replication.is_view_current(&view).await {
-                self.replication.abandon_objects(&copies).await.ok();
+                self.replication.abandon_objects(&copies).await.log_error("abandon copies");
             }
             self.replication.collect_objects(hashes.clone()).await;
             remaining_hashes.extend(hashes.into_iter().filter(|hash| self.store.is_durable(hash)));
@@ -174,7 +175,10 @@ impl Retention {
         for (tenant, objects) in due_objects {
             if let Some(node) = select_maintainer(&self.get_view(), tenant) {
                 let request = ReportUnusedObjects { tenant, objects: Vec::from_iter(objects) };
-                self.transport.call(node, request, CALL_TIMEOUT).await.ok();
+                self.transport
+                    .call(node, request, CALL_TIMEOUT)
+                    .await
+                    .log_error("report unused objects");
             }
         }
         Ok(counts)
