@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
-async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
+async fn job_survives_its_coordinator_and_another_node_at_the_same_price() {
     let mut prices = Vec::new();
     for crashed_nodes in [&[][..], &[0, 3]] {
         let mut cluster = Cluster::start(5).await;
@@ -30,7 +30,7 @@ async fn job_survives_its_coordinator_and_another_node_at_no_higher_price() {
         assert_eq!(report.status.coordinator == 0, crashed_nodes.is_empty());
         prices.push(report.status.totals.price);
     }
-    assert!(prices[1] <= prices[0] && prices[1] > prices[0] * 9 / 10, "{prices:?}");
+    assert_eq!(prices[1], prices[0]);
 }
 
 #[tokio::test(start_paused = true)]
