@@ -1,6 +1,6 @@
 # Speed on one machine
 
-`docs/performance.md` has the hardware, the commands and the current figures. "Loaded" figures come
+[earlier-figures.md](earlier-figures.md) has the hardware, the commands and the figures. "Loaded" figures come
 from the same kind of machine at a load average of 40 to 80, and only their ratios mean anything.
 
 ## The first version
@@ -189,7 +189,7 @@ time, the next night 40% less and a one-step job 22% less. The chain is 4 ms slo
 
 ## The first release against Ray and Dask, loaded
 
-The idle comparison in `docs/performance.md` predates the last fault-tolerance fixes of the first release.
+The idle comparison in [earlier-figures.md](earlier-figures.md) predates the last fault-tolerance fixes of the first release.
 This one includes them, but shared the machine with builds and tests, at a load average of 10 to 160. Unbatched Dask ran last, at 7 to 18.
 It ran under `nice -n -15` with `--work-directory /dev/shm`, so Hashfold's syncs reached no disk.
 
@@ -207,7 +207,7 @@ Ray's one-step job took twice as long as on the idle machine, so that target sti
 
 ## The new engine against the first release
 
-`docs/performance.md` has every run. Each round had a timeout of 185 s, which was too short. The first old
+[earlier-figures.md](earlier-figures.md) has every run. Each round had a timeout of 185 s, which was too short. The first old
 round put the 9.8 GB of `statistics` on the disk and timed out there, so it has no `statistics` or `audit`
 figures. Later rounds had too little free disk space for that case, and used `/dev/shm`. Two new rounds timed out in
 their last command, before the run with `--kill 2` had a result.

@@ -1,6 +1,6 @@
 # Inputs of real size on 32 machines
 
-[performance.md](../docs/performance.md#real-machines) has the machines, the commands and the current
+[earlier-figures.md](earlier-figures.md#real-machines) has the machines, the commands and the last
 figures. `audit` here has 1,006 inputs of 64 and 128 MB, and its roofline is 5.2 s.
 
 ## A new salt is not a cold run

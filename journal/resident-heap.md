@@ -62,3 +62,7 @@ the cache with its last reader, so only those between two readers take memory.
 
 From the page cache the gain is within the noise: BLAKE3 fell from 3,308 samples to 2,525, but copying from cold memory rose from
 1,459 to 2,160 (profiles of 4 nodes and of one). Beyond the populated pages it is a loss, so such blobs get only 128 MiB for each slot.
+
+With direct reads, a blob that found no room in the cache was read from the device twice: 6.0 GB for 4.4 GB of inputs, with a cache of 2.2 GB.
+Such a blob now goes through the page cache, and the same job reads 4.4 GB. It took 3.55 and 2.83 s against 3.40, 2.98 and 3.27 s, so on this
+disk of 2 GB/s the change saves only bytes.
