@@ -242,3 +242,40 @@ each on a fresh cluster.
 An indefinite attempt is a timeout, a connection error or a retryable refusal. In the violation, a tenant was not
 charged for one step of 489, which cost one credit. That build did not charge a memo hit whose
 [cost was unreachable](../docs/billing.md#unreachable-records), but this cause was not confirmed.
+
+## Fourth round, commit b7dea1a
+
+Instance reuse, incremental jobs, the sweep and buckets were new, and the previous check had preceded the last commits.
+[testing.md](../docs/testing.md#on-real-machines) has the four runs on 12 machines. None had a violation.
+
+The recorder's graphs are too small for [incremental jobs](../docs/incremental-jobs.md). So during the first three runs, another client ran
+294 nights of 1,230 steps, changed 12 inputs each night, and released the old jobs. Every output and each tenant's sum of bills was exact.
+
+`e766293` had filled one of the clusters with the upgrade fixture's history and a job of 10,001 steps. Its 50 recorded queries had the same
+answers after the upgrade. Its uploads and bundles were intact, and its 11 graphs verified and ran again at no charge, also after every disk
+was replaced. After the loss of five disks, the large job still returned all 2,001 outputs.
+
+These runs leave out faulty hardware, buckets, quotas, changes of the members, the hourly sweep, and clusters of over 12 nodes. The
+power loss of all nodes took one machine after another. A job that was meant to span the upgrade finished before it, so that
+case ran only on one machine.
+
+### Checks on one machine
+
+These ran on commits from `784657b` to `dcc5710`, and found no fault of the product.
+
+| subject | check |
+| --- | --- |
+| Instance reuse | 13 modules print their initial state and overwrite it. They then exit, trap, or exceed a limit. All 104 cases repeated their outcome, and equalled those of `e766293`. |
+| The line parser | 1,500 files with mutated lines gave the hashes and exit statuses of `e766293`. |
+| Incremental jobs | 300 random nights with two tenants, releases, deletions, budgets, restarts, and files of unchanged size and time had the expected bytes, hashes and prices. Others covered a suspect node, evicted values and prefixes. |
+| The sweep | A build that sweeps every 300 ms kept all data of the upgrade fixture, of a history with pauses and crashes, and of slow uploads. |
+| Buckets | No request reached a server outside the list or followed a redirect, and no log or data file held a secret. |
+
+### Broken builds as patches
+
+The seven defects above are now patches, which `crates/history/mutants/check.sh` applies. All are caught, the last one by a test of the control
+log. The uploads through a minority no longer catch the false absence, probably because an upload now waits for a majority. The scenario of
+lost disks does. After removals, the voters' change without packing was not caught either, but after growth it was.
+
+A trial that emptied five of 12 disks and let them rejoin reported three violations, which were the checker's own. It did not know
+the code `lost`, and required unpacked objects to survive. `--emptied-minority` now declares that case.
