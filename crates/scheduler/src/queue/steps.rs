@@ -490,10 +490,12 @@ impl<D: QueueData> RunEditor<'_, D> {
 
     /// Forgets the locations of the missing inputs, so that other steps wait for their recomputation.
     fn report_missing_objects(&mut self, step: StepIndex, object: Hash, other_objects: Set<Hash>) {
-        let queued = self.run.steps.get(&step);
+        let queued = self.run.steps.get_mut(&step);
         let Some(queued) = queued.filter(|queued| queued.stage == Stage::Diagnosing) else {
             return;
         };
+        // A step with a continuation counts as started, so no later assignment would replace it.
+        queued.continuation = None;
         let values = &mut self.run.values;
         let find_handle = |index: &SlotIndex| Some(values[*index].location.as_ref()?.handle);
         let is_direct = queued.inputs.iter().filter_map(find_handle).any(|h| h.hash == object);

@@ -213,6 +213,25 @@ fn a_step_reports_all_its_missing_inputs_and_keeps_the_others() {
 }
 
 #[test]
+fn a_resumed_step_that_misses_an_input_starts_again_with_its_next_assignment() {
+    let (mut worker, ticket) = (Worker::new(0), Ticket { run: RUN, step: 0 });
+    let input = create_value(ValueId::Step(7), 100, &[0]);
+    let mut assignment = create_assignment(&[&[Edge::Strict(7)]], vec![input.clone()]);
+    worker.take_assignment(assignment.clone());
+    assert_eq!(worker.start_step(), Some(0));
+    worker.queue.suspend_step(ticket);
+    worker.queue.resume_step(ticket, Box::new(()));
+    worker.queue.block_step(ticket, input.location.handle.hash);
+    let (_, object) = worker.poll_effects().losses.pop().unwrap();
+    worker.queue.report_missing_objects(ticket, object, Default::default());
+    assert_eq!(worker.start_step(), None);
+
+    assignment.steps[0].binding = assignment.steps[0].binding.advance_by_assignment();
+    worker.take_assignment(assignment);
+    assert_eq!(worker.start_step(), Some(0));
+}
+
+#[test]
 fn a_step_that_waits_for_a_recomputation_holds_no_budget() {
     let mut worker = Worker::new(0);
     let [lost, large] =
