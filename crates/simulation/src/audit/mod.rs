@@ -107,13 +107,8 @@ impl Audit {
         workload: &Arc<Workload>,
         graph: Graph,
     ) -> Result<Job, (Promise, String)> {
-        let (client, workload) = (&mut self.client, workload.clone());
-        let submitting = async {
-            client.upload_objects(tenant, &workload.inputs).await?;
-            let options = client.draw_job_options();
-            client.submit_job(tenant, workload, graph, options).await
-        };
-        submitting
+        self.client
+            .upload_and_submit_job(tenant, workload, graph)
             .await
             .map_err(|error| (Promise::Completion, format!("a new job is refused: {error}")))
     }

@@ -9,7 +9,30 @@ use hashfold_node::{Answer, AnswerStatus, GraphChanges, JobError, JobOptions, ex
 use std::sync::Arc;
 use std::time::Duration;
 
+const UNKNOWN_INPUT_PREFIX: &str = "unknown inputs";
+
 impl Client {
+    /// Uploads the inputs once more if they are refused as unknown, since a deletion that is still
+    /// running may take effect between the upload and the submission. The checker judges that refusal.
+    pub async fn upload_and_submit_job(
+        &mut self,
+        tenant: TenantId,
+        workload: &Arc<Workload>,
+        graph: Graph,
+    ) -> Result<Job> {
+        let mut may_retry = true;
+        loop {
+            self.upload_objects(tenant, &workload.inputs).await?;
+            let options = self.draw_job_options();
+            match self.submit_job(tenant, workload.clone(), graph.clone(), options).await {
+                Err(error) if may_retry && error.starts_with(UNKNOWN_INPUT_PREFIX) => {
+                    may_retry = false;
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Starts a job on `graph`, which has the steps of `workload`.
     pub async fn submit_job(
         &mut self,
@@ -58,7 +81,7 @@ impl Client {
                         hashes.iter().for_each(|hash| {
                             checker.check_read("a submission", tenant, *hash, start, false)
                         });
-                        Err(format!("objects {hashes:?} are unknown"))
+                        Err(format!("{UNKNOWN_INPUT_PREFIX}: {hashes:?}"))
                     }
                     Err(error) => return Err(describe_error(error)),
                 };
