@@ -48,9 +48,7 @@ impl Progress {
         // was recomputed without reading it.
         let is_argument = edge.is_some() && miss_count == 1;
         self.attempts.open_attempt(step).requires_bytes |= !is_argument;
-        let is_computed = |input| {
-            !matches!(self.graph.get_operation(input).get_selector(), Some(Selector::Path(_)))
-        };
+        let is_computed = |input| !self.is_path_selection(input);
         if !(is_argument && edge.and_then(Edge::get_demand).is_some_and(is_computed)) {
             self.objects.missing.insert(object);
         }
@@ -91,17 +89,21 @@ impl Progress {
         self.mark_value_lost(step);
     }
 
-    /// A tree can name its inputs without reading them, so no worker reports one that was durable or
-    /// borrowed, and that a removal has taken since.
+    /// A tree can name its inputs, and a selection an entry, without reading them. So no worker reports
+    /// one that was durable or borrowed, and that a removal has taken since.
     fn doubt_referenced_values(&mut self, step: StepIndex) {
         let (mut trees, mut visited) = (vec![step], Set::default());
         while let Some(tree) = trees.pop() {
             for input in self.graph.clone().iterate_demands(tree).filter(|i| visited.insert(*i)) {
                 self.set_availability(input, Availability::Doubtful);
                 let is_tree = self.find_value(input).is_some_and(|v| v.handle.kind == Kind::Tree);
-                trees.extend(is_tree.then_some(input));
+                trees.extend((is_tree || self.is_path_selection(input)).then_some(input));
             }
         }
+    }
+
+    fn is_path_selection(&self, step: StepIndex) -> bool {
+        matches!(self.graph.get_operation(step).get_selector(), Some(Selector::Path(_)))
     }
 
     fn mark_value_lost(&mut self, step: StepIndex) {

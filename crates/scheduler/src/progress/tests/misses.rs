@@ -140,6 +140,19 @@ fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
     assert!(progress.dispatcher.find_worker(entry).is_some());
 }
 
+/// Lets `reader` miss the value of `input` for ten seconds, during which no node lends a value.
+fn miss_repeatedly(progress: &mut Progress, reader: StepIndex, input: StepIndex) {
+    let object = progress.find_value(input).unwrap().handle.hash;
+    for elapsed_s in 0..10 {
+        if let Some(node) = progress.dispatcher.find_worker(reader) {
+            progress.handle_missing_input(node, reader, MissingInput { object, inputs: vec![] });
+        }
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.release_delayed_steps();
+        plan_with_cache(progress, &[]);
+    }
+}
+
 #[test]
 fn durable_output_that_a_reader_of_its_tree_keeps_missing_is_computed_again() {
     let mut scenario = Scenario::default();
@@ -148,20 +161,23 @@ fn durable_output_that_a_reader_of_its_tree_keeps_missing_is_computed_again() {
     let mut progress = scenario.start_run(3);
     progress.report_execution(progress.get_assignee(entry), entry);
     progress.handle_persistence(entry, None);
-    let object = progress.find_value(entry).unwrap().handle.hash;
-    for elapsed_s in 0..10 {
-        if let Some(node) = progress.dispatcher.find_worker(reader) {
-            progress.handle_missing_input(node, reader, MissingInput { object, inputs: vec![] });
-        }
-        progress.set_time(Duration::from_secs(elapsed_s));
-        progress.release_delayed_steps();
-        progress.update_plan();
-        while progress.take_value_requests().is_some() {
-            progress.handle_lenders(std::iter::empty(), &[]);
-            progress.update_plan();
-        }
-    }
+    miss_repeatedly(&mut progress, reader, entry);
     assert!(progress.dispatcher.find_worker(entry).is_some());
+}
+
+#[test]
+fn durable_tree_whose_selected_entry_keeps_being_missed_is_computed_again() {
+    let mut scenario = Scenario::default();
+    let tree = scenario.add_step("tree", &[]);
+    let entry = scenario.add_operation(&Operation::SelectPath("1".into()), &[Edge::Shallow(tree)]);
+    let reader = scenario.add_step("reader", &[Edge::Strict(entry)]);
+    let mut progress = scenario.start_run(3);
+    for step in [tree, entry] {
+        progress.report_execution(progress.get_assignee(step), step);
+        progress.handle_persistence(step, None);
+    }
+    miss_repeatedly(&mut progress, reader, entry);
+    assert!(progress.dispatcher.find_worker(tree).is_some());
 }
 
 #[test]
