@@ -54,5 +54,5 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The benchmark's design](benchmark.md).
 - [Speed on one machine](performance.md) and [inputs of real size](real-size.md).
 - [Earlier figures](earlier-figures.md) for whole jobs, transfers and commands.
-- [Large clusters](large-clusters.md) and [the nightly graph's makespan](nightly-makespan.md).
+- [Large clusters](large-clusters.md), [the nightly graph's makespan](nightly-makespan.md) and [scaling with the first scheduler](earlier-scaling.md).
 - [Single components](component-measurements.md).

@@ -185,6 +185,19 @@ node had found the damage, cleared the table's marker at once, and remembered th
 Treating every restarted node as incomplete would need no marker, and would also cover damage to a log's last commit, which looks like
 a torn write. It was rejected: after a power loss and the loss of two nodes, no absent object could ever be reported as absent.
 
+## Six failures in three campaigns
+
+Each campaign ran 101,640 new seeds, after the fixes for the previous one. Two failed on b7dea1a, then three, and one on 8c3c8c6.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 9066115 | A step was resumed after a tail call, and then found its cached input damaged. It kept its continuation while blocked, so it counted as started, and the worker ignored its next assignment. The job never finished. | A blocked step drops its continuation. |
+| 9214043 | A deletion from the load phase ran for 16 s, and took effect between the final job's upload and its submission. That order is allowed. | The simulated client uploads once more. The checker still judges the refusal. |
+| 10177220 | A step missed an entry that a selection had taken from a tree. Only the selection was repeated, and it names the entry without reading it. | Doubt passes through selections to their source. |
+| 10078007 | Two disks were wiped and a third node was lost. An accepted job waited to publish, because the record of an object was unreachable. | Open. |
+| 10034403 | One node had damaged files and another a full disk, and three nodes had joined. A new upload and its deletion ended with "unavailable". | Open, and not traced. |
+| 11250162 | After a node's removal and the loss of two others, a node kept a copy of a deleted object that had no grant. | Open, and not traced. |
+
 ## Earlier campaigns
 
 On commit 0debf48, 77 of the 100,000 seeds from 3,000,000 failed. None returned a wrong result, and 57 kept a copy that nothing
