@@ -194,8 +194,8 @@ Each campaign ran 101,640 new seeds, after the fixes for the previous one. Two f
 | 9066115 | A step was resumed after a tail call, and then found its cached input damaged. It kept its continuation while blocked, so it counted as started, and the worker ignored its next assignment. The job never finished. | A blocked step drops its continuation. |
 | 9214043 | A deletion from the load phase ran for 16 s, and took effect between the final job's upload and its submission. That order is allowed. | The simulated client uploads once more. The checker still judges the refusal. |
 | 10177220 | A step missed an entry that a selection had taken from a tree. Only the selection was repeated, and it names the entry without reading it. | Doubt passes through selections to their source. |
-| 10078007 | Two disks were wiped and a third node was lost. An accepted job waited to publish, because the record of an object was unreachable. | Open. |
-| 10034403 | One node had damaged files and another a full disk, and three nodes had joined. A new upload and its deletion ended with "unavailable". | Open, and not traced. |
+| 10078007 | Two disks were wiped and a third node was lost. An accepted job waited to publish, because the record of an object was unreachable. | Open. The message is probably that of `check_tombstones`. |
+| 10034403 | One node had damaged files and another a full disk, and three nodes had joined. A new upload was deleted, and reads of it then answered "unavailable" for 300 s. | Open, and not traced. |
 | 11250162 | After a node's removal and the loss of two others, a node kept a copy of a deleted object that had no grant. | Open, and not traced. |
 
 ## Earlier campaigns
