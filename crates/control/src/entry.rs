@@ -6,9 +6,9 @@ use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 3;
-/// It has the same layout, but its `Publish` writes no confirmations.
-const PREVIOUS_FORMAT_VERSION: u8 = 2;
+/// Earlier formats have the same layout, and keep the effects that their releases gave them.
+const FORMAT_VERSION: u8 = 4;
+const FIRST_FORMAT_VERSION: u8 = 2;
 
 /// Names a log entry. The order is Raft's "at least as up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,12 +81,13 @@ impl Entry {
         if self.data.is_empty() {
             return Ok(Payload::Commands(Vec::new()));
         }
-        let version = if self.has_previous_format() { self.data[0] } else { FORMAT_VERSION };
-        wire::decode_versioned(version, &self.data)
+        wire::decode_versioned(self.get_format_version(), &self.data)
     }
 
-    pub fn has_previous_format(&self) -> bool {
-        self.data.first() == Some(&PREVIOUS_FORMAT_VERSION)
+    /// An entry of an unknown format fails to decode as the current one.
+    pub fn get_format_version(&self) -> u8 {
+        let is_earlier = |version: &u8| (FIRST_FORMAT_VERSION..FORMAT_VERSION).contains(version);
+        self.data.first().copied().filter(is_earlier).unwrap_or(FORMAT_VERSION)
     }
 
     /// The memory that the entry occupies, including bookkeeping.

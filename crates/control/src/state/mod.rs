@@ -54,7 +54,7 @@ pub struct State {
     pub sampled_jobs: Arc<BTreeSet<JobId>>,
     pub retention: Arc<retention::Retention>,
     pub settlement_count: u64,
-    /// The last entry of the current format that added, replaced, drained or removed a member.
+    /// The last entry of format 3 or later that added, replaced, drained or removed a member.
     pub placement_log_index: u64,
     pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
 }
@@ -89,7 +89,7 @@ struct Transaction<'a, R> {
     state: &'a mut State,
     records: &'a R,
     log_index: u64,
-    has_previous_format: bool,
+    format_version: u8,
     /// The jobs that this entry finished, whose records it cannot see.
     finished_jobs: BTreeMap<JobId, JobEntry>,
     /// The same for statements and payments.
@@ -119,7 +119,7 @@ impl State {
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
         self.position = entry.position;
         let mut results = Vec::new();
-        if entry.is_configuration && !entry.has_previous_format() && !entry.data.is_empty() {
+        if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
             self.placement_log_index = log_index;
         }
         match entry.decode_payload()? {
@@ -129,7 +129,7 @@ impl State {
                     state: self,
                     records,
                     log_index,
-                    has_previous_format: entry.has_previous_format(),
+                    format_version: entry.get_format_version(),
                     finished_jobs,
                     settlement_records,
                 };
@@ -216,7 +216,7 @@ impl<R: Records> Transaction<'_, R> {
             Command::Drain { node } | Command::Remove { node } => {
                 let is_removal = matches!(command, Command::Remove { .. });
                 self.state.edit_membership().drain_member(node, is_removal)?;
-                if !self.has_previous_format {
+                if self.format_version >= 3 {
                     self.state.placement_log_index = self.log_index;
                 }
             }

@@ -152,7 +152,7 @@ impl<R: Records> Transaction<'_, R> {
         })?;
         let (faulted_keys, keys): (Vec<Hash>, Vec<Hash>) =
             keys.into_iter().partition(|key| state.faults.contains(key));
-        if expected > 0 && !self.has_previous_format {
+        if expected > 0 && self.format_version >= 3 {
             self.confirm_publications(tenant, doubts, &keys)?;
         }
         Ok(Applied { faulted_keys })

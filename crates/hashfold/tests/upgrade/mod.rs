@@ -8,8 +8,40 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/e766293.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
+const FORMAT_FILE: &str = "format.hashfold-store-3";
 const NODE_COUNT: usize = 7;
+
+/// Declares a module for each release, with a test for each check.
+macro_rules! declare_release_tests {
+    ($($module:ident: $release:literal),*) => {$(
+        mod $module {
+            use super::*;
+
+            #[test]
+            fn earlier_cluster_opens_whole_and_charges_no_step_again() {
+                check_first_start(Fixture::extract($release));
+            }
+
+            #[test]
+            fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
+                check_bundles(Fixture::extract($release));
+            }
+
+            #[test]
+            fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
+                check_packs(Fixture::extract($release));
+            }
+
+            #[test]
+            fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_caches() {
+                check_crashes_during_first_start(Fixture::extract($release));
+            }
+        }
+    )*};
+}
+
+declare_release_tests!(release_e766293: "e766293", release_437c4ec: "437c4ec");
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
 #[derive(Deserialize)]
@@ -65,10 +97,11 @@ fn contains_value(found: &Value, expected: &Value) -> bool {
 
 impl Fixture {
     /// Starts no node.
-    fn extract() -> Self {
+    fn extract(release: &str) -> Self {
         let workspace = Workspace::create();
         let mut command = Command::new("tar");
-        command.args(["-xJf", FIXTURE_PATH]).current_dir(workspace.get_path(""));
+        let path = format!("{FIXTURE_DIRECTORY}/{release}.tar.xz");
+        command.args(["-xJf", &path]).current_dir(workspace.get_path(""));
         assert!(command.status().expect("tar and xz are installed").success());
         let expected = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
         Self { cluster: Cluster::from_stopped_nodes(workspace), expected }
@@ -204,21 +237,19 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     entries.map(Result::unwrap).flat_map(read_entry).collect()
 }
 
-#[test]
-fn earlier_cluster_opens_whole_and_charges_no_step_again() {
-    let fixture = Fixture::extract();
+fn check_first_start(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.check_everything();
     for index in 0..NODE_COUNT {
-        // The earlier release starts only on a directory with this file or without any `format.*`.
-        assert!(!fixture.get_store_path(index).join("format.hashfold-store-1").exists());
-        assert!(fixture.get_store_path(index).join("format.hashfold-store-2").exists());
+        // An earlier release starts only on a directory with its own file or without any `format.*`.
+        for name in ["format.hashfold-store-1", "format.hashfold-store-2"] {
+            assert!(!fixture.get_store_path(index).join(name).exists());
+        }
+        assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());
     }
 }
 
-#[test]
-fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
-    let fixture = Fixture::extract();
+fn check_bundles(fixture: Fixture) {
     let query = fixture.expected.queries.iter().find(|query| query.arguments == ["receipt-key"]);
     let key = get_text(&query.unwrap().records[0], "public_key");
     for name in ["logged-large", "logged-total"] {
@@ -226,9 +257,7 @@ fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
     }
 }
 
-#[test]
-fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
-    let fixture = Fixture::extract();
+fn check_packs(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.cluster.kill_nodes(&[0, 3, 5]);
     let [result, status] = &fixture.expected.unfinished_job[..] else { panic!("one output") };
@@ -236,9 +265,7 @@ fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
     assert!(contains_value(&output.expect_status(0).find_record("result"), result));
 }
 
-#[test]
-fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_caches() {
-    let fixture = Fixture::extract();
+fn check_crashes_during_first_start(fixture: Fixture) {
     for index in 0..NODE_COUNT {
         for entry in fs::read_dir(fixture.get_store_path(index)).unwrap().map(Result::unwrap) {
             if entry.file_name().to_string_lossy().starts_with("objects.cache.") {
@@ -247,7 +274,7 @@ fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_c
         }
     }
     let store_path = fixture.get_store_path(0);
-    fixture.cluster.crash_during_start(|| store_path.join("format.hashfold-store-2").exists());
+    fixture.cluster.crash_during_start(|| store_path.join(FORMAT_FILE).exists());
     // Each round lets more writes through. The node crate's tests crash in the later phases.
     let read_log_size =
         || fs::metadata(store_path.join("control-log.log")).map_or(0, |file| file.len());
