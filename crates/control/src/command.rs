@@ -116,6 +116,11 @@ pub enum Command {
     },
     /// Rejected unless its payment is the first of the tenant's queue, and its job has ended.
     Refund(Refund),
+    /// States that every record is on its holders in that view, and so makes all members stable.
+    /// Ignored if the members have changed since.
+    ConfirmPlacement {
+        view_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -5,17 +5,17 @@
 
 use crate::ControlError;
 use crate::consensus::{LogUpdate, LogWrite, SavedState};
-use crate::state::{State, StateV1};
+use crate::state::{State, StateV1, StateV2};
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
 use hashfold_transport::Tasks;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -47,10 +47,17 @@ fn encode_record(record: &LogRecord) -> Bytes {
 }
 
 fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
-    let Some((1, body)) = bytes.split_first() else {
-        return wire::decode_versioned(FORMAT_VERSION, bytes);
-    };
-    Ok(match wire::decode::<LogRecord<StateV1>>(body)? {
+    match bytes.split_first() {
+        Some((1, body)) => convert_record::<StateV1>(body),
+        Some((2, body)) => convert_record::<StateV2>(body),
+        _ => wire::decode_versioned(FORMAT_VERSION, bytes),
+    }
+}
+
+fn convert_record<S: DeserializeOwned + Into<State>>(
+    body: &[u8],
+) -> Result<LogRecord, wire::DecodeError> {
+    Ok(match wire::decode::<LogRecord<S>>(body)? {
         LogRecord::DiskNonce(nonce) => LogRecord::DiskNonce(nonce),
         LogRecord::Checkpoint { disk, state } => {
             LogRecord::Checkpoint { disk, state: state.into() }

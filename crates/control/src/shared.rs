@@ -86,7 +86,7 @@ impl Shared {
     }
 
     fn publish_view(&self) {
-        let view = self.state.borrow().membership.create_view();
+        let view = self.state.borrow().create_view();
         self.view.send_replace(Arc::new(view));
     }
 
@@ -107,7 +107,7 @@ impl Shared {
         }
         let previous = self.state.send_replace(state.clone());
         let has_new_members = previous.membership.version != state.membership.version;
-        if has_new_members && self.has_view() {
+        if (has_new_members || previous.stability != state.stability) && self.has_view() {
             self.publish_view();
         }
         if has_new_members || !Arc::ptr_eq(&previous.unfinished_jobs, &state.unfinished_jobs) {

@@ -20,6 +20,7 @@ mod record;
 mod ring;
 pub mod rules;
 mod shares;
+mod stability;
 mod thunk;
 mod tree;
 mod view;
@@ -43,9 +44,12 @@ pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};
 pub use outcome::{FUEL_PER_CREDIT, Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, LatestProducer, Origin, StepRecord};
 pub use shares::SharedLimit;
+pub use stability::Stability;
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};
-pub use view::{ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT};
+pub use view::{
+    Candidates, ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH,
+};
 pub use witness::{CodeOrigin, Witness};
 
 /// A map whose iteration order depends only on its history, so that simulations repeat.

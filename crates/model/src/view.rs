@@ -1,7 +1,11 @@
 //! A snapshot of the cluster's members, and the preference order that places records and objects.
 
-use crate::NodeIndex;
+mod candidates;
+
+pub use candidates::{Candidates, SEARCH_WIDTH};
+
 use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
+use crate::{NodeIndex, Stability};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{collections::BTreeSet, sync::Arc};
@@ -77,10 +81,11 @@ pub struct ClusterView {
     has_failure_domains: bool,
     /// A member without a failure domain counts as one.
     domain_count: usize,
+    stability: Stability,
 }
 
 impl ClusterView {
-    /// `version` is the log index of the last change to `members`.
+    /// `version` is the log index of the last change to `members`, which are all stable.
     pub fn new(version: u64, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| member.index);
         let ring = Ring::find_or_create(members.iter().map(|member| member.index).collect());
@@ -88,7 +93,17 @@ impl ClusterView {
         let domains = members.iter().map(|member| member.failure_domain.as_str());
         let (unnamed, named): (Vec<_>, Vec<_>) = domains.partition(|domain| domain.is_empty());
         let domain_count = unnamed.len() + BTreeSet::from_iter(named).len();
-        Self { version, members, ring, has_failure_domains, domain_count }
+        let stability = Stability::default();
+        Self { version, members, ring, has_failure_domains, domain_count, stability }
+    }
+
+    /// A confirmation changes `stability`, but not the version.
+    pub fn with_stability(self, stability: Stability) -> Self {
+        Self { stability, ..self }
+    }
+
+    pub fn stability(&self) -> &Stability {
+        &self.stability
     }
 
     pub fn version(&self) -> u64 {

@@ -5,7 +5,7 @@
 
 use crate::entry::{Applicant, Transition};
 use crate::{NodeDescriptor, Rejection};
-use hashfold_model::{ClusterView, DiskId, Member, MemberRole, NodeIndex};
+use hashfold_model::{DiskId, Member, MemberRole, NodeIndex};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -83,7 +83,7 @@ impl Membership {
         Self { version, members: members.collect(), ..Self::default() }
     }
 
-    pub fn create_view(&self) -> ClusterView {
+    pub fn list_members(&self) -> Vec<Member> {
         let members = self.members.iter().map(|(&index, member)| {
             let NodeDescriptor { address, endpoint, slot_count, failure_domain } =
                 member.descriptor.clone();
@@ -99,7 +99,7 @@ impl Membership {
                 is_suspect: member.is_suspect,
             }
         });
-        ClusterView::new(self.version, members.collect())
+        members.collect()
     }
 
     /// The voters before any transition in progress.

@@ -14,9 +14,11 @@ mod publications;
 mod refunds;
 pub mod retention;
 mod reviews;
+mod stability;
 mod statements;
 mod tenants;
 mod version_1;
+mod version_2;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use membership::{Configuration, MemberState, Membership};
@@ -25,12 +27,13 @@ pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
 pub use reviews::{Doubts, ReviewCommand};
 pub use statements::{Payment, Settlement, StatementState, Verification};
 pub use version_1::StateV1;
+pub use version_2::StateV2;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::{Records, Value};
 use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, Tenant, Token};
 use hashfold_model::wire::{self, DecodeError};
-use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, Stability, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,6 +60,8 @@ pub struct State {
     /// The last entry of format 3 or later that added, replaced, drained or removed a member.
     pub placement_log_index: u64,
     pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
+    /// `None` in an upgraded cluster until its first confirmation, so earlier entries never change it.
+    pub stability: Option<Arc<Stability>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -102,6 +107,7 @@ impl State {
         let position = Position { term: 1, index: 1 };
         let membership = Arc::new(Membership::new(position.index, founders));
         let mut state = Self { cluster_id, position, membership, ..Self::default() };
+        state.stability = Some(Arc::default());
         Arc::make_mut(&mut state.retention).has_only_rooted_trees = true;
         state.insert_tenant(options.tenant_name.clone());
         let principal = Principal { tenant: TenantId(0), role: Role::Admin };
@@ -118,7 +124,7 @@ impl State {
         let log_index = entry.position.index;
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
         self.position = entry.position;
-        let mut results = Vec::new();
+        let (mut results, previous_membership) = (Vec::new(), self.membership.clone());
         if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
             self.placement_log_index = log_index;
         }
@@ -154,6 +160,7 @@ impl State {
             Payload::EndTransition => self.edit_membership().end_transition(),
         }
         if self.membership.version == log_index {
+            self.record_member_changes(&previous_membership);
             self.reassign_jobs();
         }
         Ok(results)
@@ -219,6 +226,9 @@ impl<R: Records> Transaction<'_, R> {
                 if self.format_version >= 3 {
                     self.state.placement_log_index = self.log_index;
                 }
+            }
+            Command::ConfirmPlacement { view_version } => {
+                self.state.confirm_placement(view_version)
             }
             Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
             Command::MarkDrained { node } => {
