@@ -6,13 +6,14 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import hashfold
 import pytest
 import s3fs
 import xarray as xr
-from hashfold.arrays import remote
+from hashfold.arrays import remote, zarr_output, zarr_staging
 from support import create_dataset
 
 pytestmark = [
@@ -211,3 +212,45 @@ def test_object_that_changed_after_opening_is_an_error(
     wait_for_cache_expiry()
     with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
         dataset.compute()
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("options", [{"mode": "w"}, {"append_dim": "time"}])
+def test_failed_write_by_the_nodes_is_safe_to_repeat(
+    bucket: Path,
+    storage_options: dict[str, Any],
+    monkeypatch: pytest.MonkeyPatch,
+    options: dict[str, Any],
+    zarr_format: int,
+) -> None:
+    eager = write_netcdf_files(bucket, 5)
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options).chunk(time=1)
+    common: dict[str, Any] = {"store": "s3://bucket/out", "storage_options": storage_options}
+    common["zarr_format"] = zarr_format
+    lazy.isel(time=slice(3)).to_zarr(**common)
+    connect_bucket = zarr_output.ZarrWriter._connect_bucket
+
+    def connect_failing_bucket(writer: zarr_output.ZarrWriter) -> Any:
+        connection = connect_bucket(writer)
+
+        def write_first_object(objects: list[Any]) -> None:
+            connection.write_objects(objects[:1])
+            raise hashfold.UnavailableError("injected failure")
+
+        return SimpleNamespace(
+            describe_object=connection.describe_object, write_objects=write_first_object
+        )
+
+    with monkeypatch.context() as patch:
+        patch.setattr(zarr_output.ZarrWriter, "_connect_bucket", connect_failing_bucket)
+        # As for a killed client.
+        patch.setattr(zarr_staging.StagedObjectStore, "_undo_changes", lambda _: None)
+        with pytest.raises(hashfold.UnavailableError):
+            lazy.isel(time=slice(3, 6)).to_zarr(**common, **options)
+    written = xr.load_dataset(bucket / "out", engine="zarr")
+    xr.testing.assert_equal(written, eager.isel(time=slice(3)))
+    lazy.isel(time=slice(3, 6)).to_zarr(**common, **options)
+    expected = eager if "append_dim" in options else eager.isel(time=slice(3, 6))
+    xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)
+    reopened = hashfold.open_dataset("s3://bucket/out", storage_options=storage_options)
+    xr.testing.assert_equal(reopened.compute(), expected)

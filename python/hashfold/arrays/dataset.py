@@ -10,7 +10,13 @@ import pandas as pd
 import xarray as xr
 
 from hashfold import _native
-from hashfold.arrays import kernels, series, xarray_hooks, xclim_hooks  # noqa: F401 (installs its hook)
+from hashfold.arrays import (  # noqa: F401 (they install their hooks)
+    kernels,
+    output_hooks,
+    series,
+    xarray_hooks,
+    xclim_hooks,
+)
 from hashfold.arrays.cache import FileCache, describe_libraries, open_cache
 from hashfold.arrays.combining import Combiner, Part
 from hashfold.arrays.comparison import Comparer

@@ -1,13 +1,11 @@
 """Gives lazy arrays the operations that xarray implements only for NumPy and Dask arrays.
 
 xarray also chooses Dask, flox, numbagg, bottleneck and opt_einsum by options of the whole process,
-not by the type of an array. Each hook here changes a call only if that call involves a lazy array,
-or writes a computed one.
+not by the type of an array. Each hook here changes a call only if that call involves a lazy array.
 """
 
 import functools
 import importlib
-import inspect
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -19,7 +17,7 @@ from xarray.computation.rolling import DataArrayRolling
 from xarray.core import _aggregations, dtypes, duck_array_ops, groupby, indexing, missing, parallel
 from xarray.namedarray.pycompat import is_chunked_array
 
-from hashfold.arrays import scans, zarr_output
+from hashfold.arrays import scans
 from hashfold.arrays.array import (
     LazyArray,
     convert_to_lazy,
@@ -29,10 +27,7 @@ from hashfold.arrays.array import (
 from hashfold.arrays.expressions import is_supported_dtype
 from hashfold.arrays.kernels import has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
-from hashfold.arrays.planner import Plan
 from hashfold.arrays.polynomials import fit_coefficients
-from hashfold.arrays.results import COMPUTATION_ATTRIBUTE, find_computation
-from hashfold.client import get_default_client
 from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
@@ -269,111 +264,3 @@ def convert_to_numpy(original: Original, array: xr.DataArray) -> Any:
 install_hook("to_numpy", xr.DataArray)(convert_to_numpy)
 _values: Any = vars(xr.DataArray)["values"]
 xr.DataArray.values = _values.getter(functools.partial(convert_to_numpy, _values.fget))  # type: ignore[method-assign]
-
-
-@install_hook("set_variables", xr.backends.ZarrStore)
-def write_zarr_variables(
-    original: Original, store: Any, variables: Any, *args: Any, **options: Any
-) -> None:
-    """xarray keeps the attributes of an existing array, whose computation this write outdates."""
-    if (writer := zarr_output.current_writer.get()) is not None:
-        defaults = writer.choose_encoding(store.zarr_group.metadata.zarr_format)
-        existing_names = () if store._mode == "w" else store.array_keys()
-        for name, variable in variables.items():
-            if is_lazy(variable) and name not in existing_names:
-                has_codec = variable.encoding.keys() & {"compressor", "compressors"}
-                variable.encoding = variable.encoding if has_codec else defaults | variable.encoding
-                writer.new_paths.append(store.zarr_group.store_path / str(name))
-    original(store, variables, *args, **options)
-    if writer is not None:
-        # Before xarray consolidates the metadata, which shows the arrays to most readers.
-        writer.finish_writes()
-    for name, variable in variables.items() if store._mode not in ("w", "w-") else ():
-        array = store.zarr_group[str(name)]
-        is_whole = array.shape == variable.shape
-        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE) if is_whole else None
-        if array.attrs.get(COMPUTATION_ATTRIBUTE) != hash:
-            array.attrs[COMPUTATION_ATTRIBUTE] = hash or ""
-
-
-@install_hook("add", xr.backends.common.ArrayWriter)
-def add_array_write(
-    original: Original, writer: Any, source: Any, target: Any, region: Any = None
-) -> None:
-    zarr_writer = zarr_output.current_writer.get()
-    if zarr_writer is None or not zarr_writer.add_write(source, target, region):
-        original(writer, source, target, region)
-
-
-def label_variables(item: Any, computed: Any, computations: list[str | None]) -> Any:
-    """A copy of `computed`, with the computation hashes and the blocks of `item` as its chunks."""
-    computed = computed.copy(deep=False)
-    triples = zip(list_variables(item), list_variables(computed), computations, strict=True)
-    for variable, result, hash in triples:
-        if hash is not None:
-            result.attrs = result.attrs | {COMPUTATION_ATTRIBUTE: hash}
-        if isinstance(variable._data, LazyArray) and variable.ndim > 0 and variable.size > 0:
-            # Zarr's chunks. The NetCDF backends ignore this key.
-            chunk_shape = tuple(max(lengths) for lengths in variable._data.chunks)
-            result.encoding = {"chunks": chunk_shape} | result.encoding
-    return computed
-
-
-def compute_into_memory(item: Any) -> Any:
-    """Returns `item` itself if it holds no result."""
-    computed = item.compute() if is_lazy(item) else item
-    computations = [find_computation(variable._data) for variable in list_variables(computed)]
-    is_plain = computed is item and not any(computations)
-    return item if is_plain else label_variables(item, computed, computations)
-
-
-def compute_on_cluster(item: Any) -> Any:
-    """Runs the job of `item.compute()`, and returns a copy whose variables read its tiles."""
-    arrays, descriptions = describe_object(item)
-    client = get_default_client()
-    plan = Plan([array.expression for array in arrays], client, descriptions)
-    _, hashes = plan.compute_tiles(client)
-    indexes: dict[int, list[int]] = {}
-    for index, array in enumerate(arrays):
-        indexes.setdefault(id(array), []).append(index)
-    computed, computations = item.copy(deep=False), []
-    for variable, result in zip(list_variables(item), list_variables(computed), strict=True):
-        if isinstance(variable._data, LazyArray):
-            index = indexes[id(variable._data)].pop(0)
-            result._data = LazyArray(plan.roots[index])
-            computations.append(hashes.get(index))
-        else:
-            computations.append(find_computation(variable._data))
-    return label_variables(item, computed, computations)
-
-
-@install_hook("to_netcdf", xr.Dataset, xr.DataArray)
-def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
-    """xarray creates the output first, so a failed job would leave one of fill values."""
-    return original(compute_into_memory(item), *args, **options)
-
-
-@install_hook("to_zarr", xr.Dataset, xr.DataArray)
-def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
-    """Like `write_netcdf`, but a large result, or one for a bucket, stays out of memory."""
-    options = dict(inspect.signature(original).bind(item, *args, **options).arguments)
-    del options["self"]
-    store = options.get("store")
-    url = store if isinstance(store, str) and store.startswith("s3://") else None
-    lazy_bytes = sum(variable.nbytes for variable in list_variables(item) if is_lazy(variable))
-    is_immediate = options.get("compute", True)
-    is_streamed = is_immediate and lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
-    computed = compute_on_cluster(item) if is_streamed else compute_into_memory(item)
-    if computed is item or not is_immediate:
-        return original(computed, **options)
-    if is_streamed:
-        # No two writers share a chunk, whatever the blocks.
-        options |= {"safe_chunks": False, "align_chunks": False}
-    encodings = [variable.encoding for variable in list_variables(computed)]
-    encodings += [options, *(options.get("encoding") or {}).values()]
-    writes_all_chunks = all(item.get("write_empty_chunks") is not False for item in encodings)
-    if writes_all_chunks:
-        options["write_empty_chunks"] = True
-    storage_options = options.get("storage_options") or {}
-    with zarr_output.ZarrWriter(url if is_streamed else None, storage_options, writes_all_chunks):
-        return original(computed, **options)

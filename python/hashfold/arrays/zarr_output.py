@@ -2,22 +2,25 @@
 
 xarray writes the metadata and the coordinates, and hands each lazy variable's encoded expression
 to a `ZarrWriter`. The nodes write whole chunks to a bucket themselves. Other chunks pass through
-the client, a batch of tiles at a time.
+the client, a batch of tiles at a time. No reader sees any of it before the `StagedStore` commits.
 """
 
-import contextlib
 import json
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numcodecs
 import numpy as np
+from xarray.backends.zarr import _get_mappers
+from xarray.core.utils import is_remote_uri
 from zarr.codecs import GzipCodec
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore
+from zarr.storage._common import make_store_path
 
 from hashfold.arrays import blocks, views
 from hashfold.arrays.array import LazyArray
@@ -25,6 +28,7 @@ from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
 from hashfold.arrays.file_systems import create_bucket_file_system
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
+from hashfold.arrays.zarr_staging import StagedDirectory, StagedObjectStore, StagedStore
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
@@ -123,16 +127,35 @@ def plan_client_tiles(write: Write) -> Tiled:
     return create_tiles(expression, cut_axes(write, blocks.get_block_shape(groups)))
 
 
+def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[StagedStore, str]:
+    """The arguments are those of `to_zarr`. Also returns the path in the store that they name."""
+    store = _get_mappers(storage_options=storage_options, store=store)[1]
+    if isinstance(store, str) and not is_remote_uri(store) and storage_options is None:
+        return StagedDirectory(Path(store)), ""
+    options = None if storage_options is None else dict(storage_options)
+    location = sync(make_store_path(store, storage_options=options))
+    location.store._check_writable()
+    if type(location.store) is LocalStore:
+        return StagedDirectory(location.store.root), location.path
+    sync(location.store._ensure_open())
+    return StagedObjectStore(location.store), location.path
+
+
 class ZarrWriter:
-    """Takes the writes of the `to_zarr` call in its `with` block. `url` is that of a bucket."""
+    """Takes the writes of one `to_zarr` call to `store`. `url` is that of a bucket."""
 
     def __init__(
-        self, url: str | None, storage_options: Mapping[str, Any], records_regions: bool
+        self,
+        store: StagedStore,
+        url: str | None,
+        storage_options: Mapping[str, Any],
+        records_regions: bool,
     ) -> None:
-        self._records_regions = records_regions
+        self.store = store
+        # Other stores may refuse a key that Zarr does not define.
+        has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
+        self._records_regions = records_regions and has_files
         self._writes: list[Write] = []
-        # Of the lazy arrays that the call creates.
-        self.new_paths: list[Any] = []
         self._bucket, _, self._prefix = (url or "").removeprefix("s3://").partition("/")
         self._file_system = create_bucket_file_system(storage_options) if url else None
         try:
@@ -144,12 +167,6 @@ class ZarrWriter:
         except InvalidInputError:
             # The credentials need not allow reading that key.
             pass
-
-    def __enter__(self) -> None:
-        self._token = current_writer.set(self)
-
-    def __exit__(self, *_: object) -> None:
-        current_writer.reset(self._token)
 
     def _connect_bucket(self) -> Any:
         assert self._file_system is not None
@@ -166,8 +183,8 @@ class ZarrWriter:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        # Other stores may refuse a key that Zarr does not define.
-        if self._records_regions and isinstance(target.store, FsspecStore | LocalStore):
+        self.store.prepare_array(target.path)
+        if self._records_regions:
             record_region(target, start, source.shape)
         if isinstance(source, LazyArray) and source.size > 0:
             self._writes.append(Write(source.expression, target, start))
@@ -180,31 +197,29 @@ class ZarrWriter:
                 _, target, start = self._writes[index]
                 axes = zip(coordinates, start, target.chunks, strict=True)
                 name = target.metadata.encode_chunk_key(tuple(i + at // n for i, at, n in axes))
-                key = "/".join(filter(None, [self._prefix.strip("/"), target.path, name]))
-                yield key, hash, offset, size, next(iter(levels[index]), None)
+                yield f"{target.path}/{name}", hash, offset, size, next(iter(levels[index]), None)
 
     def finish_writes(self) -> None:
-        """After a failure, a new array is removed, since other readers would find fill values."""
-        try:
-            if self._writes:
-                self._write_tiles(get_default_client())
-        except BaseException:
-            for path in self.new_paths:
-                with contextlib.suppress(Exception):
-                    sync(path.delete_dir())
-            raise
+        """Runs the job that encodes the chunks, writes them, and commits the store's changes."""
+        chunk_writes = self._write_tiles(get_default_client()) if self._writes else {}
 
-    def _write_tiles(self, client: Client) -> None:
+        def write_keys(keys: Collection[str]) -> None:
+            prefix = f"{self._prefix.strip('/')}/".lstrip("/")
+            if keys:
+                objects = [(prefix + key, *chunk_writes[key]) for key in sorted(keys)]
+                self._connect_bucket().write_objects(objects)
+
+        self.store.commit_changes(chunk_writes, write_keys)
+
+    def _write_tiles(self, client: Client) -> dict[str, Any]:
+        """Returns the chunks that are left for the nodes to write, by key."""
         chunk_roots = [self._file_system and plan_whole_chunks(write) for write in self._writes]
         is_direct = [root is not None for root in chunk_roots]
         pairs = zip(chunk_roots, self._writes, strict=True)
         roots = [root or plan_client_tiles(write) for root, write in pairs]
         plan = Plan(roots, client)
         tiles, _ = plan.compute_tiles(client)
-        if any(is_direct):
-            self._connect_bucket().write_objects(list(self._list_chunk_writes(tiles, is_direct)))
-            # s3fs would take the new chunks for absent if it has listed their directories.
-            self._writes[0].target.store.fs.invalidate_cache()
+        self.store.publish_manifests()
         client_tiles = [tile for tile in tiles if not is_direct[tile.root_index]]
         for tile, values in plan.download_tiles(client_tiles, client):
             _, target, start = self._writes[tile.root_index]
@@ -212,6 +227,7 @@ class ZarrWriter:
                 get_tile_slices(roots[tile.root_index], tile.coordinates), start, strict=True
             )
             target[tuple(slice(key.start + at, key.stop + at) for key, at in keys)] = values
+        return {key: item for key, *item in self._list_chunk_writes(tiles, is_direct)}
 
 
 # The writer of the `to_zarr` call that is running, if that call writes results.

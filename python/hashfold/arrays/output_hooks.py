@@ -1,0 +1,356 @@
+"""Makes each of xarray's writers leave either the earlier output or the whole new one.
+
+xarray creates an output first and fills it afterwards. Each hook here changes a call only if that
+call writes a lazy array or a computed one, or overwrites an array that names a computation.
+"""
+
+import contextlib
+import inspect
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+import xarray as xr
+import zarr
+from xarray.backends import writers
+from xarray.backends.common import ArrayWriter, _normalize_path
+from xarray.core.utils import is_remote_uri
+from zarr.storage import StorePath
+
+from hashfold.arrays import appending, zarr_output
+from hashfold.arrays.array import LazyArray
+from hashfold.arrays.manager import describe_object
+from hashfold.arrays.planner import Plan
+from hashfold.arrays.results import COMPUTATION_ATTRIBUTE, find_computation
+from hashfold.arrays.staging import stage_files
+from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy, list_variables
+from hashfold.client import get_default_client
+
+WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
+# The keys of an encoding that round values.
+ROUNDING_KEYS = {"add_offset", "least_significant_digit", "scale_factor", "significant_digits"}
+
+
+def list_all_variables(item: Any) -> list[xr.Variable]:
+    items = (
+        [node.to_dataset() for node in item.subtree] if isinstance(item, xr.DataTree) else [item]
+    )
+    return [variable for member in items for variable in list_variables(member)]
+
+
+def has_results(item: Any) -> bool:
+    variables = list_all_variables(item)
+    return any(is_lazy(variable) or find_computation(variable._data) for variable in variables)
+
+
+def has_dask_arrays(item: Any) -> bool:
+    return any(variable.chunks and not is_lazy(variable) for variable in list_all_variables(item))
+
+
+def label_variables(item: Any, computed: Any, computations: list[str | None]) -> Any:
+    """A copy of `computed`, with the computation hashes and the blocks of `item` as its chunks."""
+    computed = computed.copy(deep=False)
+    triples = zip(list_variables(item), list_variables(computed), computations, strict=True)
+    for variable, result, hash in triples:
+        if hash is not None:
+            result.attrs = result.attrs | {COMPUTATION_ATTRIBUTE: hash}
+        if isinstance(variable._data, LazyArray) and variable.ndim > 0 and variable.size > 0:
+            # Zarr's chunks. The NetCDF backends ignore this key.
+            chunk_shape = tuple(max(lengths) for lengths in variable._data.chunks)
+            result.encoding = {"chunks": chunk_shape} | result.encoding
+    return computed
+
+
+def compute_into_memory(item: Any) -> Any:
+    computed = item.compute() if is_lazy(item) else item
+    computations = [find_computation(variable._data) for variable in list_variables(computed)]
+    return label_variables(item, computed, computations)
+
+
+def compute_on_cluster(item: Any) -> Any:
+    """Runs the job of `item.compute()`, and returns a copy whose variables read its tiles."""
+    arrays, descriptions = describe_object(item)
+    client = get_default_client()
+    plan = Plan([array.expression for array in arrays], client, descriptions)
+    _, hashes = plan.compute_tiles(client)
+    indexes: dict[int, list[int]] = {}
+    for index, array in enumerate(arrays):
+        indexes.setdefault(id(array), []).append(index)
+    computed, computations = item.copy(deep=False), []
+    for variable, result in zip(list_variables(item), list_variables(computed), strict=True):
+        if isinstance(variable._data, LazyArray):
+            index = indexes[id(variable._data)].pop(0)
+            result._data = LazyArray(plan.roots[index])
+            computations.append(hashes.get(index))
+        else:
+            computations.append(find_computation(variable._data))
+    return label_variables(item, computed, computations)
+
+
+def compute_object(item: Any, compute: Callable[[Any], Any]) -> Any:
+    """A tree takes one job for each node."""
+    if not isinstance(item, xr.DataTree):
+        return compute(item)
+    tree: Any = item.root.copy(deep=False)[item.path]
+    for node, original in zip(tree.subtree, item.subtree, strict=True):
+        computed = compute(original.to_dataset())
+        node.dataset = computed.drop_vars(
+            computed.variables.keys()
+            - original._node_coord_variables.keys()
+            - original.data_vars.keys()
+        )
+    return tree
+
+
+def bind_options(original: Original, *args: Any, **options: Any) -> dict[str, Any]:
+    """All arguments but the first, by name."""
+    signature = inspect.signature(original)
+    _, *pairs = signature.bind(*args, **options).arguments.items()
+    options = dict(pairs)
+    return {**options.pop("kwargs", {}), **options}
+
+
+def create_result(options: Mapping[str, Any], result: Any) -> Any:
+    """The values are written at once even with `compute=False`, as xarray does from memory."""
+    if options.get("compute", True):
+        return result
+    # Importing Dask takes half a second.
+    from dask.delayed import delayed
+
+    return delayed(lambda: None)()
+
+
+@contextlib.contextmanager
+def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]:
+    """Replaces those of `targets` that name regular files by temporary paths."""
+    paths = {
+        index: Path(path)
+        for index, path in enumerate(map(_normalize_path, targets))
+        if isinstance(path, str) and not is_remote_uri(path) and "#mode=" not in path
+        if os.path.isfile(path) or not os.path.exists(path)
+    }
+    with stage_files(list(paths.values()), keeps_contents=mode != "w") as staged_paths:
+        replacements = dict(zip(paths, staged_paths, strict=True))
+        yield [replacements.get(index, target) for index, target in enumerate(targets)]
+
+
+# Set while a hook runs xarray's writer, which may call another hooked one.
+_is_staged: ContextVar[bool] = ContextVar("is_staged", default=False)
+
+
+@contextlib.contextmanager
+def set_variable(variable: ContextVar[Any], value: Any) -> Iterator[None]:
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
+
+
+@install_hook("to_netcdf", *WRITABLE_TYPES)
+def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    if _is_staged.get() or not has_results(item):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options)
+    computed = compute_object(item, compute_into_memory)
+    key = "filepath" if isinstance(item, xr.DataTree) else "path"
+    if options.get(key) is None or has_dask_arrays(computed):
+        return original(computed, **options)
+    with (
+        stage_netcdf_files([options[key]], options.get("mode", "w")) as [target],
+        set_variable(_is_staged, True),
+    ):
+        original(computed, **options | {key: target, "compute": True})
+    return create_result(options, None)
+
+
+@install_hook("save_mfdataset", xr)
+def write_netcdf_files(original: Original, datasets: Any, *args: Any, **options: Any) -> Any:
+    if not any(isinstance(item, xr.Dataset) and has_results(item) for item in datasets):
+        return original(datasets, *args, **options)
+    options = bind_options(original, datasets, *args, **options)
+    computed = [
+        compute_into_memory(item) if isinstance(item, xr.Dataset) else item for item in datasets
+    ]
+    with (
+        stage_netcdf_files(options["paths"], options.get("mode", "w")) as targets,
+        set_variable(_is_staged, True),
+    ):
+        original(computed, **options | {"paths": targets, "compute": True})
+    return create_result(options, None)
+
+
+@install_hook("to_netcdf", writers)
+def write_one_of_netcdf_files(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    """For a `save_mfdataset` that was imported by name before this package."""
+    if _is_staged.get() or not (options.get("multifile") and has_results(item)):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options) | {"compute": True}
+    del options["multifile"]
+    item.to_netcdf(options.pop("path_or_file"), **options)
+    return ArrayWriter(), SimpleNamespace(close=lambda: None, sync=lambda: None)
+
+
+def is_encoding_exact(variable: xr.Variable, encoding: Mapping[Any, Any]) -> bool:
+    """Whether a reader gets the values of `variable` back."""
+    is_rounded = any(encoding.get(key) is not None for key in ROUNDING_KEYS) or encoding.get(
+        "filters"
+    )
+    return not is_rounded and np.can_cast(variable.dtype, encoding.get("dtype") or variable.dtype)
+
+
+def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
+    """The attribute promises that a replay gives the stored values."""
+    variables = dict(variables)
+    for name, variable in variables.items():
+        if COMPUTATION_ATTRIBUTE in variable.attrs and not is_encoding_exact(
+            variable, variable.encoding
+        ):
+            variables[name] = variable.copy(deep=False)
+            del variables[name].attrs[COMPUTATION_ATTRIBUTE]
+    return variables
+
+
+@install_hook("store", xr.backends.common.AbstractWritableDataStore)
+def store_netcdf_variables(
+    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+) -> None:
+    """xarray keeps the attributes of an existing variable, whose computation this outdates."""
+    variables = remove_inexact_computations(variables)
+    existing = getattr(getattr(store, "ds", None), "variables", {})
+    for name, variable in variables.items():
+        if (
+            name in existing
+            and COMPUTATION_ATTRIBUTE
+            in (stored := store.open_store_variable(name, existing[name])).attrs | variable.attrs
+        ):
+            variables[name] = variable.copy(deep=False)
+            if not is_encoding_exact(variable, stored.attrs | {"dtype": stored.dtype}):
+                variables[name].attrs.pop(COMPUTATION_ATTRIBUTE, None)
+            variables[name].attrs.setdefault(COMPUTATION_ATTRIBUTE, "")
+    original(store, variables, *args, **options)
+
+
+@install_hook("store", xr.backends.ZarrStore)
+def store_zarr_variables(
+    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+) -> None:
+    if zarr_output.current_writer.get() is not None and store._append_dim is not None:
+        appending.prepare_append(store, variables)
+    variables = remove_inexact_computations(variables)
+    existing_names = () if store._mode == "w" else store.array_keys()
+    for name, variable in variables.items():
+        if name in existing_names and COMPUTATION_ATTRIBUTE in variable.attrs:
+            stored = store.open_store_variable(name)
+            if not is_encoding_exact(
+                variable, stored.encoding | stored.attrs | {"dtype": stored.dtype}
+            ):
+                variables[name] = variable.copy(deep=False)
+                del variables[name].attrs[COMPUTATION_ATTRIBUTE]
+    original(store, variables, *args, **options)
+
+
+def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
+    zarr_format = store.zarr_group.metadata.zarr_format
+    existing_names = () if store._mode == "w" else store.array_keys()
+    for name, variable in variables.items():
+        if name in existing_names:
+            continue
+        defaults = writer.store.choose_key_encoding(
+            (store.zarr_group.store_path / str(name)).path, zarr_format
+        )
+        if is_lazy(variable) and not variable.encoding.keys() & {"compressor", "compressors"}:
+            defaults |= writer.choose_encoding(zarr_format)
+        variable.encoding = defaults | variable.encoding
+
+
+@install_hook("set_variables", xr.backends.ZarrStore)
+def write_zarr_variables(
+    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+) -> None:
+    """xarray keeps the attributes of an existing array, whose computation this write outdates."""
+    is_update = store._mode not in ("w", "w-")
+    if (writer := zarr_output.current_writer.get()) is not None:
+        if is_update:
+            appending.check_time_units(store, variables)
+        choose_encodings(writer, store, variables)
+    original(store, variables, *args, **options)
+    group, is_outdated = store.zarr_group, False
+    for name, variable in variables.items() if is_update else ():
+        # The group's consolidated metadata may be older than the array's own.
+        array = zarr.open_array(
+            group.store_path / str(name), zarr_format=group.metadata.zarr_format
+        )
+        is_whole = array.shape == variable.shape
+        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE) if is_whole else None
+        if (array.attrs.get(COMPUTATION_ATTRIBUTE) or None) != (hash or None):
+            array.attrs[COMPUTATION_ATTRIBUTE] = hash or ""
+            is_outdated = True
+    if is_outdated and not store._consolidate_on_close:
+        root = zarr.open_group(group.store, mode="r+", zarr_format=group.metadata.zarr_format)
+        if root.metadata.consolidated_metadata is not None:
+            zarr.consolidate_metadata(group.store, zarr_format=group.metadata.zarr_format)
+
+
+@install_hook("add", ArrayWriter)
+def add_array_write(
+    original: Original, writer: Any, source: Any, target: Any, region: Any = None
+) -> None:
+    zarr_writer = zarr_output.current_writer.get()
+    if zarr_writer is None or not zarr_writer.add_write(source, target, region):
+        original(writer, source, target, region)
+
+
+def may_omit_chunks(item: Any, options: Mapping[str, Any]) -> bool:
+    encodings = list((options.get("encoding") or {}).values())
+    if isinstance(item, xr.DataTree):
+        encodings = [encoding for group in encodings for encoding in group.values()]
+    encodings += [options, *(variable.encoding for variable in list_all_variables(item))]
+    return any(encoding.get("write_empty_chunks") is False for encoding in encodings)
+
+
+@install_hook("to_zarr", *WRITABLE_TYPES)
+def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    """A large result, or one for a bucket, stays out of memory."""
+    if zarr_output.current_writer.get() is not None or not has_results(item):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options)
+    target, storage_options = options.get("store"), options.get("storage_options")
+    url = target if isinstance(target, str) and target.startswith("s3://") else None
+    lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
+    is_streamed = lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
+    computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
+    if has_dask_arrays(computed) and not is_streamed:
+        return original(computed, **options)
+
+    # The staged changes are known only to this process.
+    overrides = {"compute": True, "chunkmanager_store_kwargs": {"scheduler": "threads"}}
+    if is_streamed:
+        # No two writers share a chunk, whatever the blocks.
+        overrides |= {"safe_chunks": False, "align_chunks": False}
+    # Other programs fill a template, and may omit chunks.
+    writes_all_chunks = options.get("compute", True) and not may_omit_chunks(computed, options)
+    if writes_all_chunks:
+        overrides["write_empty_chunks"] = True
+    store, path = zarr_output.stage_store(target, storage_options)
+    overrides |= {"store": StorePath(store, path) if path else store, "storage_options": None}
+    try:
+        direct_url = url if is_streamed else None
+        writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
+        with set_variable(zarr_output.current_writer, writer):
+            result = original(computed, **options | overrides)
+        writer.finish_writes()
+    except BaseException:
+        store.abort_changes()
+        raise
+    store.remove_directory()
+    group = result.zarr_group
+    result.zarr_group = zarr.Group(
+        zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))
+    )
+    result._cache_members = False
+    return create_result(options, result)

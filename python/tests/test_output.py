@@ -1,0 +1,279 @@
+"""A failed, interrupted or repeated write leaves the earlier output or the whole new one."""
+
+import contextlib
+import itertools
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import hashfold
+import numpy as np
+import pytest
+import xarray as xr
+from hashfold.arrays import planner, zarr_output
+from xarray.backends.writers import save_mfdataset
+from zarr.storage import FsspecStore
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+SERIES = xr.Dataset(
+    {
+        "tas": (("time", "x"), np.arange(12.0).reshape(6, 2), {"units": "K"}),
+        "pr": (("time", "x"), np.arange(12.0).reshape(6, 2) + 100),
+    },
+    {"time": xr.date_range("2000-01-01", periods=6, freq="6h"), "x": [10.0, 20.0]},
+)
+CHUNK_ENCODING = {name: {"chunks": (2, 2)} for name in SERIES}
+WRITERS: dict[str, Callable[..., Any]] = {
+    "Dataset.to_netcdf": lambda data, path, **options: data.to_netcdf(path, **options),
+    "DataArray.to_netcdf": lambda data, path, **options: data.tas.to_netcdf(path, **options),
+    "DataTree.to_netcdf": lambda data, path: xr.DataTree(data).to_netcdf(path),
+    "save_mfdataset": lambda data, path, **options: xr.save_mfdataset([data], [path], **options),
+    "imported save_mfdataset": lambda data, path, **options: save_mfdataset(
+        [data], [path], **options
+    ),
+    "Dataset.to_zarr": lambda data, path, **options: data.to_zarr(path, mode="w", **options),
+    "DataArray.to_zarr": lambda data, path, **options: data.tas.to_zarr(path, mode="w", **options),
+    "DataTree.to_zarr": lambda data, path: xr.DataTree(data).to_zarr(path, mode="w"),
+}
+
+
+@pytest.fixture
+def lazy(tmp_path_factory: pytest.TempPathFactory) -> xr.Dataset:
+    path = tmp_path_factory.mktemp("input") / "input.nc"
+    SERIES.to_netcdf(path)
+    return hashfold.open_dataset(path)
+
+
+@pytest.fixture(params=["directory", "object store"])
+def store(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    return f"{'' if request.param == 'directory' else 'memory://'}{tmp_path}/output"
+
+
+def read_files(url: Any) -> dict[str, bytes]:
+    file_system, path = fsspec.url_to_fs(str(url))
+    return {name: file_system.cat_file(name) for name in file_system.find(path)}
+
+
+def restore_files(url: str, files: dict[str, bytes]) -> None:
+    file_system, path = fsspec.url_to_fs(url)
+    if file_system.exists(path):
+        file_system.rm(path, recursive=True)
+    for name, contents in files.items():
+        file_system.makedirs(name.rpartition("/")[0], exist_ok=True)
+        file_system.pipe_file(name, contents)
+
+
+def load_store(store: Any, **options: Any) -> xr.Dataset:
+    return xr.load_dataset(store, engine="zarr", **options)
+
+
+@contextlib.contextmanager
+def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
+    """Fails one change to an output. If the later ones fail too, that is like a killed client."""
+    counter, failed_indexes = itertools.count(), []
+
+    def wrap_function(original: Callable[..., Any]) -> Callable[..., Any]:
+        def change_output(*args: Any) -> Any:
+            index = next(counter)
+            if index == first_index or (is_permanent and index > first_index):
+                failed_indexes.append(index)
+                raise hashfold.UnavailableError("injected failure")
+            return original(*args)
+
+        return change_output
+
+    with pytest.MonkeyPatch.context() as patch:
+        for owner, name in ((shutil, "move"), (FsspecStore, "set"), (FsspecStore, "delete")):
+            patch.setattr(owner, name, wrap_function(getattr(owner, name)))
+        yield failed_indexes
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_failed_job_keeps_earlier_output(lazy: xr.Dataset, tmp_path: Path, name: str) -> None:
+    path = tmp_path / "output"
+    WRITERS[name](lazy, path)
+    written = xr.load_dataset(path, engine="zarr" if "zarr" in name else None)
+    xr.testing.assert_equal(written.tas, SERIES.tas)
+    assert written.tas.hashfold_computation
+    files = read_files(tmp_path)
+    with pytest.raises(hashfold.StepFailedError):
+        WRITERS[name](lazy.where(lazy.tas > 0).astype("int32"), path)
+    assert read_files(tmp_path) == files
+
+
+@pytest.mark.parametrize("name", [name for name in WRITERS if "Tree" not in name])
+def test_invalid_encoding_keeps_earlier_output(lazy: xr.Dataset, tmp_path: Path, name: str) -> None:
+    WRITERS[name](lazy, tmp_path / "output")
+    files = read_files(tmp_path)
+    with pytest.raises(ValueError, match="unexpected encoding"):
+        WRITERS[name](lazy + 1, tmp_path / "output", encoding={"tas": {"unknown": 1}})
+    assert read_files(tmp_path) == files
+
+
+def test_failed_job_of_one_file_keeps_all(lazy: xr.Dataset, tmp_path: Path) -> None:
+    paths = [tmp_path / "0.nc", tmp_path / "1.nc"]
+    xr.save_mfdataset([lazy, lazy], paths)
+    files = read_files(tmp_path)
+    with pytest.raises(hashfold.StepFailedError):
+        xr.save_mfdataset([lazy + 1, lazy.where(lazy.tas > 0).astype("int32")], paths)
+    assert read_files(tmp_path) == files
+
+
+def test_netcdf_write_keeps_links_modes_and_variables(lazy: xr.Dataset, tmp_path: Path) -> None:
+    path, link = tmp_path / "output.nc", tmp_path / "link.nc"
+    lazy[["tas"]].to_netcdf(path)
+    path.chmod(0o640)
+    link.symlink_to(path)
+    lazy[["pr"]].to_netcdf(link, mode="a", compute=False).compute()
+    assert link.is_symlink()
+    assert path.stat().st_mode & 0o777 == 0o640
+    xr.testing.assert_equal(xr.load_dataset(path), SERIES)
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_tree_is_written_whole(lazy: xr.Dataset, tmp_path: Path, store: str, method: str) -> None:
+    def create_tree(data: xr.Dataset) -> xr.DataTree:
+        return xr.DataTree.from_dict({"/": data[["tas"]], "/a": data[["pr"]], "/a/b": data.max()})
+
+    target, engine = (store, "zarr") if method == "to_zarr" else (tmp_path / "output.nc", None)
+    getattr(create_tree(lazy), method)(target)
+    xr.testing.assert_equal(xr.load_datatree(target, engine=engine), create_tree(SERIES))
+
+
+@pytest.mark.parametrize("options", [{"mode": "w"}, {"mode": "w", "group": "night"}])
+def test_failed_encoding_step_keeps_earlier_store(
+    lazy: xr.Dataset, store: str, options: Any
+) -> None:
+    lazy.to_zarr(store, **options)
+    files = read_files(store)
+    with pytest.raises(hashfold.StepFailedError):
+        lazy.where(lazy.tas > 0).to_zarr(store, encoding={"tas": {"dtype": "int64"}}, **options)
+    assert read_files(store) == files
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("operation", ["replace", "append"])
+def test_failure_of_any_change_mixes_no_outputs(
+    lazy: xr.Dataset, store: str, operation: str, zarr_format: int, is_permanent: bool
+) -> None:
+    lazy, series = lazy[["tas"]], SERIES[["tas"]]
+    earlier, encoding = series.isel(time=slice(3)), {"tas": CHUNK_ENCODING["tas"]}
+    lazy.isel(time=slice(3)).to_zarr(store, zarr_format=zarr_format, encoding=encoding)
+    files = read_files(store)
+    expected = series if operation == "append" else series + 1
+
+    def write_store() -> None:
+        if operation == "append":
+            lazy.isel(time=slice(3, 6)).to_zarr(store, append_dim="time")
+        else:
+            (lazy + 1).to_zarr(store, mode="w", zarr_format=zarr_format, encoding=encoding)
+
+    for index in itertools.count():
+        restore_files(store, files)
+        with (
+            fail_changes(index, is_permanent) as failed_indexes,
+            contextlib.suppress(hashfold.HashfoldError),
+        ):
+            write_store()
+        if not failed_indexes:
+            break
+        try:
+            stored = load_store(store)
+        except (FileNotFoundError, ValueError):
+            assert is_permanent
+            assert operation == "replace"
+        else:
+            assert stored.equals(earlier) or (operation == "replace" and stored.equals(expected))
+        try:
+            write_store()
+        except hashfold.InvalidInputError:
+            # Only the consolidated metadata was left to write.
+            assert is_permanent
+        xr.testing.assert_equal(load_store(store, consolidated=False), expected)
+    assert index > 3
+    xr.testing.assert_equal(load_store(store), expected)
+
+
+def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
+    lazy.to_zarr(store, encoding=CHUNK_ENCODING)
+    files = read_files(store)
+    for index in itertools.count():
+        with (
+            fail_changes(index, False) as failed_indexes,
+            contextlib.suppress(hashfold.UnavailableError),
+        ):
+            (lazy.isel(time=slice(1, 5)) * 0).drop_vars("x").to_zarr(store, region="auto")
+        if not failed_indexes:
+            break
+        assert read_files(store) == files
+    written = load_store(store)
+    assert written.pr[:, 0].values.tolist() == [100, 0, 0, 0, 0, 110]
+    assert not written.pr.attrs["hashfold_computation"]
+
+
+def test_replaced_store_keeps_no_earlier_object(lazy: xr.Dataset, store: str) -> None:
+    lazy.to_zarr(store, encoding=CHUNK_ENCODING)
+    for offset in (1, 2):
+        (lazy[["tas"]] + offset).to_zarr(store, mode="w")
+        xr.testing.assert_equal(hashfold.open_dataset(store).compute(), SERIES[["tas"]] + offset)
+        assert len([name for name in read_files(store) if "/tas/c" in name or "/pr/" in name]) == 1
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda data: data, "as whole days since"),
+        (lambda data: data[["tas"]], "their lengths would differ"),
+        (lambda data: data.assign(other=data.pr), "their lengths would differ"),
+        (lambda data: data.drop_vars("time"), "their lengths would differ"),
+        (lambda data: data.isel(time=[0]).assign_coords(time=SERIES.time[:1]), "twice"),
+        (lambda data: data.assign_coords(x=[20.0, 10.0]), "coordinate 'x' differs"),
+        (lambda data: data.assign(tas=data.tas.assign_attrs(units="degC")), "has units K"),
+        (lambda data: data.convert_calendar("noleap"), "has calendar standard"),
+    ],
+)
+def test_append_that_would_corrupt_the_store_is_refused(
+    lazy: xr.Dataset, tmp_path: Path, change: Any, message: str
+) -> None:
+    lazy.isel(time=[0]).drop_encoding().to_zarr(tmp_path / "output")
+    files = read_files(tmp_path)
+    with pytest.raises(hashfold.InvalidInputError, match=message):
+        change(lazy.isel(time=[1, 2, 3])).to_zarr(tmp_path / "output", append_dim="time")
+    assert read_files(tmp_path) == files
+
+
+def test_members_with_equal_labels_are_appended(lazy: xr.Dataset, store: str) -> None:
+    member = lazy.expand_dims(member=[0])
+    member.to_zarr(store)
+    for _ in range(2):
+        member.to_zarr(store, append_dim="member")
+    assert load_store(store).sizes["member"] == 3
+
+
+def test_template_is_not_loaded(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delattr(planner.Plan, "compute_arrays")
+    lazy.to_zarr(store, compute=False).compute()
+    xr.testing.assert_equal(load_store(store), SERIES)
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_changed_values_name_no_computation(lazy: xr.Dataset, tmp_path: Path, method: str) -> None:
+    def write_attribute(data: xr.Dataset, name: str, **options: Any) -> Any:
+        getattr(data, method)(tmp_path / name, **options)
+        written = xr.load_dataset(tmp_path / name, engine="zarr" if "zarr" in method else None)
+        return written.tas.attrs.get("hashfold_computation")
+
+    packing = {"dtype": "int16", "scale_factor": 0.3, "_FillValue": -1}
+    for name, encoding in {"packed": packing, "narrow": {"dtype": "float32"}}.items():
+        assert not write_attribute(lazy / 7, name, encoding={"tas": encoding})
+        assert not write_attribute(lazy / 7, name, mode="a")
+    assert write_attribute(lazy, "exact") != write_attribute(lazy / 7, "exact", mode="a") != ""
+    assert not write_attribute(SERIES - 1, "exact", mode="a")
