@@ -47,6 +47,15 @@ fn count_publications(command: &Command) -> usize {
     }
 }
 
+/// Whether `command` changes nothing, and only decides whether the rest of its batch is applied.
+fn is_precondition(command: &Command) -> bool {
+    match command {
+        Command::ExpectDeletionEpoch { .. } => true,
+        Command::Settle(settlement) => settlement.statements.is_empty(),
+        _ => false,
+    }
+}
+
 impl Control {
     /// Opens the disk and returns. The node founds, joins or rejoins its cluster in the background.
     pub async fn start(
@@ -120,8 +129,9 @@ impl Control {
 
     /// Returns once `command` is committed and applied on this node, retrying across elections.
     ///
-    /// A command with more than a few thousand publications takes several entries. After an error,
-    /// some of its publications may be applied, but no later command of its batch is.
+    /// A command with more than a few thousand publications takes several entries, each with the
+    /// preconditions that directly precede the `Publish`. After an error, some of its publications
+    /// may be applied, but no later command of its batch is.
     pub async fn propose(&self, command: Command) -> Result<Applied, ControlError> {
         if count_publications(&command) <= MAX_PUBLISH_ENTRY_COUNT {
             return self.propose_whole(command).await;
@@ -133,6 +143,8 @@ impl Control {
                 batch.push(command);
                 continue;
             };
+            let start = batch.iter().rposition(|command| !is_precondition(command));
+            let preconditions = batch.split_off(start.map_or(0, |index| index + 1));
             if !batch.is_empty() {
                 self.propose_whole(Command::Batch(std::mem::take(&mut batch))).await?;
             }
@@ -140,7 +152,8 @@ impl Control {
             let proposals = stream::iter(starts).map(|start| {
                 let entries =
                     entries[start..].iter().take(MAX_PUBLISH_ENTRY_COUNT).copied().collect();
-                self.propose_whole(Command::Publish { tenant, last_fault_count, entries })
+                let part = Command::Publish { tenant, last_fault_count, entries };
+                self.propose_whole(Command::Batch([&preconditions[..], &[part]].concat()))
             });
             let mut results = proposals.buffered(PUBLISH_WINDOW);
             while let Some(part) = results.try_next().await? {

@@ -2,8 +2,8 @@
 
 use crate::harness::*;
 use hashfold_control::{
-    Command, ControlError, Coverage, Fault, Lookup, Principal, Quotas, Rejection, Role, Settlement,
-    hash_token,
+    Command, ControlError, Coverage, Fault, Lookup, Principal, Quotas, Rejection, RetentionCommand,
+    Role, Settlement, hash_token,
 };
 use hashfold_model::{Hash, StatementId, TenantId};
 use std::time::Duration;
@@ -48,6 +48,36 @@ async fn large_publish_is_split_and_precedes_the_rest_of_its_batch() {
     cluster.assert_published(0..50_000).await;
     let publications = cluster.get_control(2).scan_publications(Hash::default(), 60_000).unwrap();
     assert_eq!(publications.len(), 50_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_part_of_a_large_publish_is_applied_after_its_precondition_fails() {
+    let removal = RetentionCommand::BeginRemoval { id: 1, last_epoch: 0, hashes: Vec::new() };
+    for interruption in [Command::Retention(TENANT, removal), create_finish(1)] {
+        let cluster = Cluster::start(3).await;
+        let leader = cluster.find_leader().unwrap();
+        cluster.propose(leader, create_start(1, 0, None)).await.unwrap();
+        let batch = vec![
+            Command::ExpectDeletionEpoch { tenant: TENANT, deletion_epoch: 0 },
+            Command::Settle(Settlement::create_guard(derive_job(1), 0)),
+            create_publish(0..100_000),
+        ];
+        let control = cluster.get_control(leader);
+        let count_publications =
+            |limit| control.scan_publications(Hash::default(), limit).unwrap().len();
+        let interrupting = async {
+            while count_publications(1) == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            cluster.propose(leader, interruption).await.unwrap();
+            count_publications(100_000)
+        };
+        let publishing = cluster.propose(cluster.list_followers()[0], Command::Batch(batch));
+        let (result, expected_count) = tokio::join!(publishing, interrupting);
+        assert!(matches!(result, Err(ControlError::Rejected(_))), "{result:?}");
+        control.wait_for_read_barrier().await.unwrap();
+        assert_eq!(count_publications(100_000), expected_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]

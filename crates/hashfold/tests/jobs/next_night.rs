@@ -129,3 +129,32 @@ fn unchanged_files_are_uploaded_again_after_their_job_is_released() {
     run_night(MIN_BASE_STEP_COUNT + 2);
     assert_eq!(cluster.expect_success(&["get", &hash_blob("500")]).stdout, b"500");
 }
+
+#[test]
+fn a_text_line_that_becomes_a_file_line_is_uploaded() {
+    let cluster = start_logging_cluster();
+    let run_night = |mut setting: serde_json::Value| {
+        let mut graph = GraphText::new();
+        setting["name"] = "setting".into();
+        graph.add_line(setting);
+        let mut inputs = vec!["setting".to_owned()];
+        for index in 0..MIN_BASE_STEP_COUNT {
+            let (day, next) = (format!("day-{index}"), format!("next-{index}"));
+            cluster.workspace.write_file(&day, index.to_string());
+            graph.add_line(json!({"name": day, "file": day}));
+            graph.add_step(&next, "increment", &[&day]);
+            inputs.push(next);
+        }
+        graph
+            .add_reduction("total", "sum", &inputs, 64)
+            .write_file(&cluster.workspace, "night.jsonl");
+        cluster.expect_success(&["run", "night.jsonl"])
+    };
+    let first = run_night(json!({"text": "777777"}));
+    cluster.workspace.write_file("setting", "777777");
+    let second = run_night(json!({"file": "setting"}));
+    assert_eq!(count_messages(&cluster, "applied the changes"), 1);
+    cluster.expect_success(&["release", get_text(&first.get_last_record(), "job")]);
+    assert_eq!(cluster.expect_success(&["get", &hash_blob("777777")]).stdout, b"777777");
+    cluster.expect_success(&["verify", get_text(&second.find_record("total"), "computation")]);
+}

@@ -4,13 +4,13 @@
 //! stores its whole description, and a client whose base is gone sends the whole graph.
 
 use super::attachments::Description;
-use super::submission::ReceivedGraph;
+use super::submission::{ReceivedGraph, list_stored_objects};
 use super::{JobError, JobOptions, Jobs};
 use crate::coordinator::RunDriver;
 use crate::rpc::{CALL_TIMEOUT, SubmitChanges};
 use bytes::Bytes;
 use hashfold_control::{Attachment, Command, JobEnd};
-use hashfold_model::{DiskId, GraphDelta, JobId, StepOrigins, TenantId};
+use hashfold_model::{DiskId, GraphDelta, Hash, JobId, Set, StepOrigins, TenantId};
 use hashfold_scheduler::{Inheritance, Manifest, RunContext};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -31,6 +31,8 @@ pub struct GraphChanges {
 pub(super) struct Base {
     job: JobId,
     description: Description,
+    /// See `PreparedJob::verified_trees`.
+    verified_trees: Option<Vec<Hash>>,
     pub manifest: Arc<Manifest>,
     /// The manifest counts only if the job has ended with this report.
     report: Attachment,
@@ -113,7 +115,13 @@ impl Jobs {
     }
 
     /// Call it while proposing `finish`, whose `Publish` expects `fault_count`.
-    pub(super) fn save_base(&self, driver: &RunDriver, finish: Command, fault_count: u64) {
+    pub(super) fn save_base(
+        &self,
+        driver: &RunDriver,
+        verified_trees: Option<&[Hash]>,
+        finish: Command,
+        fault_count: u64,
+    ) {
         let Command::Finish { end: JobEnd { report, .. }, .. } = finish else { return };
         let (progress, max_step_count) =
             (&driver.progress, (self.options.memory_cache_bytes / 2 / BYTES_PER_STEP) as usize);
@@ -127,7 +135,17 @@ impl Jobs {
             (Description { graph, hashes }, driver.get_confirmed_view_version());
         let mut bases = self.bases.lock();
         bases.retain(|base| base.job != job);
-        let base = Base { job, description, manifest, report, fault_count, suspects, view_version };
+        let verified_trees = verified_trees.map(<[Hash]>::to_vec);
+        let base = Base {
+            job,
+            description,
+            verified_trees,
+            manifest,
+            report,
+            fault_count,
+            suspects,
+            view_version,
+        };
         bases.push_back(Arc::new(base));
         let count_steps = |base: &Arc<Base>| base.description.graph.step_count();
         while bases.len() > MAX_BASE_COUNT
@@ -153,6 +171,16 @@ impl Jobs {
 }
 
 impl Base {
+    /// The blobs that were the tenant's when the job started, and are until they have a tombstone.
+    /// A literal is not among them, and neither is a tree, whose entries a later job must guard.
+    pub fn list_verified_blobs(&self) -> Set<Hash> {
+        let Some(trees) = &self.verified_trees else { return Set::default() };
+        let mut hashes: Set<Hash> =
+            list_stored_objects(&self.description.graph).map(|(_, hash)| hash).collect();
+        trees.iter().for_each(|tree| _ = hashes.remove(tree));
+        hashes
+    }
+
     pub fn shares_template(&self, description: &Description) -> bool {
         self.description.graph.shares_template(&description.graph)
     }

@@ -1,8 +1,8 @@
 //! A job's coordinator, from its first plan to `Publish` and `Finish`.
 
 use super::Jobs;
+use super::preparation::Authorization;
 use super::report::{ProgressObserver, build_report};
-use super::retention::RemovalGuard;
 use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
 use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
@@ -63,9 +63,8 @@ impl Jobs {
     ) -> Result<(), MissingCost> {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
-        let mut guard = RemovalGuard::for_outputs(&self.retention, entry.spec.tenant);
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
-        let Some(PreparedJob { mut driver, start_time }) =
+        let Some(PreparedJob { mut driver, start_time, verified_trees }) =
             live.cancel_requested.run_until_cancelled(preparing).await
         else {
             self.finish_unbilled_job(entry, live, None).await;
@@ -91,7 +90,7 @@ impl Jobs {
                 return Ok(());
             }
             while let Err(error) =
-                self.finish_job(entry, live, driver, &mut observer, &mut guard).await
+                self.finish_job(entry, live, driver, &mut observer, verified_trees.as_deref()).await
             {
                 if driver.progress.ledger().lacks_cost() {
                     return Err(MissingCost);
@@ -130,11 +129,11 @@ impl Jobs {
             let context = self.coordinator.create_context(entry.spec.tenant, entry.id, options);
             let context = RunContext { is_resumed: true, requires_whole_costs, ..context };
             let preparing = async {
-                self.prepare_job(self.storage.load_job_description(entry).await?, context, None)
-                    .await
+                let description = self.storage.load_job_description(entry).await?;
+                self.prepare_job(description, context, None, Authorization::NeededObjects).await
             };
             match preparing.await {
-                Ok(driver) => return PreparedJob { driver, start_time },
+                Ok((driver, _)) => return PreparedJob { driver, start_time, verified_trees: None },
                 // The job was never accepted, and has no output that could be reported as failed.
                 Err(JobError::Lost(_)) => {
                     tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
@@ -170,7 +169,7 @@ impl Jobs {
         live: &LiveJob,
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
-        removal_guard: &mut RemovalGuard,
+        verified_trees: Option<&[Hash]>,
     ) -> Result<(), JobError> {
         let tenant = entry.spec.tenant;
         tracing::debug!(job = %entry.id, "the outputs are durable");
@@ -209,23 +208,26 @@ impl Jobs {
             let publish = Command::Publish { tenant, last_fault_count, entries };
             let guard = Command::Settle(settlement.create_next_guard());
             // A fault that this run has not seen stops the batch, and the loop applies it.
-            let commands = [Command::Settle(settlement), publish]
+            // `guard` also stops each part of a large `Publish` once the job has ended.
+            let commands = [Command::Settle(settlement), guard.clone(), publish]
                 .into_iter()
                 .chain(self.coordinator.create_sample_command(progress));
             let commands = commands.chain([guard, finish.clone()]).collect();
-            let proposing =
-                self.retention.propose_results(removal_guard, &report.outputs, commands);
+            let proposing = self.retention.propose_results(tenant, &report.outputs, commands);
             // The job's end cancels this task, so the base is saved during the commit.
-            let saving = async { self.save_base(driver, finish, last_fault_count) };
+            let saving = async { self.save_base(driver, verified_trees, finish, last_fault_count) };
             let result = match tokio::join!(biased; proposing, saving).0 {
-                // A removal took an output before this job was its root.
-                Err(JobError::UnknownObjects(_)) => {
+                Ok(result) => result,
+                // A removal took an object before this job was its root, or may have.
+                Err(error) => {
                     driver.progress.reconfirm_outputs();
+                    if !matches!(error, JobError::UnknownObjects(_)) {
+                        return Err(error);
+                    }
                     driver.drive(|progress| observer.observe(progress)).await;
                     driver.flush_records().await;
                     continue;
                 }
-                result => result?,
             };
             match result {
                 Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
@@ -273,7 +275,6 @@ impl Jobs {
         let sample = self.coordinator.create_sample_command(&driver.progress);
         while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok()
             && !driver.progress.ledger().lacks_cost()
-            && let mut guard = RemovalGuard::for_inputs(&self.retention, entry.spec.tenant)
             && let Ok(settlement) = driver.seal_settlement().await
         {
             let settle = Command::Settle(settlement);
@@ -284,7 +285,8 @@ impl Jobs {
             let finish = self.create_finish_command(entry, EndState::Cancelled, totals, &report);
             if let Ok(finish) = finish.await
                 && let commands = sample.iter().cloned().chain([settle, finish]).collect()
-                && let Ok(Ok(_)) = self.retention.propose_results(&mut guard, &[], commands).await
+                && let Ok(Ok(_)) =
+                    self.retention.propose_results(entry.spec.tenant, &[], commands).await
             {
                 return;
             }

@@ -3,6 +3,7 @@
 //! A *prefix* is no job. Its run only leaves records and cached values, which the job then finds and
 //! pays for like another tenant's. So a prefix that is lost, refused or wrong changes no answer or bill.
 
+use super::preparation::Authorization;
 use super::submission::list_outputs;
 use super::{JobError, JobOptions, Jobs};
 use hashfold_control::{Lookup, Quotas};
@@ -73,7 +74,8 @@ impl Jobs {
         }
         let context = self.coordinator.create_context(tenant, job, &JobOptions::default());
         let context = RunContext { is_prefix: true, ..context };
-        let mut driver = self.prepare_job(description, context, None).await?;
+        let (mut driver, _) =
+            self.prepare_job(description, context, None, Authorization::NeededObjects).await?;
         let has_started = || self.control.get_job(job).is_ok_and(|entry| entry.is_some());
         driver.drive(|progress| has_started() || progress.is_waiting_for_objects()).await;
         tracing::debug!(%job, "ended the prefix");

@@ -6,7 +6,7 @@ use super::submission::{list_needed_objects, list_outputs, list_stored_objects};
 use super::{JobError, Jobs};
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_control::Lookup;
-use hashfold_model::{Graph, Hash, Location, Set, StepIndex, StepOrigins};
+use hashfold_model::{Graph, Hash, Kind, Location, Set, StepIndex, StepOrigins};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::{Inheritance, Progress, RunContext, Topology};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ struct Pruning {
 }
 
 impl Pruning {
-    /// An earlier job has authorized and recorded the steps that only published outputs use, and
-    /// those of `inheritance`.
+    /// An earlier job has recorded the steps that only published outputs use, and those of
+    /// `inheritance`. It may have had their objects as literals, so that authorizes nothing.
     fn new<'a>(
         graph: &Graph,
         publications: impl Iterator<Item = (&'a StepIndex, &'a Lookup)>,
@@ -54,15 +54,25 @@ impl Pruning {
     }
 }
 
+/// Which of a graph's stored objects must be the tenant's.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Authorization {
+    /// Those of the steps that may execute. The run is no root, or derives from an authorized job.
+    NeededObjects,
+    /// Every one, whatever is memoized, since the job becomes their root.
+    AllObjects,
+}
+
 impl Jobs {
-    /// Prunes and plans a job. A resumed one was authorized before `Start`, and objects that it
-    /// cannot locate now are restored later.
+    /// Prunes and plans a job, and returns the trees among the objects that it located. A resumed
+    /// one was authorized before `Start`, and objects that it cannot locate now are restored later.
     pub(super) async fn prepare_job(
         &self,
         description: Description,
         context: RunContext,
         base: Option<(Arc<Base>, StepOrigins)>,
-    ) -> Result<RunDriver, JobError> {
+        authorization: Authorization,
+    ) -> Result<(RunDriver, Vec<Hash>), JobError> {
         let RunContext { job, tenant, is_resumed, is_prefix, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
         let topology = base.as_ref().filter(|base| base.shares_template(&description));
@@ -92,9 +102,13 @@ impl Jobs {
             }
             false => self.coordinator.start_staged_lookups(&context, &graph, &hashes, &is_needed),
         };
-        let trees = inheritance.as_ref().map(|inheritance| &inheritance.manifest.trees[..]);
-        let trees = trees.into_iter().flatten().copied().collect();
-        let locating = self.clone().locate_inputs(graph.clone(), is_needed, trees, context.clone());
+        let locating = self.clone().locate_inputs(
+            graph.clone(),
+            is_needed,
+            base.clone(),
+            authorization,
+            context.clone(),
+        );
         let locating = self.tasks.spawn_with_result(locating);
         let mut progress = self.run_in_place(graph.step_count(), || {
             let topology = topology.unwrap_or_else(|| Topology::new(&graph, &outputs).into());
@@ -116,10 +130,11 @@ impl Jobs {
         tracing::debug!(%job, "created progress");
         self.coordinator.apply_lookups(&mut progress, lookups).await;
         tracing::debug!(%job, "looked up the steps");
-        let result = apply_locations(&mut progress, locating.await.unwrap_or_default());
-        if !is_resumed {
-            result?;
-        }
+        let stopping = || JobError::Unavailable("the node is stopping".into());
+        let trees = match apply_locations(&mut progress, locating.await.ok_or_else(stopping)?) {
+            Err(_) if is_resumed => Vec::new(),
+            result => result?,
+        };
         let is_inherited = |step| inheritance.as_ref().is_some_and(|i| i.has_value(step));
         self.coordinator.resolve_stored_selections(&mut progress, is_inherited).await;
         tracing::debug!(%job, "located the inputs");
@@ -132,24 +147,33 @@ impl Jobs {
         }
         driver.update_plan();
         tracing::debug!(%job, "planned the steps");
-        Ok(driver)
+        Ok((driver, trees))
     }
 
-    /// Locates the objects of the needed steps, and those of `trees` that the graph names, whose
-    /// entries the job may have to guard.
+    /// Locates the objects of the needed steps, and the others that `authorization` covers, apart
+    /// from the blobs that `base` has verified.
     async fn locate_inputs(
         self,
         graph: Arc<Graph>,
         is_needed: Vec<bool>,
-        trees: Set<Hash>,
+        base: Option<Arc<Base>>,
+        authorization: Authorization,
         context: RunContext,
     ) -> Vec<LocatedObject> {
-        let mut objects = list_needed_objects(&graph, &is_needed);
-        if !trees.is_empty() {
-            objects.extend(list_stored_objects(&graph).filter(|(_, hash)| trees.contains(hash)));
-            objects.sort_unstable();
-            objects.dedup();
-        }
+        let objects = self.run_in_place(graph.step_count(), || {
+            let mut objects = list_needed_objects(&graph, &is_needed);
+            let needed_count = objects.len();
+            if authorization == Authorization::AllObjects {
+                let mut known: Set<Hash> =
+                    base.map(|base| base.list_verified_blobs()).unwrap_or_default();
+                known.extend(objects.iter().map(|(_, hash)| *hash));
+                objects
+                    .extend(list_stored_objects(&graph).filter(|(_, hash)| !known.contains(hash)));
+            }
+            let mark_needed =
+                |(offset, (index, hash))| ((offset < needed_count).then_some(index), hash);
+            Vec::from_iter(objects.into_iter().enumerate().map(mark_needed))
+        });
         let hashes: Vec<Hash> = objects.iter().map(|(_, hash)| *hash).collect();
         let locations = match context.is_resumed {
             true => self.locate_in_parts(None, &hashes).await,
@@ -159,13 +183,23 @@ impl Jobs {
     }
 }
 
-type LocatedObject = ((u32, Hash), Result<Location, LocateError>);
+/// The index in the graph's table is `None` for an object that no needed step names.
+type LocatedObject = ((Option<u32>, Hash), Result<Location, LocateError>);
 
-fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Result<(), JobError> {
-    let (mut unknown, mut unavailable) = (Vec::new(), None);
+/// Returns the trees among `locations`.
+fn apply_locations(
+    progress: &mut Progress,
+    locations: Vec<LocatedObject>,
+) -> Result<Vec<Hash>, JobError> {
+    let (mut trees, mut unknown, mut unavailable) = (Vec::new(), Vec::new(), None);
     for ((index, hash), result) in locations {
         match result {
-            Ok(location) => progress.set_object(index, location),
+            Ok(location) => {
+                trees.extend((location.handle.kind == Kind::Tree).then_some(hash));
+                if let Some(index) = index {
+                    progress.set_object(index, location);
+                }
+            }
             Err(LocateError::NotFound) => unknown.push(hash),
             Err(LocateError::Unavailable) => unavailable = Some(hash),
         }
@@ -175,6 +209,6 @@ fn apply_locations(progress: &mut Progress, locations: Vec<LocatedObject>) -> Re
         Some(hash) => {
             Err(JobError::Unavailable(format!("the record of object {hash} is unreachable")))
         }
-        None => Ok(()),
+        None => Ok(trees),
     }
 }

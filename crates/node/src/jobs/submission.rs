@@ -3,6 +3,7 @@
 use super::Jobs;
 use super::attachments::Description;
 use super::bases::Base;
+use super::preparation::Authorization;
 use super::retention::RemovalGuard;
 use super::types::JobSettings;
 use super::{JobError, JobOptions};
@@ -27,6 +28,8 @@ pub(super) enum ReceivedGraph {
 pub(super) struct PreparedJob {
     pub driver: RunDriver,
     pub start_time: Instant,
+    /// The trees among the job's stored objects, if this node has verified all of those.
+    pub verified_trees: Option<Vec<Hash>>,
 }
 
 /// The objects that the steps of `graph` name, other than its literals, with their indexes. Any
@@ -108,7 +111,7 @@ impl Jobs {
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
         let _admission = self.admit_job(tenant, step_count)?;
         self.check_job_quota(tenant, job).await?;
-        let guard = RemovalGuard::for_inputs(&self.retention, tenant);
+        let guard = RemovalGuard::new(&self.retention, tenant);
         let options = JobOptions { removal_epoch: guard.epoch, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
         let quota = quota.filter(|_| !options.is_evaluation);
@@ -120,6 +123,11 @@ impl Jobs {
         };
         // Without a quota, storing overlaps with planning and with the first executions.
         let storing = quota.is_none().then(store_description);
+        // An evaluation has the objects of its parent, whose records may have been lost since.
+        let authorization = match options.is_evaluation {
+            true => Authorization::NeededObjects,
+            false => Authorization::AllObjects,
+        };
         let preparing = async {
             let (description, base) = match derived {
                 Some((hashes, base)) => (Description { graph: graph.clone(), hashes }, Some(base)),
@@ -127,24 +135,24 @@ impl Jobs {
             };
             tracing::debug!(%job, "hashed the steps");
             let context = self.coordinator.create_context(tenant, job, &options);
-            self.prepare_job(description, context, base).await
+            self.prepare_job(description, context, base, authorization).await
         };
         let listing = self.run_detached(self.clone().list_checked_inputs(tenant, graph.clone()));
-        let (driver, inputs) = tokio::join!(biased; preparing, listing);
+        let (prepared, inputs) = tokio::join!(biased; preparing, listing);
         let authorizing = async {
-            let (driver, mut inputs) = (driver?, inputs?);
-            let trees = driver.progress.list_located_trees();
+            let ((driver, trees), mut inputs) = (prepared?, inputs?);
             inputs.extend(self.retention.list_checked_entries(tenant, &trees).await?);
-            Ok::<_, JobError>((driver, inputs))
+            let verified_trees = (authorization == Authorization::AllObjects).then_some(trees);
+            Ok::<_, JobError>((PreparedJob { driver, start_time, verified_trees }, inputs))
         };
         let mut authorized = authorizing.await;
         let attachment = match storing {
             Some(storing) => match &mut authorized {
-                Ok((driver, _)) => driver.assign_during(storing).await,
+                Ok((prepared, _)) => prepared.driver.assign_during(storing).await,
                 Err(_) => storing.await,
             },
             None => {
-                let (driver, _) = authorized.as_mut().map_err(|error| error.clone())?;
+                let (prepared, _) = authorized.as_mut().map_err(|error| error.clone())?;
                 let (limit_bytes, size) =
                     (quota.unwrap_or_default(), encoding.clone().await?.len());
                 let storing = async { store_description().await };
@@ -156,13 +164,13 @@ impl Jobs {
                             .await?
                     }
                 };
-                attachment.inspect(|_| driver.send_assignments(true))
+                attachment.inspect(|_| prepared.driver.send_assignments(true))
             }
         };
         tracing::debug!(%job, "stored the description");
         let description = encoding.await?;
         let starting = async {
-            let (driver, inputs) = authorized?;
+            let (prepared, inputs) = authorized?;
             let options =
                 JobSettings { options, step_count: graph.labels().len() as u64 }.encode().into();
             let spec = JobSpec {
@@ -171,7 +179,6 @@ impl Jobs {
                 options,
                 submitted_at_ms: self.read_clock_ms(),
             };
-            let prepared = PreparedJob { driver, start_time };
             self.commit_start(job, spec, prepared, guard, inputs, &description).await
         };
         let result = starting.await;
@@ -182,7 +189,7 @@ impl Jobs {
         result
     }
 
-    /// The stored objects that `graph` names. Those that only earlier jobs' steps use are not
+    /// The stored objects that `graph` names. Those that a base or a parent has verified are not
     /// located, but the job must keep them too, so it fails if the tenant has removed one.
     async fn list_checked_inputs(
         self,
@@ -199,7 +206,7 @@ impl Jobs {
         job: JobId,
         spec: JobSpec,
         prepared: PreparedJob,
-        mut guard: RemovalGuard,
+        guard: RemovalGuard,
         mut hashes: Vec<Hash>,
         description: &Bytes,
     ) -> Result<(), JobError> {
@@ -212,7 +219,7 @@ impl Jobs {
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let result = loop {
-            match self.retention.propose_root(&mut guard, &hashes, vec![command.clone()]).await {
+            match self.retention.propose_root(guard, &hashes, vec![command.clone()]).await {
                 // An earlier job or attempt had the same description, and has just given it up.
                 Err(JobError::UnknownObjects(removed))
                     if removed == description_hash.as_slice() =>

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 const NEXT_JOB: JobId = JobId([7; 16]);
 
-fn keep_every_base(options: &mut NodeOptions) {
+pub fn keep_every_base(options: &mut NodeOptions) {
     (options.min_base_step_count, options.check_rate) = (0, 0.0);
 }
 
@@ -45,7 +45,7 @@ async fn change_first_input(cluster: &mut Cluster, lines: &[Value]) -> Vec<Value
 }
 
 /// Submits through a node that does not coordinate `base`.
-async fn submit_changes(
+pub async fn submit_changes(
     cluster: &Cluster,
     tenant: TenantId,
     (base, base_lines): (JobId, &[Value]),
@@ -57,13 +57,13 @@ async fn submit_changes(
     cluster.nodes[&1].jobs.submit_changes(tenant, NEXT_JOB, changes, JobOptions::default()).await
 }
 
-async fn run_changes(cluster: &Cluster, base: (JobId, &[Value]), lines: &[Value]) -> JobReport {
+pub async fn run_changes(cluster: &Cluster, base: (JobId, &[Value]), lines: &[Value]) -> JobReport {
     submit_changes(cluster, TENANT, base, lines).await.unwrap();
     cluster.wait_for_report(NEXT_JOB).await
 }
 
 /// Returns once every node knows that the job has ended.
-async fn run_base(cluster: &mut Cluster, lines: &[Value]) -> JobId {
+pub async fn run_base(cluster: &mut Cluster, lines: &[Value]) -> JobId {
     let job = cluster.run_lines(lines).await.status.job;
     for node in cluster.nodes.values() {
         node.control().wait_for_read_barrier().await.unwrap();

@@ -8,7 +8,7 @@ use super::create_unavailable_error;
 use super::roots::{ReachedObjects, find_stored_hash};
 use crate::{Answer, JobError, Retention};
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
-use hashfold_model::{Hash, Outcome, Set, TenantId};
+use hashfold_model::{Hash, Kind, Outcome, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -20,29 +20,27 @@ const REMOVAL_TIMEOUT_PER_OBJECT: Duration = Duration::from_micros(100);
 /// Each failed attempt means that a removal of the tenant began within one commit.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 256;
 
-/// Create it before reading or writing the records of the objects that it guards.
+/// Create it before reading or writing the records of the objects that it guards. It is immutable,
+/// so a check that fails leaves every removal after `epoch` to the next check.
+#[derive(Clone, Copy)]
 pub(in crate::jobs) struct RemovalGuard {
     pub tenant: TenantId,
     /// The removals through this epoch have ended, and are accounted for.
     pub epoch: u64,
-    /// The guarded objects were stored for this root, so their entries may be in no other root.
-    checks_entries: bool,
 }
 
 pub(super) struct RemovalCheck {
     /// The guarded objects that were announced. Their removals have ended, one way or the other.
     pub announced_hashes: Vec<Hash>,
-    /// Rejected if a further removal has begun.
-    pub precondition: Command,
+    /// Valid once the caller has handled `announced_hashes`.
+    pub next_guard: RemovalGuard,
+    /// The number of removals that had begun.
+    begun_epoch: u64,
 }
 
 impl RemovalGuard {
-    pub fn for_inputs(retention: &Retention, tenant: TenantId) -> Self {
-        Self { tenant, epoch: retention.get_closed_epoch(tenant), checks_entries: false }
-    }
-
-    pub fn for_outputs(retention: &Retention, tenant: TenantId) -> Self {
-        Self { checks_entries: true, ..Self::for_inputs(retention, tenant) }
+    pub fn new(retention: &Retention, tenant: TenantId) -> Self {
+        Self { tenant, epoch: retention.get_closed_epoch(tenant) }
     }
 }
 
@@ -55,35 +53,28 @@ pub(super) fn create_contention_error() -> JobError {
 }
 
 impl Retention {
-    /// Compares `hashes` with what was announced since the guard's last check. It sends no message
-    /// unless something was.
+    /// Compares `hashes` with what was announced after the guard's epoch. It sends no message unless
+    /// something was.
     pub(super) async fn check_removals(
         &self,
-        guard: &mut RemovalGuard,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
         hashes: &[Hash],
     ) -> Result<RemovalCheck, JobError> {
-        let (tenant, status) = (guard.tenant, self.control.get_retention_status(guard.tenant));
+        let status = self.control.get_retention_status(tenant);
         let mut announced = Set::default();
-        for epoch in guard.epoch + 1..=status.epoch {
+        for epoch in epoch + 1..=status.epoch {
             announced.extend(self.control.read_removal(tenant, epoch)?);
         }
         let mut announced_hashes = Vec::new();
         if !announced.is_empty() {
-            let mut reached = ReachedObjects::new(tenant);
-            if guard.checks_entries && reached.add_hashes(self, hashes).await.is_err() {
-                // A tree is unreadable, so the caller must store it again in any case.
-                return Err(JobError::UnknownObjects(hashes.to_vec()));
-            }
-            let guarded = if guard.checks_entries { &reached.hashes } else { hashes };
-            announced_hashes.extend(guarded.iter().filter(|hash| announced.contains(*hash)));
+            announced_hashes.extend(hashes.iter().filter(|hash| announced.contains(*hash)));
         }
-        guard.epoch = status.get_closed_epoch();
+        let mut next_guard = RemovalGuard { tenant, epoch: status.get_closed_epoch() };
         if !announced_hashes.is_empty() {
             self.wait_for_removal(tenant, status.epoch).await?;
-            guard.epoch = status.epoch;
+            next_guard.epoch = status.epoch;
         }
-        let precondition = Command::ExpectDeletionEpoch { tenant, deletion_epoch: status.epoch };
-        Ok(RemovalCheck { announced_hashes, precondition })
+        Ok(RemovalCheck { announced_hashes, next_guard, begun_epoch: status.epoch })
     }
 
     /// Returns once the removal of `epoch` has ended, and aborts it if its node is down or stalls.
@@ -165,8 +156,7 @@ impl Retention {
         if trees.is_empty() {
             return Ok(Vec::new());
         }
-        let objects =
-            self.replication.read_grants(tenant, trees, false).await.into_iter().flatten();
+        let objects = self.read_granted_objects(tenant, trees).await?.into_iter();
         let held = objects.filter(|object| object.state == GrantState::HeldForRoot);
         let mut reached = ReachedObjects::new(tenant);
         reached.add_hashes(self, &Vec::from_iter(held.map(|object| object.hash))).await?;
@@ -177,23 +167,16 @@ impl Retention {
     /// `guard` was created. Then it fails with `UnknownObjects`. The inner result is the log's.
     pub(in crate::jobs) async fn propose_root(
         &self,
-        guard: &mut RemovalGuard,
+        mut guard: RemovalGuard,
         hashes: &[Hash],
         mut commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let last_epoch = guard.epoch;
-            let RemovalCheck { announced_hashes, precondition } =
+            let RemovalCheck { announced_hashes, next_guard, begun_epoch } =
                 self.check_removals(guard, hashes).await?;
-            if let Err(error) = self.check_tombstones(guard.tenant, &announced_hashes).await {
-                if !matches!(error, JobError::UnknownObjects(_)) {
-                    guard.epoch = last_epoch;
-                }
-                return Err(error);
-            }
-            // A large `Publish` takes entries of its own, so each command has its precondition.
-            let batch = commands.iter().flat_map(|command| [precondition.clone(), command.clone()]);
-            match self.control.propose(Command::Batch(batch.collect())).await {
+            self.check_tombstones(guard.tenant, &announced_hashes).await?;
+            guard = next_guard;
+            match self.propose_in_epoch(guard.tenant, begun_epoch, &commands).await {
                 Err(error) if is_stale_epoch(&error) => {
                     self.drop_applied_publications(&mut commands)?
                 }
@@ -203,15 +186,46 @@ impl Retention {
         Err(create_contention_error())
     }
 
-    /// [`Self::propose_root`] for the results among `answers`, the report of a `Finish` and the
-    /// provisional charges of a `Settle`.
+    /// The log rejects each of `commands` once a removal after `deletion_epoch` has begun.
+    async fn propose_in_epoch(
+        &self,
+        tenant: TenantId,
+        deletion_epoch: u64,
+        commands: &[Command],
+    ) -> Result<Applied, ControlError> {
+        let precondition = Command::ExpectDeletionEpoch { tenant, deletion_epoch };
+        // A large `Publish` takes entries of its own, so each command has its precondition.
+        let batch = commands.iter().flat_map(|command| [precondition.clone(), command.clone()]);
+        self.control.propose(Command::Batch(batch.collect())).await
+    }
+
+    /// [`Self::propose_root`] for everything that the results among `answers` reach, the report of a
+    /// `Finish` and the provisional charges of a `Settle`. It does not depend on when they were
+    /// stored, or by which job. After an outer error, the caller must store them again.
     pub(in crate::jobs) async fn propose_results(
         &self,
-        guard: &mut RemovalGuard,
+        tenant: TenantId,
         answers: &[Answer],
-        commands: Vec<Command>,
+        mut commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
-        let results = answers.iter().filter_map(Answer::get_result).map(|result| result.hash);
+        // A tenant without removals has no tombstone, so no tree needs to be read.
+        if self.control.get_retention_status(tenant).epoch == 0 {
+            match self.propose_in_epoch(tenant, 0, &commands).await {
+                Err(error) if is_stale_epoch(&error) => {
+                    self.drop_applied_publications(&mut commands)?
+                }
+                result => return Ok(result),
+            }
+        }
+        let guard = RemovalGuard::new(self, tenant);
+        let (trees, blobs): (Vec<_>, Vec<_>) = (answers.iter().filter_map(Answer::get_result))
+            .partition(|result| result.kind == Kind::Tree);
+        let mut reached = ReachedObjects::new(tenant);
+        reached.add_hashes(self, &Vec::from_iter(trees.iter().map(|tree| tree.hash))).await?;
+        // The entries of a tree that is not granted are unknown.
+        if !reached.unread_hashes.is_empty() {
+            return Err(JobError::UnknownObjects(Vec::from_iter(reached.unread_hashes)));
+        }
         let attachments = commands.iter().filter_map(|command| match command {
             Command::Finish { end, .. } => find_stored_hash(&end.report),
             Command::Settle(settlement) => {
@@ -219,9 +233,9 @@ impl Retention {
             }
             _ => None,
         });
-        let hashes: Vec<Hash> = results.chain(attachments).collect();
-        // A worker may have granted one in an epoch that had already ended.
-        self.check_tombstones(guard.tenant, &hashes).await?;
+        let mut hashes = reached.hashes;
+        hashes.extend(blobs.iter().map(|blob| blob.hash).chain(attachments));
+        self.check_tombstones(tenant, &hashes).await?;
         self.propose_root(guard, &hashes, commands).await
     }
 

@@ -17,8 +17,6 @@ use std::time::Duration;
 
 /// Fits one log entry. More objects take several removals, trees first.
 pub(super) const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
-/// Announcements are kept, and a request can name any number of unknown hashes.
-const MAX_ANNOUNCED_ABSENT_COUNT: usize = 16;
 /// How long a refusal waits for the removal of its description, which then continues alone.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,7 +51,8 @@ impl Retention {
         let retention = self.clone();
         self.run_detached(async move {
             let current_epoch = retention.read_removal_epoch(tenant).await?;
-            let purpose = Purpose::Deletion { max_epoch: max_epoch.unwrap_or(current_epoch) };
+            let max_epoch = max_epoch.unwrap_or(current_epoch);
+            let purpose = Purpose::Deletion { max_epoch };
             let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
             if is_recursive {
                 let objects = reached.add_hashes(&retention, &hashes).await?.into_iter();
@@ -69,6 +68,11 @@ impl Retention {
             let mut candidates = reached.hashes.clone();
             candidates.sort_by_key(|hash| !trees.contains(hash));
             let statuses = retention.remove_objects(tenant, &purpose, &candidates).await?.statuses;
+            // An upload that follows this reply must have a later epoch, whatever the statuses are.
+            if retention.get_closed_epoch(tenant) <= max_epoch {
+                let mut search = RootSearch::new(&retention, tenant, &purpose);
+                retention.commit_removal(tenant, &mut search, &[], Vec::new()).await?;
+            }
             Ok(reached.hashes.into_iter().map(|hash| (hash, statuses[&hash])).collect())
         })
         .await
@@ -242,19 +246,11 @@ impl Retention {
         for candidates in candidates.chunks(MAX_REMOVAL_OBJECT_COUNT).chain(no_candidates) {
             let Verdict { statuses, removable_hashes, .. } =
                 search.judge_candidates(candidates).await?;
-            let mut announced_hashes = removable_hashes.clone();
-            // A later upload of these must have a later epoch than this request.
-            if let Purpose::Deletion { .. } = purpose {
-                let absent =
-                    candidates.iter().filter(|hash| statuses[*hash] == DeletionStatus::NotFound);
-                announced_hashes.extend(absent.take(MAX_ANNOUNCED_ABSENT_COUNT));
-            }
             total.statuses.extend(statuses);
-            if !announced_hashes.is_empty() || !jobs.is_empty() {
+            if !removable_hashes.is_empty() || !jobs.is_empty() {
                 let jobs = std::mem::take(&mut jobs);
-                let verdict = self
-                    .commit_removal(tenant, &mut search, announced_hashes, &removable_hashes, jobs)
-                    .await?;
+                let verdict =
+                    self.commit_removal(tenant, &mut search, &removable_hashes, jobs).await?;
                 total.statuses.extend(verdict.statuses);
                 total.removable_bytes += verdict.removable_bytes;
             }
@@ -267,7 +263,6 @@ impl Retention {
         &self,
         tenant: TenantId,
         search: &mut RootSearch<'_>,
-        announced_hashes: Vec<Hash>,
         candidates: &[Hash],
         jobs: Vec<JobId>,
     ) -> Result<Verdict, JobError> {
@@ -280,7 +275,7 @@ impl Retention {
             match propose(RetentionCommand::BeginRemoval {
                 id,
                 last_epoch,
-                hashes: announced_hashes.clone(),
+                hashes: candidates.to_vec(),
             })
             .await
             {

@@ -148,8 +148,8 @@ impl Retention {
         let mut results: Vec<Handle> = answers.iter().filter_map(Answer::get_result).collect();
         let mut keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
         let outputs = list_outputs(&graph);
-        // A cancelled job reports no outputs, but may have published some.
-        if answers.is_empty() && entry.end.is_some() {
+        // An unfinished or cancelled job reports no outputs, but may have published some.
+        if answers.is_empty() {
             let hashes = self.storage.hash_description(graph.clone()).await.hashes;
             keys = outputs.iter().map(|step| hashes[*step as usize]).collect();
         }

@@ -1,7 +1,8 @@
 //! Finds which candidates of a removal some root still needs.
 //!
 //! It reads the roots that are not indexed yet, and those of the candidates' pins, newest first,
-//! until each candidate is known to be needed. A later call reads only the roots that are new.
+//! until each candidate is known to be needed. A later call reads only the roots that are new or
+//! unfinished.
 
 use super::index::PARTIAL_PIN;
 use super::roots::{
@@ -54,6 +55,8 @@ impl<'a> RootSearch<'a> {
     /// removable ones.
     pub async fn judge_candidates(&mut self, candidates: &[Hash]) -> Result<Verdict, JobError> {
         let (retention, tenant) = (self.retention, self.tenant);
+        // An unfinished job may have published further results since the last call.
+        self.examined_roots.retain(|(_, is_unfinished), _| !is_unfinished);
         // Before the records, so that they have the pins of every root that counts as indexed.
         let status = retention.control.get_retention_status(tenant);
         let (mut verdict, mut objects) = (Verdict::default(), Vec::new());

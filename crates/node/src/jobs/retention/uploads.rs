@@ -1,6 +1,6 @@
 //! Uploads and reads that are ordered with the tenant's removals.
 
-use super::guard::{MAX_ATTEMPT_COUNT, RemovalGuard};
+use super::guard::{MAX_ATTEMPT_COUNT, RemovalCheck, RemovalGuard};
 use crate::{JobError, Retention};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -55,7 +55,7 @@ impl Retention {
         let (trees, blobs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
         if !blobs.is_empty() {
-            let guard = RemovalGuard::for_inputs(self, tenant);
+            let guard = self.create_upload_guard(tenant).await?;
             let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
             let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
             let modules: Vec<_> =
@@ -81,7 +81,7 @@ impl Retention {
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
-        let guard = RemovalGuard::for_inputs(self, tenant);
+        let guard = self.create_upload_guard(tenant).await?;
         let grant = uploader.create_grant(guard.epoch);
         let mut header = Vec::new();
         let body = body.inspect_ok(|bytes| {
@@ -92,6 +92,13 @@ impl Retention {
             self.worker.start_precompilation(tenant, handle, position);
         }
         self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+    }
+
+    /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed
+    /// attempt of that deletion, so the epoch is read after a barrier.
+    async fn create_upload_guard(&self, tenant: TenantId) -> Result<RemovalGuard, StoreError> {
+        let epoch = self.read_removal_epoch(tenant).await.map_err(convert_error)?;
+        Ok(RemovalGuard { tenant, epoch })
     }
 
     /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
@@ -105,8 +112,10 @@ impl Retention {
         for _ in 0..MAX_ATTEMPT_COUNT {
             self.control.wait_for_read_barrier().await.map_err(convert_error)?;
             let hashes: Vec<Hash> = blobs.iter().map(|blob| blob.hash).collect();
-            let check = self.check_removals(&mut guard, &hashes).await.map_err(convert_error)?;
-            let announced_hashes = Set::from_iter(check.announced_hashes);
+            let RemovalCheck { announced_hashes, next_guard, .. } =
+                self.check_removals(guard, &hashes).await.map_err(convert_error)?;
+            guard = next_guard;
+            let announced_hashes = Set::from_iter(announced_hashes);
             blobs.retain(|blob| announced_hashes.contains(&blob.hash));
             if blobs.is_empty() {
                 return Ok(());
@@ -145,10 +154,7 @@ impl Retention {
             }
         });
         for _ in 0..MAX_ATTEMPT_COUNT {
-            // A root of an older epoch than a confirmed deletion would not keep its trees.
-            let epoch = self.read_removal_epoch(tenant).await.map_err(convert_error)?;
-            let mut guard = RemovalGuard::for_inputs(self, tenant);
-            guard.epoch = epoch;
+            let guard @ RemovalGuard { epoch, .. } = self.create_upload_guard(tenant).await?;
             self.replication
                 .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
                 .await?;
@@ -191,7 +197,7 @@ impl Retention {
     async fn add_tree_roots(
         &self,
         uploader: Uploader,
-        mut guard: RemovalGuard,
+        guard: RemovalGuard,
         trees: &[Hash],
         guarded_hashes: &[Hash],
     ) -> Result<(), JobError> {
@@ -199,12 +205,8 @@ impl Retention {
         for trees in trees.chunks(MAX_ROOT_TREE_COUNT) {
             let root = TreeRoot { epoch, is_input: uploader.is_input, trees: trees.to_vec() };
             let command = RetentionCommand::AddTrees(root);
-            self.propose_root(
-                &mut guard,
-                guarded_hashes,
-                vec![Command::Retention(tenant, command)],
-            )
-            .await??;
+            self.propose_root(guard, guarded_hashes, vec![Command::Retention(tenant, command)])
+                .await??;
         }
         let mut objects = Vec::new();
         for (hash, result) in
@@ -224,6 +226,7 @@ impl Retention {
     }
 
     /// Those of `hashes` that the tenant need not upload. `confirms_all` also confirms their copies.
+    /// The caller skips them, so for an upload they count as uploaded in the current epoch.
     pub async fn find_uploaded_objects(
         &self,
         uploader: impl Into<Uploader>,
@@ -231,16 +234,56 @@ impl Retention {
         confirms_all: bool,
     ) -> Result<Set<Hash>, JobError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
-        let mut guard = RemovalGuard::for_inputs(self, tenant);
+        let guard = RemovalGuard::new(self, tenant);
         let state = if uploader.is_input { GrantState::Input } else { GrantState::Uploaded };
         let finding = self.replication.find_uploaded_objects(tenant, hashes, state, confirms_all);
-        let (mut uploaded_hashes, barrier) =
-            tokio::join!(biased; finding, self.control.wait_for_read_barrier());
-        barrier?;
-        for hash in self.check_removals(&mut guard, hashes).await?.announced_hashes {
+        let (mut uploaded_hashes, epoch) =
+            tokio::join!(biased; finding, self.read_removal_epoch(tenant));
+        let epoch = epoch?;
+        if !uploader.is_input && epoch > 0 && !uploaded_hashes.is_empty() {
+            self.renew_uploads(RemovalGuard { tenant, epoch }, &mut uploaded_hashes).await?;
+        }
+        for hash in self.check_removals(guard, hashes).await?.announced_hashes {
             uploaded_hashes.remove(&hash);
         }
         Ok(uploaded_hashes)
+    }
+
+    /// Raises the uploads `hashes` to the guard's epoch, and drops those that it cannot raise. The
+    /// caller must then check the announcements.
+    async fn renew_uploads(
+        &self,
+        guard @ RemovalGuard { tenant, epoch }: RemovalGuard,
+        hashes: &mut Set<Hash>,
+    ) -> Result<(), JobError> {
+        let listed_hashes = Vec::from_iter(hashes.drain());
+        let results = self.replication.read_grants(tenant, &listed_hashes, false).await;
+        let (mut trees, mut blobs) = (Vec::new(), Vec::new());
+        for object in results.into_iter().flatten() {
+            hashes.insert(object.hash);
+            if object.state != GrantState::Uploaded
+                || object.get_grant().get_sending_epoch() < Some(epoch)
+            {
+                match object.get_location().handle.kind {
+                    Kind::Tree => trees.push(object.hash),
+                    _ => blobs.push(object),
+                }
+            }
+        }
+        if trees.is_empty() && blobs.is_empty() {
+            return Ok(());
+        }
+        let grant = Grant::for_upload(tenant, epoch);
+        let result = self.replication.extend_grants(blobs, &grant).await;
+        result.map_err(super::create_unavailable_error)?;
+        // The earlier root of a tree keeps its entries until the tree is announced.
+        match self.add_tree_roots(tenant.into(), guard, &trees, &trees).await {
+            Err(JobError::UnknownObjects(_)) => {
+                trees.iter().for_each(|tree| _ = hashes.remove(tree))
+            }
+            result => result?,
+        }
+        Ok(self.control.wait_for_read_barrier().await?)
     }
 
     /// Like [`Self::locate_or_restore_objects`], but never finds an object whose removal was confirmed.

@@ -1,0 +1,77 @@
+//! A delayed attempt of a deletion takes no upload that follows the reply to another attempt.
+
+use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
+use crate::harness::{Cluster, TENANT, create_step};
+use hashfold_model::{Hash, Object};
+use hashfold_node::{DeletionStatus, Node};
+use serde_json::json;
+use std::time::Duration;
+
+async fn delete_in_epoch(node: &Node, hashes: &[Hash], epoch: u64) -> Vec<DeletionStatus> {
+    let statuses = node.retention.delete_uploads(TENANT, hashes.to_vec(), true, Some(epoch)).await;
+    statuses.unwrap().into_iter().map(|(_, status)| status).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_skipped_blob_survives_a_deletion_that_kept_it() {
+    for deletes_tree_first in [true, false] {
+        let cluster = Cluster::start(5).await;
+        let (node, objects) = (cluster.get_gateway(), create_directory(&[Object::from_blob("a")]));
+        let (blob, tree) = (objects[0].handle().hash, put_objects(node, &objects).await);
+        let epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
+        assert_eq!(delete_in_epoch(node, &[blob], epoch).await, [DeletionStatus::EntryOf(tree)]);
+        if !deletes_tree_first {
+            put_objects(node, &objects[..1]).await;
+        }
+        assert_eq!(delete_object(node, tree).await, DeletionStatus::Deleted);
+        if deletes_tree_first {
+            put_objects(node, &objects[..1]).await;
+        }
+        assert_eq!(delete_in_epoch(node, &[blob], epoch).await, [DeletionStatus::UploadedLater]);
+        assert!(is_readable(node, blob).await);
+        assert_eq!(delete_object(node, blob).await, DeletionStatus::Deleted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_skipped_tree_survives_a_deletion_that_kept_it() {
+    let mut cluster = Cluster::start(5).await;
+    let (node, objects) =
+        (cluster.get_gateway().clone(), create_directory(&[Object::from_blob("a")]));
+    let tree = put_objects(&node, &objects).await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        json!({"name": "tree", "hash": tree}),
+        json!({"name": "file", "select": "tree", "path": "0000"}),
+        create_step("length", "toolbox", "length", &["file"]),
+    ];
+    let job = cluster.run_lines(&lines).await.status.job;
+    let epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
+    assert_eq!(delete_in_epoch(&node, &[tree], epoch).await[0], DeletionStatus::UsedByJob(job));
+    put_objects(&node, &objects).await;
+    node.retention.release_job(TENANT, job).await.unwrap();
+
+    assert_eq!(delete_in_epoch(&node, &[tree], epoch).await[0], DeletionStatus::UploadedLater);
+    for object in &objects {
+        assert!(is_readable(&node, object.handle().hash).await);
+    }
+    assert_eq!(delete_object(&node, tree).await, DeletionStatus::Deleted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_through_a_node_whose_log_is_behind_survives() {
+    let cluster = Cluster::start(5).await;
+    cluster.get_gateway().control().wait_for_read_barrier().await.unwrap();
+    let leader = cluster.get_gateway().control().get_status().leader.unwrap();
+    let (node, lagging_index) = (&cluster.nodes[&leader], (leader + 1) % 5);
+    let blobs = Vec::from_iter((0..100).map(|index| Object::from_blob(index.to_string())));
+    let hashes = Vec::from_iter(blobs.iter().map(|blob| blob.handle().hash));
+    cluster.get_disk(lagging_index).set_sync_latency(Duration::from_millis(500));
+    assert_eq!(delete_in_epoch(node, &hashes, 0).await, [DeletionStatus::NotFound; 100]);
+
+    let lagging_node = &cluster.nodes[&lagging_index];
+    assert_eq!(lagging_node.control().get_retention_status(TENANT).get_closed_epoch(), 0);
+    let uploads = blobs.into_iter().map(|blob| (blob, 0)).collect();
+    lagging_node.retention.upload_objects(TENANT, uploads).await.unwrap();
+    assert_eq!(delete_in_epoch(node, &hashes, 0).await, [DeletionStatus::UploadedLater; 100]);
+}
