@@ -52,3 +52,15 @@ class UnsupportedOperationError(HashfoldError):
 
 class UnsupportedFormatError(InvalidInputError):
     """A file uses a format, layout or codec that the kernels cannot decode."""
+
+
+class UnreadableFileError(InvalidInputError, OSError):
+    """A file or directory cannot be read, or is damaged."""
+
+
+class MissingFileError(UnreadableFileError, FileNotFoundError):
+    """A path names no file, or a pattern matches none."""
+
+
+class FilePermissionError(UnreadableFileError, PermissionError):
+    """The permissions of a file, a directory or a bucket do not allow reading it."""

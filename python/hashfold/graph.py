@@ -214,9 +214,23 @@ class Graph:
         self._output_names.update(map(self._encode_node, steps))
 
     def write_file(self, path: StrPath) -> None:
-        """Writes a graph file for `hashfold run`, and the added bytes under `PATH.blobs`."""
+        """Writes a graph file for `hashfold run`, and the added bytes under `PATH.blobs`.
+
+        Steps name a file that has a `version` by its present hash, so they never read a later one.
+        """
         path = Path(path)
         definitions = dict(self._definitions)
+        self._file_hashes = {
+            item: _native.hash_file(item) for item in self._file_versions if os.path.exists(item)
+        }
+        self._check_file_versions()
+        hashes = {f'"file":{quote_string(item)}': hash for item, hash in self._file_hashes.items()}
+        for name, definition in self._definitions.items():
+            if definition in hashes:
+                definitions[name] = f'"hash":"{hashes[definition]}"'
+                # No step names this line, which only uploads the file.
+                upload_name = f'{name[:-1]} (upload of {hashes[definition]})"'
+                definitions[upload_name] = definition
         for hash, (node, contents) in self._blobs.items():
             relative_path = f"{path.name}.blobs/{hash}"
             (path.parent / relative_path).parent.mkdir(exist_ok=True)

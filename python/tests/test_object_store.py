@@ -254,3 +254,14 @@ def test_failed_write_by_the_nodes_is_safe_to_repeat(
     xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)
     reopened = hashfold.open_dataset("s3://bucket/out", storage_options=storage_options)
     xr.testing.assert_equal(reopened.compute(), expected)
+
+
+def test_store_that_s3fs_reopens_has_its_new_variable(
+    bucket: Path, storage_options: dict[str, Any]
+) -> None:
+    options = storage_options | {"default_block_size": 1 << 20}
+    for names in (["tas"], ["pr", "tas"]):
+        create_dataset(2).rename(tas=names[0]).to_zarr(bucket / "store", mode="a")
+        wait_for_cache_expiry()
+        dataset = hashfold.open_dataset("s3://bucket/store", storage_options=options)
+        assert sorted(map(str, dataset)) == names

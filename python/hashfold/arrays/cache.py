@@ -17,7 +17,7 @@ from fsspec import AbstractFileSystem
 from hashfold import _native
 from hashfold.arrays.storage import StoredFile
 
-FILE_NAME = "files-3.sqlite"
+FILE_NAME = "files-4.sqlite"
 MAX_ENTRY_BYTES = 256 << 10
 MAX_TOTAL_BYTES = 1 << 30
 # SQLite limits the parameters of a query.

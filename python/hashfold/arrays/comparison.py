@@ -24,6 +24,7 @@ from hashfold.arrays.expressions import (
 )
 from hashfold.arrays.planner import iterate_expressions
 from hashfold.arrays.storage import Chunk, StoredArray, StoredFile
+from hashfold.arrays.versions import check_content_hash, read_version
 
 # Arrays whose stored bytes differ are decoded on the client if they are at most this large.
 MAX_DECODED_ELEMENTS = 1 << 27
@@ -31,9 +32,7 @@ MAX_DECODED_ELEMENTS = 1 << 27
 
 def read_chunk(chunk: Chunk) -> bytes:
     assert isinstance(chunk.blob, StoredFile)
-    with chunk.blob.open_stream() as stream:
-        stream.seek(chunk.offset)
-        return stream.read(chunk.size)
+    return read_version(chunk.blob, chunk.offset, chunk.offset + chunk.size)
 
 
 def is_decodable(expression: Expression) -> bool:
@@ -89,6 +88,7 @@ class Comparer:
             digest.update(repr(chunk and (chunk.size, chunk.skipped_codecs)).encode())
             digest.update(b"" if chunk is None else read_chunk(chunk))
         if stored.file is not None:
+            check_content_hash(stored.file)
             cache.store_value(stored.file, digest.digest())
         return digest.digest()
 

@@ -23,10 +23,10 @@ from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.decoding import decode_dataset
 from hashfold.arrays.file_systems import NodeFileSystem
 from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
-from hashfold.arrays.listing import Match, expand_paths
+from hashfold.arrays.listing import Match, convert_read_errors, expand_paths
 from hashfold.arrays.netcdf import open_netcdf
 from hashfold.arrays.storage import StoredFile
-from hashfold.arrays.versions import add_fingerprints, get_content_hash
+from hashfold.arrays.versions import add_fingerprints, check_content_hash
 from hashfold.arrays.zarr_store import open_zarr
 from hashfold.client import Client
 from hashfold.errors import InvalidInputError
@@ -97,14 +97,14 @@ def name_file(path: str) -> Iterator[None]:
         raise
 
 
+@convert_read_errors()
 def open_file(file: StoredFile, options: Mapping[str, Any], cache: FileCache) -> xr.Dataset:
     """Opening a NetCDF-4 file takes about 15 ms, and loading its cached dataset about 0.5 ms."""
     if contents := cache.find_value(file):
         return cast(xr.Dataset, series.decode_value(contents, [file]))
     with open_netcdf(file, options.get("group", "").strip("/")) as container:
         dataset = decode_dataset(container, select_options(options, DECODING_OPTIONS))
-    if (content_hash := get_content_hash(file)) and content_hash != _native.hash_file(file.path):
-        raise InvalidInputError(f"{file.path} changed while it was opened; open it again")
+    check_content_hash(file)
     cache.store_value(file, series.encode_value(dataset, [file]))
     return dataset
 
@@ -171,7 +171,10 @@ class Opener:
     def open_zarr_part(self, match: Match) -> Part:
         file_system, path, _ = match
         with name_file(path):
-            with open_zarr(file_system, path, select_options(self.options, ZARR_OPTIONS)) as store:
+            with (
+                convert_read_errors(),
+                open_zarr(file_system, path, select_options(self.options, ZARR_OPTIONS)) as store,
+            ):
                 dataset = decode_dataset(store, select_options(self.options, DECODING_OPTIONS))
             return self._prepare_part(file_system, path, dataset)
 

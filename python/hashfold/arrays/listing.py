@@ -1,16 +1,19 @@
 """Finds the files that paths, URLs and glob patterns name, with their versions."""
 
+import contextlib
+import errno
 import fnmatch
 import importlib.util
 import os
 import re
 import stat
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from glob import has_magic
 from typing import Any, NamedTuple
 
 import fsspec
+import pandas as pd
 from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
@@ -21,9 +24,17 @@ from hashfold.arrays.file_systems import (
     TreeFileSystem,
     create_bucket_file_system,
 )
-from hashfold.arrays.storage import StoredFile
+from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
 from hashfold.client import has_default_client
-from hashfold.errors import ForbiddenError, InvalidInputError, UnavailableError
+from hashfold.errors import (
+    FilePermissionError,
+    ForbiddenError,
+    HashfoldError,
+    InvalidInputError,
+    MissingFileError,
+    UnavailableError,
+    UnreadableFileError,
+)
 from hashfold.graph import StrPath, format_file_version
 
 HASH_PATTERN = re.compile("[0-9a-fA-F]{64}")
@@ -31,6 +42,13 @@ ZARR_GROUP_NAMES = (".zgroup", "zarr.json")
 # Listing a bucket's directory takes fewer requests than describing this many of its objects.
 MIN_SCANNED_URL_COUNT = 64
 LOCAL_FILE_SYSTEM = LocalFileSystem()
+FILE_ERRORS = {
+    FileNotFoundError: MissingFileError,
+    PermissionError: FilePermissionError,
+    OSError: UnreadableFileError,
+}
+# s3fs reports a busy or failing server by these.
+TRANSIENT_ERRNOS = (errno.EBUSY, getattr(errno, "EREMOTEIO", errno.EBUSY))
 
 
 class Match(NamedTuple):
@@ -40,15 +58,39 @@ class Match(NamedTuple):
     file: StoredFile | None
 
 
+@contextlib.contextmanager
+def convert_read_errors() -> Iterator[None]:
+    """Turns the errors of file systems and format libraries into this package's."""
+    try:
+        yield
+    except (HashfoldError, MemoryError, Warning):
+        raise
+    except OSError as error:
+        if isinstance(error, ConnectionError | TimeoutError) or error.errno in TRANSIENT_ERRNOS:
+            raise UnavailableError(str(error)) from error
+        error_types = (item for base, item in FILE_ERRORS.items() if isinstance(error, base))
+        raise next(error_types)(str(error)) from error
+    except Exception as error:
+        is_invalid = isinstance(error, ArithmeticError | LookupError | TypeError | ValueError)
+        message = f"{type(error).__name__}: {error}"
+        raise (InvalidInputError if is_invalid else HashfoldError)(message) from error
+
+
 def get_remote_version(details: dict[str, Any]) -> str:
-    tags = (details.get(key) for key in ("ETag", "etag", "LastModified", "mtime", "created"))
-    tag = next((tag for tag in tags if tag), None)
-    if tag is None:
+    # Servers differ in whether a listing quotes the ETag as a HEAD response does.
+    if tag := str(details.get("ETag") or details.get("etag") or "").replace('"', ""):
+        return f"{details['size']}:{tag}"
+    key = next((key for key in ("LastModified", "mtime", "created") if details.get(key)), None)
+    if key is None:
         raise InvalidInputError(
             f"{details['name']} has no ETag or modification time to detect changes by"
         )
-    # Servers differ in whether a listing quotes the ETag as a HEAD response does.
-    return f"{details['size']}:{tag}".replace('"', "")
+    time = details[key]
+    seconds = time if isinstance(time, int | float) else pd.Timestamp(time).timestamp()
+    # A HEAD response has only whole seconds.
+    return (
+        f"{details['size']}{TIME_VERSION_MARK}{int(seconds) if key == 'LastModified' else seconds}"
+    )
 
 
 def find_local_entry(path: str) -> StoredFile | None:
@@ -91,28 +133,76 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
                 yield from list_files(file_system, name)
 
 
-def match_names(file_system: AbstractFileSystem, directory: str, pattern: str) -> list[Match]:
+def select_names(names: Collection[str], pattern: str) -> list[str]:
+    """As in `glob`, a wildcard matches no leading dot. A literal match takes precedence."""
+    if pattern in names:
+        return [pattern]
+    matches = fnmatch.filter(names, pattern)
+    return sorted(name for name in matches if pattern[0] == "." or name[0] != ".")
+
+
+def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match]:
+    matches = []
+    for name in (
+        select_names(os.listdir(directory or "/"), pattern) if has_magic(pattern) else [pattern]
+    ):
+        path = f"{directory}/{name}"
+        try:
+            matches.append(Match(LOCAL_FILE_SYSTEM, path, find_local_entry(path)))
+        except FileNotFoundError:
+            # A broken link stands for a file that is lost.
+            if is_last and os.path.islink(path):
+                raise
+    return matches
+
+
+def match_names(
+    file_system: AbstractFileSystem, directory: str, pattern: str, is_last: bool = True
+) -> list[Match]:
     """Like `glob` in one directory, but with one system call or listing entry for each file."""
+    if isinstance(file_system, LocalFileSystem):
+        return match_local_names(directory, pattern, is_last)
     if isinstance(file_system, NodeFileSystem):
         entries = file_system.scan_directory(directory, re.split(r"[*?[]", pattern)[0])
-        names = [pattern] if pattern in entries else sorted(fnmatch.filter(entries, pattern))
+        names = select_names(entries, pattern)
         return [Match(file_system, f"{directory}/{name}", entries[name]) for name in names]
-    listed = os.listdir(directory or "/") if os.path.isdir(directory or "/") else []
-    names = [pattern] if pattern in listed else sorted(fnmatch.filter(listed, pattern))
-    paths = [f"{directory}/{name}" for name in names]
-    return [Match(file_system, path, find_local_entry(path)) for path in paths]
+    listing = {item["name"].rstrip("/"): item for item in file_system.ls(directory, detail=True)}
+    paths = {path.rpartition("/")[2]: path for path in listing if path != directory}
+    return [
+        Match(file_system, paths[name], find_entry(file_system, paths[name], listing[paths[name]]))
+        for name in select_names(paths, pattern)
+    ]
+
+
+def match_components(
+    file_system: AbstractFileSystem, directory: str, patterns: list[str]
+) -> Iterator[Match]:
+    """fsspec's `glob` omits a directory that it cannot list, and matches hidden names."""
+    pattern, *rest = patterns
+    if pattern == "**":
+        yield from match_components(file_system, directory, rest or ["*"])
+        for _, path, file in match_names(file_system, directory, "*", is_last=False):
+            is_link = isinstance(file_system, LocalFileSystem) and os.path.islink(path)
+            if file is None and not is_link:
+                yield from match_components(file_system, path, patterns)
+        return
+    for match in match_names(file_system, directory, pattern, is_last=not rest):
+        if not rest:
+            yield match
+        elif match.file is None:
+            yield from match_components(file_system, match.path, rest)
 
 
 def match_pattern(file_system: AbstractFileSystem, path: str) -> list[Match]:
-    directory, _, name = path.rpartition("/")
-    is_flat = has_magic(name) and not has_magic(directory) and "**" not in name
-    if is_flat and isinstance(file_system, LocalFileSystem | NodeFileSystem):
-        return match_names(file_system, directory, name)
     file_system.invalidate_cache()
-    if not has_magic(path) or file_system.exists(path):
+    components = path.split("/")
+    # In an HTTP URL, `?` starts the query.
+    if not has_magic(path) or path.startswith(("http://", "https://")):
         return [Match(file_system, path, find_entry(file_system, path))]
-    listing = sorted(file_system.glob(path, detail=True).items())
-    return [Match(file_system, item[0], find_entry(file_system, *item)) for item in listing]
+    index = next(index for index, item in enumerate(components) if has_magic(item))
+    patterns = list(filter(None, components[index:]))
+    matches = match_components(file_system, "/".join(components[:index]), patterns)
+    return sorted({match.path: match for match in matches}.values(), key=lambda match: match.path)
 
 
 def match_datasets(file_system: TreeFileSystem, path: str) -> Iterator[Match]:
@@ -175,6 +265,7 @@ class Matcher:
 
 
 @pause_collector()
+@convert_read_errors()
 def expand_paths(
     paths: StrPath | Iterable[StrPath], storage_options: Mapping[str, Any] | None
 ) -> list[Match]:
@@ -182,10 +273,10 @@ def expand_paths(
         os.fspath(item) for item in ([paths] if isinstance(paths, str | os.PathLike) else paths)
     ]
     if not patterns:
-        raise FileNotFoundError("paths is empty")
+        raise MissingFileError("paths is empty")
     matcher, matches = Matcher(patterns, storage_options or {}), []
     for pattern in patterns:
         if not (found := matcher.find_matches(pattern)):
-            raise FileNotFoundError(f"no file matches {pattern!r}")
+            raise MissingFileError(f"no file matches {pattern!r}")
         matches += found
     return matches

@@ -23,6 +23,7 @@ from hashfold.arrays.storage import (
     StoredFile,
     describe_raw_array,
 )
+from hashfold.arrays.versions import open_version
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 HDF5_SIGNATURE = b"\x89HDF"
@@ -109,6 +110,14 @@ def find_hdf5_dataset(file: h5py.File, group: str, name: str) -> h5py.Dataset:
     return dataset
 
 
+def has_standard_type(dataset: h5py.Dataset) -> bool:
+    stored_type = dataset.id.get_type().copy()
+    # HDF5 gives a byte order even to single bytes.
+    if isinstance(stored_type, h5py.h5t.TypeIntegerID) and dataset.dtype.itemsize == 1:
+        stored_type.set_order(h5py.h5t.ORDER_LE)
+    return bool(stored_type == h5py.h5t.py_create(dataset.dtype, logical=True))
+
+
 def is_fill_value_data(dataset: h5py.Dataset, raw: xr.Variable) -> bool:
     """Whether the fill value is a number like any other, as in HDF5 files that are not NetCDF."""
     is_netcdf = "_NCProperties" in dataset.file.attrs or "DIMENSION_LIST" in dataset.attrs
@@ -165,7 +174,7 @@ class Hdf5Container:
                 "virtual datasets, external storage and user blocks are not supported"
             )
         # HDF5 converts other bit layouts, such as those of the n-bit filter, while it reads.
-        if dataset.id.get_type() != h5py.h5t.py_create(dataset.dtype, logical=True):
+        if not has_standard_type(dataset):
             raise UnsupportedFormatError(
                 f"the HDF5 type is not the standard one for {dataset.dtype}"
             )
@@ -325,11 +334,11 @@ def read_values(file: StoredFile, group: str, name: str) -> NDArray[Any]:
 
 @contextlib.contextmanager
 def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf5Container]:
-    with file.open_stream() as stream:
+    with open_version(file) as stream:
         signature = stream.read(4)
         stream.seek(0)
         # A path lets the libraries read a local file directly.
-        source = file.path if file.file_system is None else stream
+        source = stream.name if file.file_system is None else stream
         if signature in CLASSIC_SIGNATURES:
             if group:
                 raise InvalidInputError(f"{file.path} is NetCDF-3, so it has no group {group!r}")

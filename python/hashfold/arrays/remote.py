@@ -20,7 +20,7 @@ from hashfold.arrays.file_systems import (
 )
 from hashfold.arrays.listing import expand_paths, find_entry, find_local_entry, list_files
 from hashfold.arrays.storage import StoredFile
-from hashfold.arrays.versions import is_version_final, select_final_files
+from hashfold.arrays.versions import create_change_error, is_version_final, select_final_files
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
 from hashfold.graph import StrPath
@@ -43,10 +43,6 @@ def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]
         size += file.size
     if batch:
         yield batch
-
-
-def create_change_error(file: StoredFile) -> InvalidInputError:
-    return InvalidInputError(f"{file.path} changed after it was opened; open it again")
 
 
 def copy_batch(files: list[StoredFile], client: Client, is_input: bool) -> list[str]:

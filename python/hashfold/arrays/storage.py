@@ -4,7 +4,7 @@ import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import IO, Any, NamedTuple, TypeAlias, cast
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from fsspec import AbstractFileSystem
@@ -18,6 +18,8 @@ Coordinates: TypeAlias = tuple[int, ...]
 
 # Uncompressed data is presented as chunks of at most this size, which a step holds in memory.
 MAX_RAW_CHUNK_ELEMENTS = 1 << 18
+# In the version of an object whose server gives only a modification time, before its seconds.
+TIME_VERSION_MARK = ":time:"
 
 
 @dataclass(frozen=True)
@@ -37,14 +39,6 @@ class StoredFile:
     def __hash__(self) -> int:
         """A file system is slow to hash, and a plan hashes each of its files many times."""
         return hash(self.path)
-
-    def open_stream(self) -> IO[bytes]:
-        if self.file_system is None:
-            return open(self.path, "rb")
-        open_version = getattr(self.file_system, "open_file", None)
-        return cast(
-            IO[bytes], open_version(self) if open_version else self.file_system.open(self.path)
-        )
 
 
 class StepResult(NamedTuple):

@@ -13,12 +13,9 @@ import numpy as np
 import xarray as xr
 import zarr
 from fsspec import AbstractFileSystem
-from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from numpy.typing import NDArray
 
 from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
-from hashfold.arrays.file_systems import NodeFileSystem
-from hashfold.arrays.listing import list_files
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -28,6 +25,8 @@ from hashfold.arrays.storage import (
     StoredArray,
     StoredFile,
 )
+from hashfold.arrays.versions import read_version
+from hashfold.arrays.zarr_snapshot import SnapshotStore
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 PLAIN_CODECS = ("blosc", "crc32c", "fletcher32", "gzip", "lz4", "zlib", "zstd")
@@ -70,7 +69,6 @@ class CodecChain:
 
 
 def create_shard_reader(
-    file_system: AbstractFileSystem,
     find_file: Callable[[Coordinates], StoredFile | None],
     shard_shape: Sequence[int],
     configuration: dict[str, Any],
@@ -91,7 +89,7 @@ def create_shard_reader(
     @functools.lru_cache(maxsize=4096)
     def read_index(file: StoredFile) -> Any:
         start = 0 if configuration.get("index_location") == "start" else file.size - index_size
-        contents = file_system.cat_file(file.path, start=max(start, 0), end=start + index_size)
+        contents = read_version(file, max(start, 0), start + index_size)
         table, checksum = contents[:table_size], int.from_bytes(contents[table_size:], "little")
         if len(contents) != index_size or (chain.codecs and checksum != google_crc32c.value(table)):
             raise InvalidInputError(f"the shard index of {file.path} is corrupt")
@@ -115,8 +113,9 @@ class ChunkListing:
     itself shows that it cannot be. `ambiguity` then says why.
     """
 
-    def __init__(self, file_system: AbstractFileSystem, path: str, array: Any) -> None:
-        self.files = {file.path[len(path) + 1 :]: file for file in list_files(file_system, path)}
+    def __init__(self, store: SnapshotStore, array: Any) -> None:
+        path = f"{store.path}/{array.path}"
+        self.files = store.list_array_files(array.path)
         self.chunk_shape = array.shards or array.chunks
         pairs = zip(array.shape, self.chunk_shape, strict=True)
         grid = [math.ceil(length / step) for length, step in pairs]
@@ -125,13 +124,13 @@ class ChunkListing:
         self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
         is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
         self.has_missing_chunks = bool(self.absent) and is_interrupted
-        reason = self._find_evidence_of_loss(file_system, array) if self.absent else None
+        reason = self._find_evidence_of_loss(array) if self.absent else None
         self.ambiguity = reason and f"{self.summary}, and {reason}"
 
-    def _find_lost_chunk(self, file_system: AbstractFileSystem) -> Coordinates | None:
+    def _find_lost_chunk(self) -> Coordinates | None:
         if MANIFEST_NAME not in self.files:
             return None
-        manifest = json.loads(file_system.cat_file(self.files[MANIFEST_NAME].path))
+        manifest = json.loads(read_version(self.files[MANIFEST_NAME]))
         starts = np.array(self.absent, int).reshape(len(self.absent), -1) * self.chunk_shape
         for region in manifest["written_regions"]:
             low, high = np.reshape(region, (-1, 2)).T
@@ -140,8 +139,8 @@ class ChunkListing:
                 return self.absent[int(is_lost.argmax())]
         return None
 
-    def _find_evidence_of_loss(self, file_system: AbstractFileSystem, array: Any) -> str | None:
-        if (lost := self._find_lost_chunk(file_system)) is not None:
+    def _find_evidence_of_loss(self, array: Any) -> str | None:
+        if (lost := self._find_lost_chunk()) is not None:
             return (
                 f"{MANIFEST_NAME} lists chunk {array.metadata.encode_chunk_key(lost)} as written, "
                 "so it is lost or its write was interrupted; write it again, or delete that file "
@@ -172,9 +171,9 @@ def is_fill_value_impossible(array: Any) -> bool:
     return not (is_marker or is_transformed or limits.min() <= value <= limits.max())
 
 
-def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> StoredArray:
-    """Describes the `zarr.Array` at `path`."""
-    listing = ChunkListing(file_system, path, array)
+def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
+    """Describes a `zarr.Array` of `store`."""
+    path, listing = f"{store.path}/{array.path}", ChunkListing(store, array)
     files, chunk_shape = listing.files, listing.chunk_shape
     if listing.absent and not listing.ambiguity:
         meaning = (
@@ -191,7 +190,7 @@ def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> 
 
     find_chunk: ChunkFinder = find_whole_file
     if array.metadata.zarr_format == 2:
-        metadata = json.loads(file_system.cat_file(f"{path}/.zarray"))
+        metadata = json.loads(store.read_key(f"{array.path}/.zarray") or b"")
         dtype = np.dtype(metadata["dtype"])
         order = list(range(array.ndim))[:: -1 if metadata["order"] == "F" else 1]
         items = [*(metadata.get("filters") or []), metadata["compressor"]]
@@ -201,11 +200,11 @@ def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> 
             if item is not None and item["id"] not in ROUNDING_CODECS
         ]
     else:
-        metadata = json.loads(file_system.cat_file(f"{path}/zarr.json"))
+        metadata = json.loads(store.read_key(f"{array.path}/zarr.json") or b"")
         items = metadata["codecs"]
         if [item["name"] for item in items] == ["sharding_indexed"]:
             configuration = items[0]["configuration"]
-            find_chunk = create_shard_reader(file_system, find_file, chunk_shape, configuration)
+            find_chunk = create_shard_reader(find_file, chunk_shape, configuration)
             items, chunk_shape = configuration["codecs"], configuration["chunk_shape"]
         chain = CodecChain(items, array.ndim)
         dtype, order, codecs = (
@@ -242,16 +241,14 @@ def index_zarr_array(file_system: AbstractFileSystem, path: str, array: Any) -> 
 class ZarrContainer:
     has_default_fill_values = False
 
-    def __init__(
-        self, file_system: AbstractFileSystem, path: str, group: Any, dataset: xr.Dataset
-    ) -> None:
-        self._file_system, self._group, self.path, self.dataset = file_system, group, path, dataset
+    def __init__(self, store: SnapshotStore, group: Any, dataset: xr.Dataset) -> None:
+        self._store, self._group, self.path, self.dataset = store, group, store.path, dataset
 
     def index_variable(self, name: str) -> StoredArray:
-        return index_zarr_array(self._file_system, f"{self.path}/{name}", self._group[name])
+        return index_zarr_array(self._store, self._group[name])
 
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
-        listing = ChunkListing(self._file_system, f"{self.path}/{name}", self._group[name])
+        listing = ChunkListing(self._store, self._group[name])
         raw = self.dataset.variables[name]
         is_dimension = raw.dims == (name,)
         if listing.absent and is_dimension:
@@ -284,15 +281,10 @@ def open_zarr(
     options = dict(options)
     if group_path := (options.pop("group", None) or "").strip("/"):
         path = f"{path}/{group_path}"
-    store: Any = path
-    if isinstance(file_system, NodeFileSystem):
-        wrapper = AsyncFileSystemWrapper(file_system, asynchronous=True)
-        store = zarr.storage.FsspecStore(wrapper, read_only=True, path=path)
-    elif "local" not in file_system.protocol:
-        url, storage_options = file_system.unstrip_protocol(path), file_system.storage_options
-        store = zarr.storage.FsspecStore.from_url(url, storage_options, read_only=True)
+    store: Any = SnapshotStore(file_system, path)
     # Consolidated metadata is stale after an append that did not update it.
     group = zarr.open_group(store, mode="r", use_consolidated=False)
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
     with xr.open_dataset(store, engine="zarr", **options) as dataset:
-        yield ZarrContainer(file_system, path, group, dataset)
+        yield ZarrContainer(store, group, dataset)
+    store.check_metadata()

@@ -1,0 +1,220 @@
+"""Listings are complete, and bytes and metadata are of one version, or there is an error."""
+
+import datetime
+import errno
+import os
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import fsspec
+import h5py
+import hashfold
+import numpy as np
+import pytest
+import xarray as xr
+from fsspec.implementations.memory import MemoryFileSystem
+from hashfold.arrays import listing, versions, zarr_store
+from hashfold.arrays.storage import StoredFile
+from hashfold.cluster import find_executable
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+
+def write_step(path: Path, time: int, scale_factor: float = 0.5, **options: Any) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    dataset = xr.Dataset({"tas": ("time", [10.0 + time])}, {"time": [time]})
+    encoding = {"dtype": "int16", "scale_factor": scale_factor, "_FillValue": -1}
+    dataset.to_netcdf(path, encoding={"tas": encoding}, **options)
+
+
+def create_url(directory: Path, protocol: str) -> str:
+    if protocol == "memory":
+        fsspec.filesystem("memory").put(str(directory), str(directory), recursive=True)
+        return f"memory://{directory}"
+    if protocol == "hashfold":
+        return f"hashfold://{hashfold.client.get_default_client().put_paths(directory)[0]}"
+    return str(directory)
+
+
+@pytest.mark.parametrize("protocol", ["file", "memory", "hashfold"])
+def test_wildcards_match_no_hidden_names(tmp_path: Path, protocol: str) -> None:
+    for time, name in enumerate(["a/0.nc", "a/.1.nc", ".b/2.nc", "c/3.nc", "c/d/4.nc", "5.nc"]):
+        write_step(tmp_path / name, time)
+    url = create_url(tmp_path, protocol)
+    expected_times = {
+        "a/*.nc": [0],
+        "a/.*.nc": [1],
+        "*/*.nc": [0, 3],
+        "*/3.nc": [3],
+        ".*/?.nc": [2],
+        "**/*.nc": [0, 3, 4, 5],
+    }
+    for pattern, times in expected_times.items():
+        assert hashfold.open_dataset(f"{url}/{pattern}").time.values.tolist() == times
+
+
+@pytest.mark.parametrize("pattern", ["*/*.nc", "**/*.nc"])
+@pytest.mark.parametrize("protocol", ["file", "memory"])
+@pytest.mark.parametrize(
+    ("number", "error_type"),
+    [(errno.EACCES, hashfold.InvalidInputError), (errno.EBUSY, hashfold.UnavailableError)],
+)
+def test_failed_listing_is_an_error(
+    tmp_path: Path, pattern: str, protocol: str, number: int, error_type: Any
+) -> None:
+    for year in range(3):
+        write_step(tmp_path / f"year{year}/tas.nc", year)
+    url = create_url(tmp_path, protocol)
+
+    def wrap_function(original: Any) -> Any:
+        def list_directory(*args: Any, **options: Any) -> Any:
+            if str(args[-1]).endswith("year1"):
+                raise OSError(number, "injected failure")
+            return original(*args, **options)
+
+        return list_directory
+
+    with pytest.MonkeyPatch.context() as patch:
+        for owner, name in ((os, "listdir"), (os, "scandir"), (MemoryFileSystem, "ls")):
+            patch.setattr(owner, name, wrap_function(getattr(owner, name)))
+        with pytest.raises(error_type, match="injected failure"):
+            hashfold.open_dataset(f"{url}/{pattern}")
+
+
+@pytest.mark.parametrize("format", ["NETCDF3_64BIT", "NETCDF4"])
+def test_link_that_moves_during_opening_leaves_no_cache_entry(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, format: str
+) -> None:
+    monkeypatch.setattr(versions, "MIN_FILE_AGE_SECONDS", 0)
+    monkeypatch.setattr(versions, "tracks_mapped_writes", lambda *_: True)
+    for time in range(2):
+        write_step(tmp_path / f"old/{time}.nc", time, 0.5, format=format)
+        write_step(tmp_path / f"new/{time}.nc", time, 0.25, format=format)
+
+    def select_release(name: str) -> None:
+        (tmp_path / "link").symlink_to(name)
+        (tmp_path / "link").replace(tmp_path / "current")
+
+    def move_link(dataset: xr.Dataset) -> xr.Dataset:
+        select_release("new")
+        return dataset
+
+    select_release("old")
+    with pytest.raises(hashfold.InvalidInputError, match=r"1\.nc changed"):
+        hashfold.open_dataset(tmp_path / "current/*.nc", preprocess=move_link)
+    select_release("old")
+    assert hashfold.open_dataset(tmp_path / "current/*.nc").tas.values.tolist() == [10, 11]
+
+
+def write_shard(store: str, values: list[int]) -> None:
+    encoding = {"chunks": (2,), "shards": (6,), "compressors": None}
+    xr.Dataset({"tas": ("x", values)}).to_zarr(store, mode="w", encoding={"tas": encoding})
+
+
+@pytest.mark.parametrize("scheme", ["", "memory://"])
+def test_index_of_replaced_shard_is_not_used(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, scheme: str
+) -> None:
+    monkeypatch.setattr("hashfold.arrays.remote.is_version_final", lambda _: True)
+    monkeypatch.setattr(versions, "is_version_final", lambda _: True)
+    store = f"{scheme}{tmp_path}/store"
+    write_shard(store, [1, 2, 3, 4, 0, 0])
+    assert hashfold.open_dataset(store).tas.values.tolist() == [1, 2, 3, 4, 0, 0]
+    dataset = hashfold.open_dataset(store)
+    write_shard(store, [0, 0, 5, 6, 7, 8])
+    with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
+        dataset.compute()
+
+
+def test_store_that_is_replaced_during_opening_is_an_error(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def write_store(scale_factor: float) -> None:
+        encoding = {"dtype": "int16", "scale_factor": scale_factor, "_FillValue": -1}
+        dataset = xr.Dataset({"tas": ("x", [10.0])})
+        dataset.to_zarr(tmp_path / "store", mode="w", encoding={"tas": encoding})
+
+    index_array = zarr_store.index_zarr_array
+
+    def replace_and_index(*args: Any) -> Any:
+        write_store(0.25)
+        return index_array(*args)
+
+    write_store(0.5)
+    monkeypatch.setattr(zarr_store, "index_zarr_array", replace_and_index)
+    with pytest.raises(hashfold.InvalidInputError, match="changed"):
+        hashfold.open_dataset(tmp_path / "store")
+
+
+def test_saved_graph_never_reads_a_changed_file(cluster: Any, tmp_path: Path) -> None:
+    def run_graph(name: str) -> subprocess.CompletedProcess[str]:
+        arguments = [tmp_path / "graph", "-o", tmp_path / name, "--cluster", cluster.directory]
+        command: list[Any] = [find_executable(), "run", *arguments]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    path = tmp_path / "tas.nc"
+    write_step(path, 1201)
+    graph = hashfold.build_graph(hashfold.open_dataset(path).tas.max())
+    graph.write_file(tmp_path / "graph")
+    contents = path.read_bytes()
+    write_step(path, 1201, 0.25)
+    assert run_graph("unstored").returncode == 2
+    with pytest.raises(hashfold.InvalidInputError, match="changed after it was opened"):
+        graph.write_file(tmp_path / "other graph")
+
+    path.write_bytes(contents)
+    assert run_graph("unchanged").returncode == 0
+    write_step(path, 1201, 0.25)
+    assert run_graph("changed").returncode == 0
+    for name in ("unchanged", "changed"):
+        assert hashfold.read_result(tmp_path / name / "tas") == 1211
+
+
+@pytest.mark.parametrize("key", ["LastModified", "mtime", "created"])
+def test_recent_modification_time_is_no_final_version(key: str) -> None:
+    def is_final(age: datetime.timedelta) -> bool:
+        details = {"size": 1, "ETag": '""', key: datetime.datetime.now(datetime.UTC) - age}
+        version = listing.get_remote_version(details)
+        return versions.is_version_final(StoredFile("a", 1, version, MemoryFileSystem()))
+
+    assert not is_final(datetime.timedelta(0))
+    assert is_final(datetime.timedelta(days=1))
+
+
+@pytest.mark.parametrize(
+    ("mount", "is_final"),
+    [("ext4 a rw", True), ("nfs4 a ro", True), ("ext4 a ro", False), ("squashfs a ro", False)],
+)
+def test_read_only_mount_proves_no_version(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mount: str, is_final: bool
+) -> None:
+    (tmp_path / "a").touch()
+    synced_descriptors: list[int] = []
+    monkeypatch.setattr(versions, "MIN_FILE_AGE_SECONDS", 0)
+    monkeypatch.setattr(versions, "_verdicts_by_device", {})
+    monkeypatch.setattr(versions, "describe_mount", lambda _: mount.split())
+    monkeypatch.setattr(versions, "probe_mapped_writes", lambda _: False)
+    monkeypatch.setattr(os, "fstatvfs", lambda _: SimpleNamespace(f_flag=os.ST_RDONLY))
+    monkeypatch.setattr(os, "fsync", synced_descriptors.append)
+    assert versions.is_version_final(StoredFile(str(tmp_path / "a"), 0, "")) == is_final
+    assert bool(synced_descriptors) == is_final
+
+
+def test_errors_of_opening_are_hashfold_errors(tmp_path: Path) -> None:
+    write_step(tmp_path / "truncated", 0)
+    os.truncate(tmp_path / "truncated", 700)
+    (tmp_path / "empty").mkdir()
+    for name in ("absent.nc", "*.nc", "absent/*.nc", "empty", "truncated"):
+        with pytest.raises(hashfold.InvalidInputError) as caught:
+            hashfold.open_dataset(tmp_path / name)
+        assert isinstance(caught.value, FileNotFoundError) == (name != "truncated")
+
+
+@pytest.mark.parametrize("stored_type", [h5py.h5t.STD_I8BE, h5py.h5t.STD_U8BE])
+def test_big_endian_bytes_are_read(tmp_path: Path, stored_type: Any) -> None:
+    with h5py.File(tmp_path / "a.nc", "w") as file:
+        h5py.h5d.create(file.id, b"flag", stored_type, h5py.h5s.create_simple((3,)))
+        file["flag"][:] = np.arange(3)
+    assert hashfold.open_dataset(tmp_path / "a.nc").flag.values.tolist() == [0, 1, 2]
