@@ -5,7 +5,7 @@ use hashfold_model::{
     Argument, Handle, Hash, Kind, Limits, Operation, SEMANTICS_VERSION, Thunk, rules,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 const STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v1";
 const PREDICATE_TYPE: &str = "urn:hashfold:receipt:1";
@@ -38,11 +38,28 @@ pub struct Receipt {
     pub issued_at_ms: u64,
 }
 
-#[derive(Deserialize)]
+/// Typed fields refuse a repeated key, of which other tools might read the other value.
+#[derive(Serialize, Deserialize)]
 struct Statement {
+    #[serde(rename = "_type")]
+    statement_type: String,
+    subject: [Subject; 1],
     #[serde(rename = "predicateType")]
     predicate_type: String,
-    predicate: Value,
+    predicate: Receipt,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Subject {
+    name: Hash,
+    digest: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Digest {
+    Blake3(Hash),
+    HashfoldTree(Hash),
 }
 
 /// As in [`ReceiptArgument::name`].
@@ -124,28 +141,81 @@ impl Receipt {
         }
     }
 
-    pub fn sign(&self, signer: &Signer) -> Envelope {
-        let algorithm = if self.result.kind == Kind::Blob { "blake3" } else { "hashfoldTree" };
-        let statement = json!({
-            "_type": STATEMENT_TYPE,
-            "subject": [{"name": self.computation, "digest": {algorithm: self.result.hash}}],
-            "predicateType": PREDICATE_TYPE,
-            "predicate": self,
-        });
-        signer.sign_payload(statement.to_string().as_bytes())
+    fn create_statement(&self) -> Value {
+        let digest = match self.result.kind {
+            Kind::Blob => Digest::Blake3(self.result.hash),
+            _ => Digest::HashfoldTree(self.result.hash),
+        };
+        json!(Statement {
+            statement_type: STATEMENT_TYPE.into(),
+            subject: [Subject { name: self.computation, digest }],
+            predicate_type: PREDICATE_TYPE.into(),
+            predicate: self.clone(),
+        })
     }
 
-    /// Checks the signature, and returns the receipt with the key that signed it.
+    pub fn sign(&self, signer: &Signer) -> Envelope {
+        signer.sign_payload(self.create_statement().to_string().as_bytes())
+    }
+
+    /// Checks the signature, and that the statement says exactly what its receipt does. Returns the
+    /// receipt with the key that signed it.
     pub fn from_envelope(envelope: &Envelope) -> Result<(Self, PublicKey), SignatureError> {
         let convert_error = |error| SignatureError(format!("the statement is malformed: {error}"));
         let (payload, key) = envelope.verify_payload()?;
-        let Statement { predicate_type, predicate } =
-            serde_json::from_slice(&payload).map_err(convert_error)?;
+        let found: Map<String, Value> = serde_json::from_slice(&payload).map_err(convert_error)?;
+        let predicate_type = found.get("predicateType").unwrap_or(&Value::Null);
         if predicate_type != PREDICATE_TYPE {
-            let message =
-                format!("predicateType is {predicate_type:.80?}, expected {PREDICATE_TYPE:?}");
+            let found = predicate_type.to_string();
+            let message = format!("predicateType is {found:.80}, expected {PREDICATE_TYPE:?}");
             return Err(SignatureError(message));
         }
-        Ok((serde_json::from_value(predicate).map_err(convert_error)?, key))
+        let Statement { predicate, .. } =
+            serde_json::from_slice(&payload).map_err(convert_error)?;
+        let expected = predicate.create_statement();
+        match found.iter().find(|(name, value)| expected.get(name) != Some(value)) {
+            Some((name, _)) => Err(SignatureError(format!(
+                "the statement's field {name:.80?} does not match the receipt of {}",
+                predicate.computation
+            ))),
+            None => Ok((predicate, key)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hashfold_model::Object;
+
+    #[test]
+    fn signed_statement_that_says_more_or_less_than_its_receipt_is_refused() {
+        let (signer, value) = (Signer::from_secret(b"secret"), Object::from_blob("42").handle());
+        let operation = Operation::SelectRange { offset: 0, length: 2 };
+        let thunk = Thunk { operation, arguments: [Argument::Reference(value.hash)].into() };
+        let receipt = Receipt::new(&thunk, |_| value, Limits::default(), 0);
+        let read = |text: String| Receipt::from_envelope(&signer.sign_payload(text.as_bytes()));
+        let statement = receipt.create_statement();
+        assert_eq!(read(format!("{statement:#}")).unwrap().0, receipt);
+
+        let other = json!(Object::from_blob("43").handle().hash);
+        let edits: [fn(&mut Value, Value); 8] = [
+            |statement, other| statement["subject"][0]["digest"]["blake3"] = other,
+            |statement, other| statement["subject"][0]["digest"]["sha256"] = other,
+            |statement, other| statement["subject"][0]["name"] = other,
+            |statement, other| statement["subject"][0]["uri"] = other,
+            |statement, _| statement["subject"] = json!([]),
+            |statement, other| statement["_type"] = other,
+            |statement, other| statement["predicate"]["note"] = other,
+            |statement, other| statement["note"] = other,
+        ];
+        for edit in edits {
+            let mut edited = statement.clone();
+            edit(&mut edited, other.clone());
+            assert!(read(edited.to_string()).is_err(), "{edited}");
+        }
+        let subject = json!([{"name": receipt.computation, "digest": {"blake3": other}}]);
+        let repeated = statement.to_string().replacen('{', &format!("{{\"subject\":{subject},"), 1);
+        assert!(read(repeated).is_err());
     }
 }
