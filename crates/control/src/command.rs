@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The size up to which callers put an attachment in the log instead of storing it as an object.
 pub const MAX_INLINE_BYTES: usize = 4096;
+/// The tenant that founded the cluster. Its admins are the operators.
+pub const OPERATOR_TENANT: TenantId = TenantId(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -62,6 +64,7 @@ pub enum Command {
         principal: Principal,
         created_at_ms: u64,
     },
+    /// Rejected for the last operator token.
     RevokeToken {
         hash: Hash,
     },
@@ -120,6 +123,16 @@ pub enum Command {
     /// Ignored if the members have changed since.
     ConfirmPlacement {
         view_version: u64,
+    },
+    /// Rejected if the token is unknown or revoked. Guards the rest of its batch.
+    ExpectToken {
+        hash: Hash,
+    },
+    /// Rejected if the tenant has `limit` tokens other than `hash`. Guards the rest of its batch.
+    ExpectTokenCapacity {
+        tenant: TenantId,
+        hash: Hash,
+        limit: u32,
     },
 }
 
@@ -219,6 +232,12 @@ pub enum Role {
 pub struct Principal {
     pub tenant: TenantId,
     pub role: Role,
+}
+
+impl Principal {
+    pub fn is_operator(self) -> bool {
+        self.tenant == OPERATOR_TENANT && self.role == Role::Admin
+    }
 }
 
 /// `None` is unlimited. `Start` enforces `unfinished_job_count`; the others are only stored here.

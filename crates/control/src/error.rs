@@ -34,6 +34,14 @@ pub enum Rejection {
     UnknownTenant(TenantId),
     #[error("no token has hash {0}")]
     UnknownToken(Hash),
+    #[error("the token is unknown or revoked")]
+    RevokedToken,
+    #[error("this is the last operator token; create another first")]
+    LastOperatorToken,
+    #[error("the tenant has reached the limit of {limit} tokens")]
+    TooManyTokens { limit: u32 },
+    #[error("node {0} cannot become suspect, because too few nodes would execute steps")]
+    TooManySuspects(NodeIndex),
     #[error("node {0} is not a member")]
     UnknownNode(NodeIndex),
     #[error("the tenant has reached its quota of {limit} unfinished jobs")]

@@ -32,7 +32,7 @@ mod table;
 
 pub use command::{
     Applied, Attachment, Command, EndState, Fault, JobEnd, JobEntry, JobSpec, JobTotals,
-    MAX_INLINE_BYTES, Principal, Quotas, Role, Tenant, Token, hash_token,
+    MAX_INLINE_BYTES, OPERATOR_TENANT, Principal, Quotas, Role, Tenant, Token, hash_token,
 };
 pub use control::Control;
 pub use error::{ControlError, Rejection};

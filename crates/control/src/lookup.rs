@@ -7,7 +7,7 @@ use crate::{Control, ControlError, Doubts};
 use hashfold_model::{Hash, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// A larger lookup reads the table on a blocking thread.
 const MAX_INLINE_KEY_COUNT: usize = 1024;
@@ -193,9 +193,20 @@ impl Control {
     pub async fn wait_for_fault_propagation(&self) {
         let log_index = self.shared.faults.borrow().log_index;
         let changed_at = *self.shared.faults_changed_at.lock();
+        self.wait_for_entry_propagation(log_index, changed_at).await;
+    }
+
+    /// Returns once every node has applied what this node has, or has lost its lease.
+    pub async fn wait_for_propagation(&self) {
+        let log_index = self.shared.state.borrow().position.index;
+        self.wait_for_entry_propagation(log_index, Instant::now()).await;
+    }
+
+    /// The entry at `log_index` was committed before `applied_at`.
+    async fn wait_for_entry_propagation(&self, log_index: u64, applied_at: Instant) {
         let mut lease = self.shared.lease.subscribe();
         let propagation = lease.wait_for(|lease| lease.propagated_index >= log_index);
-        let deadline = changed_at + self.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
+        let deadline = applied_at + self.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
         drop(timeout_at(deadline, propagation).await);
     }
 }

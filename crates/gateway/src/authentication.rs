@@ -1,36 +1,37 @@
 //! Identifies the caller, and checks its role.
 
-use crate::Gateway;
 use crate::error::{ApiError, Result};
 use crate::metrics::RequestTimer;
-use axum::body::Body;
+use crate::{Gateway, GatewayState};
+use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
+use axum::http::{HeaderMap, Method, header::AUTHORIZATION, request::Parts};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use hashfold_client::api::ErrorCode;
-use hashfold_control::{Principal, Role};
-use hashfold_model::TenantId;
-
-/// The tenant that founded the cluster. Its admins are the operators.
-const OPERATOR_TENANT: TenantId = TenantId(0);
+use hashfold_control::{Command, OPERATOR_TENANT, Principal, Role, hash_token};
+use hashfold_model::{Hash, TenantId};
+use http_body_util::BodyExt;
+use tokio::sync::oneshot;
 
 /// The authenticated sender of a request.
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub tenant: TenantId,
     role: Role,
-}
-
-impl From<Principal> for Caller {
-    fn from(Principal { tenant, role }: Principal) -> Self {
-        Self { tenant, role }
-    }
+    token_hash: Hash,
 }
 
 impl Caller {
     pub fn is_operator(self) -> bool {
-        self.tenant == OPERATOR_TENANT && self.role == Role::Admin
+        Principal { tenant: self.tenant, role: self.role }.is_operator()
+    }
+
+    /// The control log rejects `command` if it follows the revocation of the caller's token.
+    pub async fn propose_command(self, gateway: &GatewayState, command: Command) -> Result<()> {
+        let guard = Command::ExpectToken { hash: self.token_hash };
+        gateway.node.control().propose(Command::Batch(vec![guard, command])).await?;
+        Ok(())
     }
 
     /// Whether the caller may manage `tenant`, or learn that it exists.
@@ -109,27 +110,68 @@ pub fn require_readiness(gateway: &Gateway) -> Result<()> {
     })
 }
 
-async fn identify_caller(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
-    let token = find_token(headers)?;
+async fn identify_caller(gateway: &Gateway, token: &str) -> Result<Caller> {
     // I5: a node that has not caught up may know neither the token nor its revocation.
     require_readiness(gateway)?;
-    let control = gateway.node.control();
-    let mut principal = control.authenticate(token);
-    if principal.is_none() {
-        // The token may have been created on another node a moment ago.
-        control.wait_for_read_barrier().await?;
-        principal = control.authenticate(token);
+    if let Ok(caller) = find_caller(gateway, token) {
+        return Ok(caller);
     }
-    convert_principal(principal)
+    // The token may have been created on another node a moment ago.
+    gateway.node.control().wait_for_read_barrier().await?;
+    find_caller(gateway, token)
 }
 
 /// Consults only this node's state, which may be stale. Use it only for the node's own counters.
 pub fn identify_caller_locally(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
-    convert_principal(gateway.node.control().authenticate(find_token(headers)?))
+    find_caller(gateway, find_token(headers)?)
 }
 
-fn convert_principal(principal: Option<Principal>) -> Result<Caller> {
-    principal.map(Caller::from).ok_or_else(|| create_token_error("the token is unknown or revoked"))
+fn find_caller(gateway: &Gateway, token: &str) -> Result<Caller> {
+    let principal = gateway.node.control().authenticate(token);
+    let Principal { tenant, role } =
+        principal.ok_or_else(|| create_token_error("the token is unknown or revoked"))?;
+    Ok(Caller { tenant, role, token_hash: hash_token(token) })
+}
+
+/// The sender decides when a body ends, so the token must still be valid then. Otherwise the body
+/// ends with an error, on which no route acts, and `rejection` receives the reason.
+fn authenticate_body_end(
+    body: Body,
+    (gateway, token): (Gateway, String),
+    rejection: oneshot::Sender<ApiError>,
+) -> Body {
+    let check_token = async move {
+        if !gateway.node.control().is_ready() {
+            gateway.node.control().wait_for_read_barrier().await?;
+        }
+        find_caller(&gateway, &token)
+    };
+    Body::new(body.with_trailers(async move {
+        rejection.send(check_token.await.err()?).ok();
+        Some(Err(axum::Error::new("the request is not authenticated")))
+    }))
+}
+
+async fn serve_caller(gateway: &Gateway, mut request: Request, next: Next) -> Result<Response> {
+    let token = find_token(request.headers())?.to_owned();
+    let caller = identify_caller(gateway, &token).await?;
+    request.extensions_mut().insert(caller);
+    let (sender, mut rejection) = oneshot::channel();
+    if !request.body().is_end_stream() {
+        let credentials = (gateway.clone(), token.clone());
+        request = request.map(|body| authenticate_body_end(body, credentials, sender));
+    }
+    // A deletion returns no data, and may revoke its own token.
+    let returns_data = request.method() != Method::DELETE;
+    let response = next.run(request).await;
+    if let Ok(error) = rejection.try_recv() {
+        return Err(error);
+    }
+    // A request that waited must not return what was computed after a revocation.
+    if returns_data {
+        find_caller(gateway, &token)?;
+    }
+    Ok(response)
 }
 
 pub async fn authenticate_request(
@@ -138,14 +180,8 @@ pub async fn authenticate_request(
     next: Next,
 ) -> Response {
     let timer = RequestTimer::start(&request);
-    let mut request = crate::body::drain_when_dropped(request);
-    let response = match identify_caller(&gateway, request.headers()).await {
-        Ok(caller) => {
-            request.extensions_mut().insert(caller);
-            next.run(request).await
-        }
-        Err(error) => error.into_response(),
-    };
+    let request = crate::body::drain_when_dropped(request);
+    let response = serve_caller(&gateway, request, next).await.into_response();
     gateway.metrics.record_request(timer, response.status());
     response
 }

@@ -92,6 +92,12 @@ impl From<ControlError> for ApiError {
             ControlError::Rejected(Rejection::UnknownToken(_) | Rejection::UnknownTenant(_)) => {
                 Self::new(ErrorCode::NotFound, error)
             }
+            ControlError::Rejected(Rejection::RevokedToken) => {
+                Self::new(ErrorCode::Unauthenticated, error)
+            }
+            ControlError::Rejected(Rejection::TooManyTokens { .. }) => {
+                Self::new(ErrorCode::QuotaExceeded, error)
+            }
             ControlError::Rejected(_) => Self::from_invalid_input(error),
             _ => Self::from_unavailability(error),
         }

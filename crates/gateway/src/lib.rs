@@ -14,7 +14,6 @@ mod health_survey;
 mod limits;
 mod metrics;
 mod routes;
-mod synchronization;
 
 pub use buckets::BucketEndpoint;
 pub use limits::GatewayOptions;
@@ -42,7 +41,6 @@ struct GatewayState {
 type Gateway = Arc<GatewayState>;
 
 pub fn create_router(node: Node, signer: Signer, options: GatewayOptions) -> axum::Router {
-    synchronization::register_handler(&node);
     let gateway = Arc::new(GatewayState {
         node,
         signer,

@@ -216,7 +216,16 @@ impl<R: Records> Transaction<'_, R> {
                 self.state.get_tenant(principal.tenant)?;
                 self.state.insert_token(hash, principal, created_at_ms);
             }
-            Command::RevokeToken { hash } => self.state.revoke_token(hash)?,
+            Command::RevokeToken { hash } => {
+                if self.format_version >= 4 && self.state.is_last_operator_token(hash) {
+                    return Err(Rejection::LastOperatorToken.into());
+                }
+                self.state.revoke_token(hash)?;
+            }
+            Command::ExpectToken { hash } => self.state.expect_token(hash)?,
+            Command::ExpectTokenCapacity { tenant, hash, limit } => {
+                self.state.expect_token_capacity(tenant, hash, limit)?;
+            }
             Command::MarkSuspect { node, is_suspect } => {
                 self.state.edit_member(node)?.is_suspect = is_suspect;
             }

@@ -1,9 +1,9 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
-use super::{CommandError, Transaction};
-use crate::Fault;
+use super::{CommandError, State, Transaction};
 use crate::record::{Record, Records, Value, derive_confirmation_key};
-use hashfold_model::{DiskId, Hash, JobId, TenantId};
+use crate::{Fault, Rejection};
+use hashfold_model::{DiskId, Hash, JobId, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -49,6 +49,19 @@ pub enum ReviewCommand {
     StallSweep(Doubts),
 }
 
+impl State {
+    /// A majority without an executing node would finish no accepted job.
+    fn permits_suspect(&self, node: NodeIndex) -> bool {
+        let members = &self.membership.members;
+        let suspect_count = members.values().filter(|member| member.is_suspect).count();
+        let has_other_worker = members.iter().any(|(index, member)| {
+            *index != node && !member.is_suspect && member.descriptor.slot_count > 0
+        });
+        members.get(&node).is_some_and(|member| member.is_suspect)
+            || has_other_worker && suspect_count + 1 < members.len().div_ceil(2)
+    }
+}
+
 impl<R: Records> Transaction<'_, R> {
     pub(super) fn apply_review_command(
         &mut self,
@@ -59,6 +72,9 @@ impl<R: Records> Transaction<'_, R> {
             ReviewCommand::AddSuspect(suspect @ (node, incarnation)) => {
                 // A disk that was replaced during the arbitration is in the same faulty machine.
                 let is_new = !state.faults.suspects.contains(&suspect);
+                if is_new && self.format_version >= 4 && !state.permits_suspect(node) {
+                    return Err(Rejection::TooManySuspects(node).into());
+                }
                 let member = state.edit_member(node)?;
                 member.is_suspect |= is_new || member.incarnation == incarnation;
                 let current = (node, member.incarnation);

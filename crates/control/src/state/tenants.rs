@@ -73,6 +73,28 @@ impl State {
         Arc::make_mut(&mut self.tokens).entry(hash).or_insert(token);
     }
 
+    pub(super) fn expect_token(&self, hash: Hash) -> Result<(), Rejection> {
+        let token = self.tokens.get(&hash).filter(|token| !token.is_revoked);
+        token.map(drop).ok_or(Rejection::RevokedToken)
+    }
+
+    pub(super) fn expect_token_capacity(
+        &self,
+        tenant: TenantId,
+        hash: Hash,
+        limit: u32,
+    ) -> Result<(), Rejection> {
+        let is_counted = |token: &&Token| token.principal.tenant == tenant && token.hash != hash;
+        let has_capacity = self.tokens.values().filter(is_counted).count() < limit as usize;
+        has_capacity.then_some(()).ok_or(Rejection::TooManyTokens { limit })
+    }
+
+    pub(super) fn is_last_operator_token(&self, hash: Hash) -> bool {
+        let is_active_operator =
+            |token: &&Token| !token.is_revoked && token.principal.is_operator();
+        self.tokens.values().filter(is_active_operator).map(|token| token.hash).eq([hash])
+    }
+
     pub(super) fn revoke_token(&mut self, hash: Hash) -> Result<(), Rejection> {
         let token = Arc::make_mut(&mut self.tokens).get_mut(&hash);
         token.ok_or(Rejection::UnknownToken(hash))?.is_revoked = true;

@@ -3,7 +3,6 @@
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::Path;
-use crate::synchronization::synchronize_nodes;
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State};
 use hashfold_client::api::{ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest};
@@ -14,7 +13,7 @@ use std::time::SystemTime;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// Every node stores every token, revoked ones included.
-const MAX_TOKENS_PER_TENANT: usize = 10_000;
+const MAX_TOKENS_PER_TENANT: u32 = 10_000;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -58,7 +57,7 @@ impl GatewayState {
         }
         if control.find_tenant(&name).is_none() {
             validate_tenant_name(&name).map_err(ApiError::from_invalid_input)?;
-            control.propose(Command::CreateTenant { name: name.clone() }).await?;
+            caller.propose_command(self, Command::CreateTenant { name: name.clone() }).await?;
         }
         Ok(self.find_tenant(&name)?.id)
     }
@@ -85,13 +84,6 @@ async fn create_token(
         Some(name) => gateway.find_or_create_tenant(caller, name).await?,
         None => caller.tenant,
     };
-    let control = gateway.node.control();
-    let token_count =
-        control.list_tokens().iter().filter(|token| token.principal.tenant == tenant).count();
-    if token_count >= MAX_TOKENS_PER_TENANT && !caller.is_operator() {
-        let message = format!("the tenant has reached the limit of {MAX_TOKENS_PER_TENANT} tokens");
-        return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
-    }
     let role = match request.role {
         Role::Admin => control::Role::Admin,
         Role::Submitter => control::Role::Submitter,
@@ -101,7 +93,12 @@ async fn create_token(
     let secret = format!("hashfold_{}", hex::encode(rand::random::<[u8; 32]>()));
     let (hash, principal) = (hash_token(&secret), Principal { tenant, role });
     let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    control.propose(Command::CreateToken { hash, principal, created_at_ms }).await?;
+    let mut command = Command::CreateToken { hash, principal, created_at_ms };
+    if !caller.is_operator() {
+        let guard = Command::ExpectTokenCapacity { tenant, hash, limit: MAX_TOKENS_PER_TENANT };
+        command = Command::Batch(vec![guard, command]);
+    }
+    caller.propose_command(&gateway, command).await?;
     let record =
         gateway.convert_token(&Token { hash, principal, created_at_ms, is_revoked: false });
     Ok(Json(TokenRecord { token: Some(secret), ..record }))
@@ -131,15 +128,8 @@ async fn revoke_token(
     let token = tokens.iter().find(|token| token.hash == id);
     let token =
         token.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "the token was not found"))?;
-    let is_active_operator =
-        |token: &&Token| !token.is_revoked && Caller::from(token.principal).is_operator();
-    if tokens.iter().filter(is_active_operator).map(|token| token.hash).eq([id]) {
-        return Err(ApiError::from_invalid_input(
-            "this is the last operator token; create another first",
-        ));
-    }
-    gateway.node.control().propose(Command::RevokeToken { hash: id }).await?;
-    synchronize_nodes(&gateway.node).await;
+    caller.propose_command(&gateway, Command::RevokeToken { hash: id }).await?;
+    gateway.node.control().wait_for_propagation().await;
     Ok(Json(TokenRecord { is_revoked: true, ..gateway.convert_token(token) }))
 }
 
@@ -179,7 +169,7 @@ async fn set_quotas(
     let quotas = control::Quotas { storage_bytes, unfinished_job_count, queued_step_count };
     gateway.node.control().wait_for_read_barrier().await?;
     let tenant = gateway.find_tenant(&name)?;
-    gateway.node.control().propose(Command::SetQuotas { tenant: tenant.id, quotas }).await?;
-    synchronize_nodes(&gateway.node).await;
+    caller.propose_command(&gateway, Command::SetQuotas { tenant: tenant.id, quotas }).await?;
+    gateway.node.control().wait_for_propagation().await;
     Ok(Json(convert_tenant(Tenant { quotas, ..tenant })))
 }

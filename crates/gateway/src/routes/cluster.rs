@@ -128,7 +128,7 @@ async fn drain_node(
     Path(node): Path<u32>,
 ) -> Result<StatusCode> {
     caller.require_operator()?;
-    gateway.node.control().propose(Command::Drain { node }).await?;
+    caller.propose_command(&gateway, Command::Drain { node }).await?;
     Ok(StatusCode::ACCEPTED)
 }
 
@@ -143,6 +143,6 @@ async fn remove_node(
     Path(node): Path<u32>,
 ) -> Result<StatusCode> {
     caller.require_operator()?;
-    gateway.node.control().propose(Command::Remove { node }).await?;
+    caller.propose_command(&gateway, Command::Remove { node }).await?;
     Ok(StatusCode::ACCEPTED)
 }

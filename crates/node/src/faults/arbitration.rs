@@ -1,14 +1,15 @@
 //! Announces a run's faults, and finds the node to suspect.
 
-use super::RETRY_DELAY;
 use super::review::Descendants;
+use super::{COMPLETION_INTERVAL, RETRY_DELAY};
 use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_control::{ControlError, Fault, Lookup};
-use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, StepIndex, Witness};
-use hashfold_replication::Effort;
+use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, StepIndex, StepRecord, Witness};
+use hashfold_replication::Unavailable;
 use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
 use std::time::Duration;
+use tokio::time::timeout;
 
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// One faulty node causes many faults, and each third execution would name the same node.
@@ -65,10 +66,24 @@ impl Coordinator {
         let steps = disputes.iter().map(|dispute| dispute.step).collect();
         let (coordinator, inputs) = (self.clone(), progress.fork_for_checks(steps));
         self.tasks.spawn(async move {
+            // Only the step's record tells who executed and compiled it. An arbitration that names no
+            // suspect from a part of the record is repeated with the whole.
+            let mut undecided_disputes = Vec::new();
             for dispute in disputes {
-                let arbitration = coordinator.arbitrate_dispute(&inputs, dispute);
-                tokio::time::timeout(ARBITRATION_TIMEOUT, arbitration).await.ok();
+                let (record, conclusion) = coordinator.search_disputed_record(&dispute).await;
+                let arbitration = coordinator.arbitrate_dispute(&inputs, &dispute, record);
+                let result = timeout(ARBITRATION_TIMEOUT, arbitration).await;
+                if result.ok().flatten().is_none() && conclusion.is_err() {
+                    undecided_disputes.push(dispute);
+                }
             }
+            let repeating = async {
+                for dispute in undecided_disputes {
+                    let record = coordinator.wait_for_disputed_record(&dispute).await;
+                    coordinator.arbitrate_dispute(&inputs, &dispute, record).await;
+                }
+            };
+            timeout(ARBITRATION_TIMEOUT, repeating).await.ok();
         });
     }
 
@@ -94,11 +109,31 @@ impl Coordinator {
         self.fault_log.fault_descendants(tenant, descendants).await
     }
 
+    async fn search_disputed_record(
+        &self,
+        dispute: &Dispute,
+    ) -> (Option<StepRecord>, Result<(), Unavailable>) {
+        self.replication.search_step_records(&[dispute.key]).await.remove(0)
+    }
+
+    async fn wait_for_disputed_record(&self, dispute: &Dispute) -> Option<StepRecord> {
+        loop {
+            if let (record, Ok(())) = self.search_disputed_record(dispute).await {
+                return record;
+            }
+            tokio::time::sleep(COMPLETION_INTERVAL).await;
+        }
+    }
+
     /// Executes a faulted step on a third node. The result names a suspect, never a winner.
-    async fn arbitrate_dispute(&self, inputs: &Progress, dispute: Dispute) -> Option<()> {
+    async fn arbitrate_dispute(
+        &self,
+        inputs: &Progress,
+        dispute: &Dispute,
+        record: Option<StepRecord>,
+    ) -> Option<()> {
         let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
-        let record = self.replication.read_step_records(&[dispute.key], Effort::Thorough).await;
-        let record = record.into_iter().flatten().next().unwrap_or_default();
+        let record = record.unwrap_or_default();
         let faults = self.get_faults();
         if nodes.iter().any(|node| view.find_member(*node).is_none_or(|member| member.is_suspect))
             || record
@@ -109,21 +144,20 @@ impl Coordinator {
             return None;
         }
         let (third, expected) =
-            self.execute_dispute(inputs, &dispute, CheckPurpose::Requested, &nodes).await?;
+            self.execute_dispute(inputs, dispute, CheckPurpose::Requested, &nodes).await?;
         let mut mismatches = dispute.evidence.iter().filter(|known| known.outcome != expected);
         let (Some(mismatch), None) = (mismatches.next(), mismatches.next()) else { return None };
         if nodes.contains(&third.executor) {
             return None;
         }
         let witness = record.find_witness(mismatch);
-        let node = self.find_culprit(inputs, &dispute, expected, mismatch.node, witness).await?;
-        // A cluster without executing nodes would finish no accepted job.
-        let suspect_count = self.get_view().members().iter().filter(|m| m.is_suspect).count();
-        if suspect_count + 1 >= view.members().len().div_ceil(2) {
-            return None;
+        let node = self.find_culprit(inputs, dispute, expected, mismatch.node, witness).await?;
+        let result = self.fault_log.add_suspect((node, view.find_member(node)?.incarnation)).await;
+        match &result {
+            Ok(()) => tracing::error!(node, "two nodes contradict the node; it is suspect"),
+            Err(error) => tracing::error!(node, %error, "two nodes contradict the node"),
         }
-        tracing::error!(node, "two nodes contradict the node; it is suspect");
-        self.fault_log.add_suspect((node, view.find_member(node)?.incarnation)).await.ok()
+        result.ok()
     }
 
     /// Tells whether `executor`, which did not give `expected`, or the compiler of its code is at

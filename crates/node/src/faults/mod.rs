@@ -11,7 +11,7 @@ pub(crate) use sampling::RunningSamples;
 
 use crate::Services;
 use crate::component::{Component, deref_to_services};
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, FutureExt, join_all};
 use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
 use hashfold_model::{DiskId, Hash, Map, Set, StepRecord};
 use hashfold_replication::{Effort, FaultReporter};
@@ -21,6 +21,8 @@ use tokio::sync::{mpsc, oneshot};
 const MAX_QUEUED_CONFLICT_COUNT: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
+/// Keeps an entry of the control log as small as one of publications.
+const MAX_KEYS_PER_COMMAND: usize = 3000;
 
 pub(crate) struct Conflict {
     key: Hash,
@@ -86,8 +88,10 @@ impl FaultLog {
             }
             let keys: Vec<Hash> = records.keys().copied().collect();
             let describe = |(key, record)| self.describe_fault(key, record, Effort::Fast);
-            self.commit_faults(join_all(records.into_iter().map(describe)).await).await;
-            self.tasks.spawn(self.clone().complete_faults(keys));
+            let descriptions = join_all(records.into_iter().map(describe)).await;
+            self.commit_faults(descriptions.into_iter().map(|(fault, _)| fault).collect()).await;
+            // The leader repeats an inconclusive search.
+            self.tasks.spawn(self.clone().complete_faults(keys).map(drop));
             for conflict in conflicts.drain(..) {
                 conflict.committed.send(()).ok();
             }
@@ -95,13 +99,12 @@ impl FaultLog {
     }
 
     async fn commit_faults(&self, faults: Vec<Fault>) {
-        if faults.is_empty() {
-            return;
-        }
-        let command = Command::Batch(faults.into_iter().map(Command::Fault).collect());
-        while let Err(error) = self.control.propose(command.clone()).await {
-            tracing::warn!(%error, "cannot commit a determinism fault; retrying");
-            tokio::time::sleep(RETRY_DELAY).await;
+        for batch in split_faults(faults) {
+            let command = Command::Batch(batch.into_iter().map(Command::Fault).collect());
+            while let Err(error) = self.control.propose(command.clone()).await {
+                tracing::warn!(%error, "cannot commit a determinism fault; retrying");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
         }
     }
 
@@ -124,11 +127,12 @@ impl FaultLog {
         true
     }
 
-    /// Adds the keys that share the conflicting outcome or awaited it, and their tenants.
-    async fn describe_fault(&self, key: Hash, record: StepRecord, effort: Effort) -> Fault {
+    /// Adds the keys that share the conflicting outcome or awaited it, and their tenants. Also returns
+    /// whether the search proved that there are no others.
+    async fn describe_fault(&self, key: Hash, record: StepRecord, effort: Effort) -> (Fault, bool) {
         let (evidence, mut tenants) = (record.evidence.to_vec(), Vec::new());
         let (mut related_keys, mut visited) = (Vec::new(), Set::from_iter([key]));
-        let mut level = vec![(key, record)];
+        let (mut level, mut is_complete) = (vec![(key, record)], effort == Effort::Thorough);
         while !level.is_empty() {
             let mut keys = Vec::new();
             for (key, mut record) in level {
@@ -140,37 +144,54 @@ impl FaultLog {
                 related_keys.extend_from_slice(&record.parents);
                 keys.append(&mut record.parents);
             }
-            let records = self.replication.read_step_records(&keys, effort).await;
+            let records = match effort {
+                Effort::Fast => self.replication.read_step_records(&keys, effort).await,
+                Effort::Thorough => {
+                    let results = self.replication.search_step_records(&keys).await;
+                    is_complete &= results.iter().all(|(_, conclusion)| conclusion.is_ok());
+                    results.into_iter().map(|(record, _)| record).collect()
+                }
+            };
             level = keys.into_iter().zip(records).filter_map(|(k, r)| Some((k, r?))).collect();
         }
         tenants.sort_unstable();
         tenants.dedup();
         let engines = vec![format!("node {}: {}", self.index, self.engine.get_description())];
-        Fault { key, related_keys, evidence, engines, tenants }
+        (Fault { key, related_keys, evidence, engines, tenants }, is_complete)
     }
 
     /// Adds the parents that were recorded while the faults of `keys` were being committed. A step
     /// checks for faults after it has recorded its edges, so it is either found here or stopped.
-    async fn complete_faults(self, mut keys: Vec<Hash>) {
+    ///
+    /// Returns the keys that may have further parents on silent nodes.
+    async fn complete_faults(self, mut keys: Vec<Hash>) -> Vec<Hash> {
+        let mut incomplete_keys = Vec::new();
         while !keys.is_empty() {
             self.control.wait_for_fault_propagation().await;
-            let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
+            let results = self.replication.search_step_records(&keys).await;
+            let (records, conclusions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
             let describe = |(key, record): (Hash, Option<StepRecord>)| {
                 self.describe_fault(key, record.unwrap_or_default(), Effort::Thorough)
             };
-            let mut faults = join_all(keys.into_iter().zip(records).map(describe)).await;
-            let known = self.get_faults();
-            faults.retain_mut(|fault| {
+            let descriptions = join_all(keys.into_iter().zip(records).map(describe)).await;
+            let (known, mut faults) = (self.get_faults(), Vec::new());
+            for ((mut fault, is_complete), conclusion) in descriptions.into_iter().zip(conclusions)
+            {
                 fault.related_keys.retain(|key| !known.contains(key));
-                !fault.related_keys.is_empty()
-            });
+                if !fault.related_keys.is_empty() {
+                    faults.push(fault);
+                } else if !is_complete || conclusion.is_err() {
+                    incomplete_keys.push(fault.key);
+                }
+            }
             keys = faults.iter().map(|fault| fault.key).collect();
             self.commit_faults(faults).await;
         }
+        incomplete_keys
     }
 
     /// The node that committed a fault may stop before it has completed it, so the leader completes
-    /// every fault again that is new to this process or has gained related keys.
+    /// every fault again that is new to this process, has gained related keys, or is incomplete.
     async fn complete_abandoned_faults(self) {
         let mut related_key_counts: Map<Hash, usize> = Map::default();
         loop {
@@ -186,7 +207,9 @@ impl FaultLog {
             let keys: Vec<Hash> =
                 known.entries().iter().filter(is_changed).map(|f| f.key).collect();
             for batch in keys.chunks(MAX_QUEUED_CONFLICT_COUNT) {
-                self.clone().complete_faults(batch.to_vec()).await;
+                for key in self.clone().complete_faults(batch.to_vec()).await {
+                    related_key_counts.remove(&key);
+                }
             }
         }
     }
@@ -194,4 +217,24 @@ impl FaultLog {
     async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
         self.control.propose(Command::Review(ReviewCommand::AddSuspect(suspect))).await.map(drop)
     }
+}
+
+/// Groups `faults` into commands of at most `MAX_KEYS_PER_COMMAND` keys. The control log merges the
+/// parts of one fault.
+fn split_faults(faults: Vec<Fault>) -> Vec<Vec<Fault>> {
+    let (mut batches, mut free_key_count): (Vec<Vec<Fault>>, _) = (Vec::new(), 0);
+    for mut fault in faults {
+        let related_keys = std::mem::take(&mut fault.related_keys);
+        let mut parts = related_keys.chunks(MAX_KEYS_PER_COMMAND - 1);
+        for keys in [parts.next().unwrap_or_default()].into_iter().chain(parts) {
+            if keys.len() >= free_key_count {
+                batches.push(Vec::new());
+                free_key_count = MAX_KEYS_PER_COMMAND;
+            }
+            free_key_count -= keys.len() + 1;
+            let batch = batches.last_mut().expect("a batch has free keys");
+            batch.push(Fault { related_keys: keys.to_vec(), ..fault.clone() });
+        }
+    }
+    batches
 }

@@ -4,7 +4,7 @@
 //! Static edges exist only in descriptions, so a job is the unit. One node reviews each job, and
 //! remembers that until the whole cluster is reviewed. Repeating a review is harmless.
 
-use super::FaultLog;
+use super::{FaultLog, MAX_KEYS_PER_COMMAND};
 use crate::Services;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
@@ -35,8 +35,6 @@ const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
 /// A run that waits this long for an input, and settles nothing, starts again from the records.
 /// Another job may have confirmed the same steps from other copies of their inputs.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Keeps an entry of the control log as small as one of publications.
-const MAX_KEYS_PER_COMMAND: usize = 3000;
 /// Each holds a decoded description in memory.
 const MAX_LOADING_JOB_COUNT: usize = 4;
 
