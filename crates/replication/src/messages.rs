@@ -110,8 +110,11 @@ pub struct ReplicaOffer {
 #[derive(Serialize, Deserialize)]
 pub enum ReplicaSource {
     Inline(#[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")] Bytes),
-    /// Nodes to fetch from if the receiver has no copy. With none, the offer only confirms a copy.
+    /// Nodes to fetch from if the receiver has no intact copy. With none, the offer only confirms a
+    /// copy.
     Nodes(NodeList),
+    /// Only confirms a copy, and does not read one that the receiver's index lists.
+    Index,
 }
 
 /// Chosen at random by the node that receives the upload from a client.

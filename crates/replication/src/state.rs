@@ -44,6 +44,13 @@ pub struct State {
     pub repair: RepairState,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallFailure {
+    /// The node answered that it cannot serve the request, as when its disk is full.
+    Refused,
+    Unanswered,
+}
+
 /// The same request on the bulk lane.
 #[derive(Serialize, Deserialize)]
 struct Bulk<R>(R);
@@ -93,6 +100,15 @@ impl State {
         request: R,
         size_bytes: u64,
     ) -> Option<T> {
+        self.try_call(node, request, size_bytes).await.ok()
+    }
+
+    pub async fn try_call<T, R: Rpc<Reply = Option<T>>>(
+        &self,
+        node: NodeIndex,
+        request: R,
+        size_bytes: u64,
+    ) -> Result<T, CallFailure> {
         let timeout = CALL_TIMEOUT + compute_transfer_allowance(size_bytes);
         let reply = if size_bytes > MAX_SMALL_MESSAGE_BYTES {
             self.transport.call(node, Bulk(request), timeout).await
@@ -104,7 +120,7 @@ impl State {
             Ok(None) => tracing::debug!(node, method = R::METHOD, "the node refused a call"),
             Err(error) => tracing::debug!(node, method = R::METHOD, %error, "a call failed"),
         }
-        reply.ok().flatten()
+        reply.map_err(|_| CallFailure::Unanswered)?.ok_or(CallFailure::Refused)
     }
 
     /// Registers `handler` on both lanes. The transport does not keep the state alive.

@@ -4,9 +4,9 @@ use crate::TransferMeter;
 use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas};
 use crate::placement::SegmentCache;
 use crate::quorum::{Acknowledgements, QuorumWrite, split_by_size};
-use crate::state::{State, log_storage_error};
+use crate::state::{CallFailure, State, log_storage_error};
 use crate::transfer::estimate_length;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use hashfold_model::{Handle, Hash, Location, Map, NodeIndex, NodeList, Object, Position, Set};
 use hashfold_store::is_large_blob;
 use smallvec::smallvec;
@@ -15,6 +15,8 @@ use std::sync::Arc;
 /// An offer without its object's bytes.
 const OFFER_BYTES: u64 = 64;
 const MAX_CONFIRMATION_BYTES: u64 = 512 << 10;
+/// The bytes that the receiver of one confirmation reads, unless one object is larger.
+const MAX_VERIFICATION_BYTES: u64 = 8 << 20;
 const CONCURRENT_CONFIRMATION_COUNT: usize = 256;
 /// The receiver fetches a larger object in chunks.
 const MAX_INLINE_BYTES: usize = 32 << 20;
@@ -33,6 +35,8 @@ pub enum Source {
     LocalStore,
     /// Nodes that have the object.
     Nodes(NodeList),
+    /// Nodes that have just hashed and synced the object, and need not read it again.
+    NewCopies(NodeList),
 }
 
 impl Offer {
@@ -48,6 +52,10 @@ impl Offer {
         Self { handle, position, source: Source::Nodes(nodes) }
     }
 
+    pub fn from_new_copies(handle: Handle, position: Position, nodes: NodeList) -> Self {
+        Self { handle, position, source: Source::NewCopies(nodes) }
+    }
+
     fn estimate_size_bytes(&self) -> u64 {
         OFFER_BYTES
             + match &self.source {
@@ -57,7 +65,7 @@ impl Offer {
     }
 
     /// Reads a small local object, which saves the receiver a round trip.
-    fn encode(&self, state: &State) -> ReplicaOffer {
+    fn encode(&self, state: &State, receiver: NodeIndex) -> ReplicaOffer {
         let object = match &self.source {
             Source::Memory(object) => Some(object.clone()),
             Source::LocalStore if !is_large_blob(&self.handle) => {
@@ -69,7 +77,10 @@ impl Offer {
             (Some(object), _) if object.bytes().len() <= MAX_INLINE_BYTES => {
                 ReplicaSource::Inline(object.bytes().clone())
             }
-            (_, Source::Nodes(nodes)) => ReplicaSource::Nodes(nodes.clone()),
+            (_, Source::NewCopies(nodes)) if nodes.contains(&receiver) => ReplicaSource::Index,
+            (_, Source::Nodes(nodes) | Source::NewCopies(nodes)) => {
+                ReplicaSource::Nodes(nodes.clone())
+            }
             _ => ReplicaSource::Nodes(smallvec![state.local_index]),
         };
         ReplicaOffer { handle: self.handle, position: self.position, source }
@@ -80,6 +91,7 @@ impl Offer {
 enum VerifiedOffer {
     Object(Object, Position),
     Location(Location, Position),
+    Index(Hash, Position),
     Invalid,
 }
 
@@ -88,6 +100,7 @@ impl VerifiedOffer {
         match self {
             Self::Object(object, _) => Some(object.handle().hash),
             Self::Location(location, _) => Some(location.handle.hash),
+            Self::Index(hash, _) => Some(*hash),
             Self::Invalid => None,
         }
     }
@@ -95,6 +108,7 @@ impl VerifiedOffer {
     fn new(ReplicaOffer { handle, position, source }: ReplicaOffer) -> Self {
         match source {
             ReplicaSource::Nodes(holders) => Self::Location(Location { handle, holders }, position),
+            ReplicaSource::Index => Self::Index(handle.hash, position),
             ReplicaSource::Inline(bytes) => match Object::new(handle.kind, bytes) {
                 Ok(object) if object.handle() == handle => Self::Object(object, position),
                 _ => Self::Invalid,
@@ -118,7 +132,8 @@ impl State {
         }
         let items = offers.iter().map(|offer| (offer.position, offer.estimate_size_bytes()));
         let write = QuorumWrite::new(self.create_router(), items, false);
-        write.run(self, |node, indexes| self.send_offers(node, offers.clone(), indexes)).await
+        let send = |node, indexes| self.send_offers(node, offers.clone(), indexes).map(Result::ok);
+        write.run(self, send).await
     }
 
     /// Returns the offsets into `indexes` that `node` did not store.
@@ -127,7 +142,7 @@ impl State {
         node: NodeIndex,
         offers: Arc<[Offer]>,
         indexes: Arc<[u32]>,
-    ) -> Option<Vec<u32>> {
+    ) -> Result<Vec<u32>, CallFailure> {
         let selected = indexes.iter().map(|index| &offers[*index as usize]);
         if node == self.local_index {
             let offers = selected.map(|offer| {
@@ -136,12 +151,15 @@ impl State {
                         return VerifiedOffer::Object(object.clone(), offer.position);
                     }
                     Source::LocalStore => NodeList::new(),
-                    Source::Nodes(nodes) => nodes.clone(),
+                    Source::NewCopies(nodes) if nodes.contains(&node) => {
+                        return VerifiedOffer::Index(offer.handle.hash, offer.position);
+                    }
+                    Source::Nodes(nodes) | Source::NewCopies(nodes) => nodes.clone(),
                 };
                 VerifiedOffer::Location(Location { handle: offer.handle, holders }, offer.position)
             });
             let offers = offers.collect();
-            return self.store_replicas(offers).await;
+            return self.store_replicas(offers).await.ok_or(CallFailure::Refused);
         }
         let (mut size_bytes, mut read_bytes) = (0, 0);
         for offer in selected {
@@ -151,31 +169,48 @@ impl State {
             }
         }
         let encode_offers = move |state: &Arc<Self>| {
-            indexes.iter().map(|index| offers[*index as usize].encode(state)).collect()
+            indexes.iter().map(|index| offers[*index as usize].encode(state, node)).collect()
         };
         let replicas = self.run_work(read_bytes, encode_offers).await;
-        self.call(node, StoreReplicas { replicas }, size_bytes).await
+        self.try_call(node, StoreReplicas { replicas }, size_bytes).await
     }
 
-    /// Asks the listed nodes of each object whether they hold a synced copy. Moves no bytes, and
-    /// returns the nodes that do.
+    /// Asks the listed nodes of each object to verify their synced copies. Moves no bytes, and
+    /// returns the nodes that have an intact one.
     pub async fn confirm_replicas(
         self: &Arc<Self>,
         objects: &[(Handle, Position, NodeList)],
     ) -> Vec<NodeList> {
+        self.query_copies(objects, true).await
+    }
+
+    /// Without `reads_copies`, a damaged copy may count. That must not justify an acknowledgement
+    /// or a drop.
+    pub async fn query_copies(
+        self: &Arc<Self>,
+        objects: &[(Handle, Position, NodeList)],
+        reads_copies: bool,
+    ) -> Vec<NodeList> {
+        let max_bytes = if reads_copies { MAX_VERIFICATION_BYTES } else { MAX_CONFIRMATION_BYTES };
+        let get_size = |index: &usize| match reads_copies {
+            true => OFFER_BYTES + estimate_length(&objects[*index].0),
+            false => OFFER_BYTES,
+        };
         let mut assignments = Map::<NodeIndex, Vec<usize>>::default();
         for (index, (_, _, nodes)) in objects.iter().enumerate() {
             nodes.iter().for_each(|node| assignments.entry(*node).or_default().push(index));
         }
         let mut calls = Vec::new();
         for (node, indexes) in &assignments {
-            for (indexes, size_bytes) in
-                split_by_size(indexes, MAX_CONFIRMATION_BYTES, |_| OFFER_BYTES)
-            {
+            for (indexes, size_bytes) in split_by_size(indexes, max_bytes, get_size) {
                 calls.push(async move {
                     let replicas = indexes.iter().map(|index| {
                         let (handle, position, _) = objects[*index];
-                        ReplicaOffer { handle, position, source: ReplicaSource::Nodes(smallvec![]) }
+                        let source = match reads_copies {
+                            true => ReplicaSource::Nodes(smallvec![]),
+                            false => ReplicaSource::Index,
+                        };
+                        ReplicaOffer { handle, position, source }
                     });
                     let request = StoreReplicas { replicas: replicas.collect() };
                     (*node, indexes, self.call(*node, request, size_bytes).await)
@@ -212,10 +247,12 @@ impl State {
             view.select_holders(position).contains(&self.local_index)
         });
         let mut has_misplaced_copy = false;
+        let mut fallback_sources = Map::default();
         for (offset, offer) in (0..).zip(offers) {
             let (hash, position) = match &offer {
                 VerifiedOffer::Object(object, position) => (object.handle().hash, *position),
                 VerifiedOffer::Location(location, position) => (location.handle.hash, *position),
+                VerifiedOffer::Index(hash, position) => (*hash, *position),
                 VerifiedOffer::Invalid => {
                     rejected_offsets.push(offset);
                     continue;
@@ -230,12 +267,17 @@ impl State {
             match offer {
                 VerifiedOffer::Object(object, _) => objects.push((object, position)),
                 VerifiedOffer::Location(location, _) => {
-                    if !location.holders.is_empty() && !self.store.is_durable(&hash) {
+                    if !location.holders.is_empty() {
                         pins.push(self.store.pin(hash));
-                        downloads.push(location);
+                        match self.store.find_handle(&hash) {
+                            Some(_) => _ = fallback_sources.insert(hash, location),
+                            None => downloads.push(location),
+                        }
                     }
                     promotions.push((offset, hash, position));
                 }
+                VerifiedOffer::Index(..) if self.store.has_replica(&hash, position) => {}
+                VerifiedOffer::Index(..) => promotions.push((offset, hash, position)),
                 VerifiedOffer::Invalid => {}
             }
         }
@@ -248,7 +290,17 @@ impl State {
             }
             self.fetch_objects(downloads, &TransferMeter::default()).await;
             let objects = promotions.iter().map(|(_, hash, position)| (*hash, *position));
-            self.store.promote_objects(objects.collect()).await
+            let mut absent_hashes = self.store.promote_objects(objects.clone().collect()).await?;
+            // These had a local copy, which turned out to be damaged.
+            let damaged_hashes: Set<Hash> =
+                absent_hashes.extract_if(.., |hash| fallback_sources.contains_key(hash)).collect();
+            if !damaged_hashes.is_empty() {
+                let downloads = damaged_hashes.iter().map(|hash| fallback_sources[hash].clone());
+                self.fetch_objects(downloads.collect(), &TransferMeter::default()).await;
+                let objects = objects.filter(|(hash, _)| damaged_hashes.contains(hash));
+                absent_hashes.extend(self.store.promote_objects(objects.collect()).await?);
+            }
+            Ok(absent_hashes)
         };
         let (inserted, absent_hashes) = futures::join!(insert_objects, promote_objects);
         if has_misplaced_copy {
@@ -269,7 +321,7 @@ pub async fn handle_store_replicas(
 ) -> Option<Vec<u32>> {
     let inline_lengths = request.replicas.iter().map(|offer| match &offer.source {
         ReplicaSource::Inline(bytes) => bytes.len() as u64,
-        ReplicaSource::Nodes(_) => 0,
+        ReplicaSource::Nodes(_) | ReplicaSource::Index => 0,
     });
     let size_bytes = inline_lengths.sum();
     let verify = |_: &Arc<State>| request.replicas.into_iter().map(VerifiedOffer::new).collect();

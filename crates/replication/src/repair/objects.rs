@@ -5,12 +5,13 @@
 
 use super::Pacer;
 use super::changes::Changes;
+use super::records::substitutes::{Failures, list_candidates};
 use crate::objects::{ObjectRecord, Offer, Placement};
-use crate::placement::{Router, SegmentCache};
+use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
 use crate::quorum::split_by_size;
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Position, Set};
+use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use hashfold_store::Replica;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -58,7 +59,7 @@ struct Pass<'a> {
     router: &'a Router,
     pacer: Pacer,
     /// Nodes that failed or were full. The pass sends them nothing more.
-    failed_nodes: Set<NodeIndex>,
+    failed_nodes: Failures,
     /// Drops each copy of which this node is no holder, once the holders have confirmed theirs.
     drops_copies: bool,
     /// They are collected together, since a collection takes seconds however small it is.
@@ -151,7 +152,7 @@ impl<'a> Pass<'a> {
             state,
             router,
             pacer,
-            failed_nodes: Set::default(),
+            failed_nodes: Failures::default(),
             drops_copies,
             revoked_replicas: Vec::new(),
             failed_replicas: Vec::new(),
@@ -194,7 +195,7 @@ impl<'a> Pass<'a> {
             };
             tracing::debug!(object_count = replicas.len(), "repeating the repair of some objects");
             sleep(delay).await;
-            self.failed_nodes.clear();
+            self.failed_nodes = Failures::default();
             // Silent nodes can prevent a collection for long, and may have a newer grant.
             let keeps_revoked = retry_delays.len() == 0;
             self.restore_placement(replicas, keeps_revoked).await;
@@ -232,8 +233,9 @@ impl<'a> Pass<'a> {
         let marked = objects.iter().filter(|(_, _, holders)| is_dropped(holders));
         let _marks = state.mark_objects(marked.map(|(handle, _, _)| handle.hash).collect());
 
-        let mut confirmations = state.confirm_replicas(&objects).await;
-        self.copy_missing_replicas(&objects, &mut confirmations).await;
+        let mut confirmations = vec![NodeList::new(); objects.len()];
+        self.place_replicas(&objects, &mut confirmations).await;
+        self.place_on_substitutes(&objects, &mut confirmations).await;
 
         let (mut new_records, mut dropped_hashes) = (Vec::new(), Vec::new());
         let mut failed_hashes = Set::default();
@@ -305,12 +307,45 @@ impl<'a> Pass<'a> {
         stale.map(|(hash, _)| hash).collect()
     }
 
-    async fn copy_missing_replicas(
+    /// Replaces each holder that refused a copy with the next node in the order.
+    async fn place_on_substitutes(
+        &mut self,
+        objects: &[(Handle, Position, NodeList)],
+        confirmations: &mut [NodeList],
+    ) {
+        let router = self.router;
+        let last_node = self.drops_copies.then_some(self.state.local_index);
+        let mut candidates = SegmentCache::new(router.view(), |position| {
+            list_candidates(router.view(), position, last_node)
+        });
+        for rank in REPLICA_COUNT..SEARCH_WIDTH {
+            let select_substitute = |(object, confirmed): (&(_, _, NodeList), &NodeList)| {
+                let (handle, position, holders) = object;
+                let needs_substitute = confirmed.len() < holders.len()
+                    && self.failed_nodes.have_answered(router, holders);
+                let node = needs_substitute.then(|| candidates.get(*position).get(rank).copied());
+                let node = node.flatten().filter(|node| router.is_live(*node));
+                (*handle, *position, NodeList::from_iter(node))
+            };
+            let substitutions = objects.iter().zip(&*confirmations).map(select_substitute);
+            let substitutions: Vec<_> = substitutions.collect();
+            if substitutions.iter().any(|(_, _, nodes)| !nodes.is_empty()) {
+                self.place_replicas(&substitutions, confirmations).await;
+            }
+        }
+    }
+
+    /// Copies each object to those of its listed nodes that lack it, and adds the nodes that have
+    /// it afterwards to `confirmations`.
+    async fn place_replicas(
         &mut self,
         objects: &[(Handle, Position, NodeList)],
         confirmations: &mut [NodeList],
     ) {
         let state = self.state;
+        // A comparison after a restart must not read every disk.
+        let replies = state.query_copies(objects, self.drops_copies).await;
+        confirmations.iter_mut().zip(replies).for_each(|(nodes, reply)| nodes.extend(reply));
         let mut assignments = BTreeMap::<NodeIndex, Vec<u32>>::new();
         let mut offers = Vec::new();
         for (index, ((handle, position, holders), confirmed)) in
@@ -326,7 +361,7 @@ impl<'a> Pass<'a> {
         let get_size = |index: &u32| estimate_length(&offers[*index as usize].handle);
         for (node, indexes) in assignments {
             for (indexes, size_bytes) in split_by_size(&indexes, MAX_COPY_BATCH_BYTES, get_size) {
-                if self.failed_nodes.contains(&node)
+                if self.failed_nodes.contains(node)
                     || !self.router.is_live(node)
                     || self.is_view_outdated()
                 {
@@ -334,10 +369,10 @@ impl<'a> Pass<'a> {
                 }
                 self.pacer.reserve_bytes(state, size_bytes).await;
                 let started_at = Instant::now();
-                let Some(rejected_offsets) =
-                    state.send_offers(node, offers.clone(), indexes.into()).await
+                let reply = state.send_offers(node, offers.clone(), indexes.into()).await;
+                let Ok(rejected_offsets) =
+                    reply.inspect_err(|failure| self.failed_nodes.insert(node, *failure))
                 else {
-                    self.failed_nodes.insert(node);
                     break;
                 };
                 self.pacer.charge_duration(started_at);

@@ -1,17 +1,20 @@
 //! Hands off and repairs records, one page of one ring segment at a time.
 
+pub(super) mod substitutes;
+
 use super::changes::Changes;
 use super::{Pacer, TABLES};
 use crate::messages::{CompareRecords, Comparison, WriteRecords};
 use crate::placement::{Router, SEARCH_WIDTH};
 use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, PositionRange, TableId};
-use crate::state::{State, log_storage_error};
+use crate::state::{CallFailure, State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_model::{Hash, Member, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Update;
 use std::sync::atomic::Ordering::SeqCst;
 use std::{mem::take, sync::Arc};
+use substitutes::{Failures, Targets};
 
 const PAGE_RECORD_COUNT: usize = 8192;
 /// Most segments have far less than a page, and each costs a round trip and a sync.
@@ -99,7 +102,7 @@ async fn list_segments(
 pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
     let changes = state.repair.changes.lock().clone();
     let (mut misplaced_count, mut under_replicated_count) = (0, 0);
-    let (mut failed_nodes, mut is_searchable) = (Set::default(), true);
+    let (mut failed_nodes, mut is_searchable) = (Failures::default(), true);
     for table in TABLES {
         let (segments, version) = list_segments(&state, &router, table).await;
         let mut scanner = RangeScanner::new(&state, table, Pacer::new());
@@ -111,15 +114,14 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 under_replicated_count += u64::from(is_under_replicated);
                 continue;
             }
-            let is_available =
-                |node: &NodeIndex| router.is_live(*node) && !failed_nodes.contains(node);
-            let mut is_empty = has_enough_holders && holders.iter().all(is_available);
+            let targets = Targets::new(&router, range.0, Some(state.local_index));
+            let mut is_empty = has_enough_holders && targets.may_accept(&failed_nodes);
             while is_empty {
                 match scanner.read_page(range).await {
                     Some(page) if page.is_empty() => break,
                     Some(page) => {
                         is_empty =
-                            hand_off_page(&state, table, page, &holders, &mut failed_nodes).await
+                            hand_off_page(&state, table, page, &targets, &mut failed_nodes).await
                     }
                     None => is_empty = false,
                 }
@@ -150,17 +152,15 @@ async fn hand_off_page(
     state: &Arc<State>,
     table: TableId,
     page: Vec<Entry>,
-    holders: &[NodeIndex],
-    failed_nodes: &mut Set<NodeIndex>,
+    targets: &Targets<'_>,
+    failed_nodes: &mut Failures,
 ) -> bool {
     let replica = state.get_table(table);
     *replica.dropping_keys.lock() = page.iter().map(|(key, _)| *key).collect();
-    let replies =
-        join_all(holders.iter().map(|node| send_records(state, *node, table, &page))).await;
-    if replies.contains(&None) {
-        failed_nodes.extend(
-            holders.iter().zip(replies).filter(|(_, reply)| reply.is_none()).map(|(node, _)| *node),
-        );
+    let send = |node| send_records(state, node, table, &page);
+    let (is_stored, failures) = targets.send_page(failed_nodes, send).await;
+    failed_nodes.extend(failures);
+    if !is_stored {
         *replica.dropping_keys.lock() = Set::default();
         return false;
     }
@@ -188,29 +188,30 @@ async fn send_records(
     node: NodeIndex,
     table: TableId,
     entries: &[Entry],
-) -> Option<()> {
+) -> Result<(), CallFailure> {
     let mut packer = EntryPacker::default();
     entries.iter().enumerate().for_each(|(offset, (_, value))| packer.push(offset, value));
     let (keys, records) = (entries.iter().map(|(key, _)| key).collect(), packer.finish());
     let size_bytes = records.size_bytes() + (entries.len() * size_of::<Hash>()) as u64;
     let request = WriteRecords { table, is_repair: true, keys, records };
-    state.call(node, request, size_bytes).await?;
+    state.try_call(node, request, size_bytes).await?;
     state.repair.copied_bytes.add_bytes(size_bytes as usize);
-    Some(())
+    Ok(())
 }
 
-/// Returns whether the holders now have this node's records in the affected segments. That includes
-/// segments that await their handoff, since a draining node or a substitute may have the last copy.
+/// Returns whether the holders, or substitutes for those that refuse, now have this node's records in
+/// the affected segments. That includes segments that await their handoff, since a draining node or
+/// a substitute may have the last copy.
 pub async fn repair_records(state: &Arc<State>, router: &Router, changes: &Changes) -> bool {
     let all_changes = state.repair.changes.lock().clone();
     let is_affected = changes.create_filter(&all_changes, router.view());
-    let mut failed_nodes = Set::default();
+    let mut failed_nodes = Failures::default();
     let mut is_complete = true;
     for table in TABLES {
         let (segments, _) = list_segments(state, router, table).await;
         let mut scanner = RangeScanner::new(state, table, Pacer::for_changes(changes));
-        let mut pages = Vec::<(Vec<Entry>, NodeList)>::new();
-        for (range, holders) in segments {
+        let mut pages = Vec::<(Vec<Entry>, Position)>::new();
+        for (range, _) in segments {
             if !is_affected(range.0) {
                 continue;
             }
@@ -218,38 +219,45 @@ pub async fn repair_records(state: &Arc<State>, router: &Router, changes: &Chang
                 let page = scanner.read_page(range).await;
                 is_complete &= page.is_some();
                 let Some(page) = page.filter(|page| !page.is_empty()) else { break };
-                pages.push((page, holders.clone()));
+                pages.push((page, range.0));
                 let record_count: usize = pages.iter().map(|(page, _)| page.len()).sum();
                 if record_count >= PAGE_RECORD_COUNT || pages.len() == MAX_CONCURRENT_PAGE_COUNT {
-                    repair_pages(state, table, take(&mut pages), &mut failed_nodes).await;
+                    let pages = take(&mut pages);
+                    is_complete &=
+                        repair_pages(state, router, table, pages, &mut failed_nodes).await;
                 }
             }
         }
-        repair_pages(state, table, pages, &mut failed_nodes).await;
+        is_complete &= repair_pages(state, router, table, pages, &mut failed_nodes).await;
     }
-    is_complete && failed_nodes.is_empty()
+    is_complete
 }
 
-/// Repairs each page on its other holders, unless they are among `failed_nodes`.
+/// Repairs each page on nodes that are not among `failed_nodes`. Returns whether each has enough copies.
 async fn repair_pages(
     state: &Arc<State>,
+    router: &Router,
     table: TableId,
-    pages: Vec<(Vec<Entry>, NodeList)>,
-    failed_nodes: &mut Set<NodeIndex>,
-) {
-    let is_target = |node: &NodeIndex| *node != state.local_index && !failed_nodes.contains(node);
-    let repairs = pages.into_iter().map(|(page, mut holders)| async move {
-        holders.retain(|node| is_target(node));
+    pages: Vec<(Vec<Entry>, Position)>,
+    failed_nodes: &mut Failures,
+) -> bool {
+    let skipped_nodes = &*failed_nodes;
+    let repairs = pages.into_iter().map(|(page, position)| async move {
         let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
         let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
         let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
-        let repairs =
-            holders.iter().map(|node| repair_page(state, *node, table, &page, &fingerprints));
-        let replies = join_all(repairs).await;
-        holders.into_iter().zip(replies).filter_map(|(node, reply)| reply.is_none().then_some(node))
+        let (page, fingerprints) = (&page, &fingerprints);
+        let send = |node: NodeIndex| async move {
+            match node == state.local_index {
+                true => Ok(()),
+                false => repair_page(state, node, table, page, fingerprints).await,
+            }
+        };
+        Targets::new(router, position, None).send_page(skipped_nodes, send).await
     });
-    let failures = join_all(repairs).await;
-    failed_nodes.extend(failures.into_iter().flatten());
+    let (results, failures): (Vec<bool>, Vec<_>) = join_all(repairs).await.into_iter().unzip();
+    failures.into_iter().for_each(|failures| failed_nodes.extend(failures));
+    !results.contains(&false)
 }
 
 /// Sends `node` the records of `page` that it lacks.
@@ -259,20 +267,22 @@ async fn repair_page(
     table: TableId,
     page: &[Entry],
     fingerprints: &[u64],
-) -> Option<()> {
-    let (first_key, last_key) = (page.first()?.0, page.last()?.0);
+) -> Result<(), CallFailure> {
+    let (Some(&(first_key, _)), Some(&(last_key, _))) = (page.first(), page.last()) else {
+        return Ok(());
+    };
     let (record_count, digest) = (page.len(), compute_digest(fingerprints));
     let request = CompareRecords { table, first_key, last_key, record_count, digest };
     let Comparison::Different(known) =
-        state.call(node, request, size_of_val(fingerprints) as u64).await?
+        state.try_call(node, request, size_of_val(fingerprints) as u64).await?
     else {
-        return Some(());
+        return Ok(());
     };
     let known = Set::from_iter(known);
     let missing =
         page.iter().zip(fingerprints).filter(|(_, fingerprint)| !known.contains(fingerprint));
     let missing: Vec<Entry> = missing.map(|(entry, _)| entry.clone()).collect();
-    if missing.is_empty() { Some(()) } else { send_records(state, node, table, &missing).await }
+    if missing.is_empty() { Ok(()) } else { send_records(state, node, table, &missing).await }
 }
 
 pub async fn handle_compare(

@@ -24,6 +24,7 @@ pub fn start_tasks(state: &Arc<State>) {
     state.tasks.spawn(recover_from_restart(state.clone()));
     state.tasks.spawn(replace_corrupt_copies(state.clone(), state.store.subscribe_losses()));
     state.tasks.spawn(run_scrubs(state.clone()));
+    state.tasks.spawn(verify_replacement_disks(state.clone()));
 }
 
 /// The nodes that share a segment with `local_index`, or would if all voters were up.
@@ -77,14 +78,16 @@ async fn recover_from_restart(state: Arc<State>) {
 
 async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>) {
     loop {
-        let is_replaced = match losses.recv().await {
+        let loss = losses.recv().await;
+        let _pending = state.repair.count_request();
+        let is_replaced = match loss {
             Ok(Replica { handle, position }) => {
                 tracing::warn!(hash = %handle.hash, "replacing a corrupt copy");
                 state.repair.health.lock().corrupt_copy_count += 1;
                 let sources = state.get_view().select_holders(position);
                 let offers = Arc::new([Offer::from_nodes(handle, position, sources)]);
                 let rejected = state.send_offers(state.local_index, offers, Arc::new([0])).await;
-                rejected.is_some_and(|offsets| offsets.is_empty())
+                rejected.is_ok_and(|offsets| offsets.is_empty())
             }
             Err(RecvError::Lagged(_)) => false,
             Err(RecvError::Closed) => return,
@@ -97,6 +100,46 @@ async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>
     }
 }
 
+/// Returns false after a storage error.
+async fn verify_copies(state: &Arc<State>, rate_divisor: u64) -> bool {
+    let (mut pacer, mut scanner, mut is_complete) = (Pacer::new(), ReplicaScanner::new(), true);
+    while let Some(page) = scanner.read_page(state).await {
+        for Replica { handle, .. } in page {
+            let size_bytes = estimate_length(&handle).max(MIN_READ_BYTES);
+            pacer.reserve_bytes(state, size_bytes.saturating_mul(rate_divisor)).await;
+            // The store reports a corrupt copy on its channel of losses.
+            let verify = move |state: &Arc<State>| state.store.verify_object(&handle.hash);
+            is_complete &= log_storage_error(state.run_blocking(verify).await).is_some();
+        }
+    }
+    is_complete && !scanner.has_failed
+}
+
+/// A disk with a new incarnation may have its files from a backup. It keeps them, since one may be a
+/// last copy, but its repair is pending until it has verified them all.
+async fn verify_replacement_disks(state: Arc<State>) {
+    let (mut views, mut verified_incarnation) = (state.view.clone(), 0);
+    loop {
+        let mut incarnation = 0;
+        let is_replaced = |view: &Arc<ClusterView>| {
+            incarnation = view.find_member(state.local_index).map_or(0, |m| m.incarnation);
+            incarnation > verified_incarnation
+        };
+        if views.wait_for(is_replaced).await.is_err() {
+            return;
+        }
+        let _pending = state.repair.count_request();
+        if !state.store.is_verified(incarnation).unwrap_or(false) {
+            while !verify_copies(&state, 1).await {
+                sleep(MAX_RETRY_DELAY).await;
+            }
+            let mark = move |state: &Arc<State>| state.store.mark_verified(incarnation);
+            log_storage_error(state.run_blocking(mark).await);
+        }
+        verified_incarnation = incarnation;
+    }
+}
+
 async fn run_scrubs(state: Arc<State>) {
     let interval = state.options.scrub_interval;
     // A random phase spreads the nodes, and lets a node that restarts often still scrub.
@@ -106,18 +149,7 @@ async fn run_scrubs(state: Arc<State>) {
     );
     sleep(interval.mul_f64(random_bits as f64 / u64::MAX as f64)).await;
     loop {
-        let mut pacer = Pacer::new();
-        let mut scanner = ReplicaScanner::new();
-        while let Some(page) = scanner.read_page(&state).await {
-            for Replica { handle, .. } in page {
-                let size_bytes = estimate_length(&handle).max(MIN_READ_BYTES);
-                pacer.reserve_bytes(&state, size_bytes.saturating_mul(SCRUB_RATE_DIVISOR)).await;
-                // The store reports a corrupt copy on its channel of losses.
-                log_storage_error(
-                    state.run_blocking(move |state| state.store.verify_object(&handle.hash)).await,
-                );
-            }
-        }
+        verify_copies(&state, SCRUB_RATE_DIVISOR).await;
         // The comparison reads, and so verifies, every record.
         state.schedule_repair(state.local_index, Cause::Scrub);
         if state.store.has_lost_data() {

@@ -35,6 +35,10 @@ impl BlobInfo {
         }
     }
 
+    fn get_file_length(&self) -> u64 {
+        self.handle.size + 32 * count_chunks(self.handle.size)
+    }
+
     fn parse_suffix(suffix: &str) -> Option<Self> {
         let [hash, size, retention] = suffix.split('.').collect::<Vec<_>>()[..] else {
             return None;
@@ -95,6 +99,8 @@ pub struct BlobSet {
     open_blobs: Cache<Hash, Arc<OpenBlob>>,
     temporary_count: AtomicU64,
     access_counter: Arc<AtomicU64>,
+    /// A durable file was truncated when the set was opened.
+    pub has_lost_data: bool,
 }
 
 impl BlobSet {
@@ -106,8 +112,19 @@ impl BlobSet {
         let mut infos: Vec<_> = suffixes.iter().filter_map(|s| BlobInfo::parse_suffix(s)).collect();
         // If a crash left two files of one blob, the durable one replaces the cached one.
         infos.sort_by_key(|info| info.retention != Retention::Cached);
-        let mut catalog = BTreeMap::new();
+        let (mut catalog, mut has_lost_data) = (BTreeMap::new(), false);
         for info in infos {
+            // An interrupted copy of the directory leaves a short file under a valid name.
+            let name = format!("{prefix}{}", info.format_suffix());
+            let file = ignore_corruption(disk.open_file(&name))?.flatten();
+            let length = file.map(|file| file.get_length()).transpose()?;
+            if length.is_some_and(|length| length < info.get_file_length()) {
+                has_lost_data |= info.retention != Retention::Cached;
+                if let Err(error) = disk.remove_file(&name) {
+                    tracing::warn!(%error, "cannot remove a damaged blob file");
+                }
+                continue;
+            }
             let entry =
                 CatalogEntry { info, version: 0, last_access: 0.into(), is_committed: true };
             if let Some(replaced) = catalog.insert(info.handle.hash, entry) {
@@ -123,6 +140,7 @@ impl BlobSet {
             open_blobs: Cache::new(OPEN_BLOB_CAPACITY),
             temporary_count: 0.into(),
             access_counter,
+            has_lost_data,
         })
     }
 

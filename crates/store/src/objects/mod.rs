@@ -194,7 +194,26 @@ impl ObjectStore {
 
     /// Whether this process found damage that may have removed durable copies unreported.
     pub fn has_lost_data(&self) -> bool {
-        self.shared.durable_segments.has_lost_data()
+        self.shared.durable_segments.has_lost_data() || self.shared.blobs.has_lost_data
+    }
+
+    /// Whether [`Self::mark_verified`] was called with `incarnation`, also before a restart.
+    pub fn is_verified(&self, incarnation: u32) -> Result<bool> {
+        let suffixes = self.shared.disk.list_files(&self.format_marker_prefix())?;
+        Ok(suffixes.contains(&incarnation.to_string()))
+    }
+
+    /// Records that every durable copy was verified after the disk received `incarnation`.
+    pub fn mark_verified(&self, incarnation: u32) -> Result<()> {
+        let (disk, prefix) = (&self.shared.disk, self.format_marker_prefix());
+        for suffix in disk.list_files(&prefix)? {
+            disk.remove_file(&format!("{prefix}{suffix}"))?;
+        }
+        disk.create_file(&format!("{prefix}{incarnation}")).map(drop)
+    }
+
+    fn format_marker_prefix(&self) -> String {
+        format!("{}.verified.", self.shared.options.name)
     }
 
     /// May precede the insertion of the object.

@@ -20,10 +20,10 @@ pub struct CommitRequest {
 
 impl ObjectStore {
     /// Returns once the objects are synced. Concurrent calls share one sync for their small
-    /// objects. A durable copy that has the same position is not written again.
-    pub async fn insert_durable(&self, mut objects: Vec<(Object, Position)>) -> Result<()> {
+    /// objects. An intact durable copy that has the same position is not written again.
+    pub async fn insert_durable(&self, objects: Vec<(Object, Position)>) -> Result<()> {
         let shared = &self.shared;
-        objects.retain(|(object, position)| !shared.has_replica(&object.handle().hash, *position));
+        let mut objects = self.omit_intact_replicas(objects, |object| object.handle().hash).await?;
         let is_large = |(object, _): &mut (Object, Position)| is_large_blob(&object.handle());
         let large_blobs: Vec<_> = objects.extract_if(.., is_large).collect();
         for (blob, position) in large_blobs {
@@ -48,8 +48,8 @@ impl ObjectStore {
     }
 
     /// Makes stored objects durable after verifying them. Returns the hashes that are absent.
-    pub async fn promote_objects(&self, mut objects: Vec<(Hash, Position)>) -> Result<Vec<Hash>> {
-        objects.retain(|(hash, position)| !self.shared.has_replica(hash, *position));
+    pub async fn promote_objects(&self, objects: Vec<(Hash, Position)>) -> Result<Vec<Hash>> {
+        let objects = self.omit_intact_replicas(objects, |hash| *hash).await?;
         let (mut absent_hashes, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
         for (hash, position) in objects {
             let store = self.clone();
@@ -79,6 +79,37 @@ impl ObjectStore {
         self.insert_durable(batch).await.map(|()| absent_hashes)
     }
 
+    /// Whether the index lists a durable copy at `position`. The copy is not read.
+    pub fn has_replica(&self, hash: &Hash, position: Position) -> bool {
+        self.find_replica(hash).is_some_and(|replica| replica.position == position)
+    }
+
+    /// Reads the durable copies that `items` already have, and drops the damaged ones.
+    async fn omit_intact_replicas<T: Send + 'static>(
+        &self,
+        mut items: Vec<(T, Position)>,
+        get_hash: fn(&T) -> Hash,
+    ) -> Result<Vec<(T, Position)>> {
+        let is_listed =
+            |(item, position): &mut (T, Position)| self.has_replica(&get_hash(item), *position);
+        let listed_items: Vec<_> = items.extract_if(.., is_listed).collect();
+        if listed_items.is_empty() {
+            return Ok(items);
+        }
+        let store = self.clone();
+        let verify = move || {
+            for (item, position) in listed_items {
+                let hash = get_hash(&item);
+                // Without a durable copy, `verify_object` reads a cached one.
+                if !store.verify_object(&hash)? || !store.has_replica(&hash, position) {
+                    items.push((item, position));
+                }
+            }
+            Ok(items)
+        };
+        self.shared.tasks.run_blocking(verify).await
+    }
+
     /// Removes cached and durable copies. Segment space is reclaimed in the background.
     pub fn remove_objects(&self, hashes: &[Hash]) -> Result<()> {
         let shared = &self.shared;
@@ -97,10 +128,6 @@ impl ObjectStore {
 }
 
 impl Shared {
-    fn has_replica(&self, hash: &Hash, position: Position) -> bool {
-        self.find_replica(hash).is_some_and(|replica| replica.position == position)
-    }
-
     fn commit_requests(&self) {
         let (mut objects, mut replies) = (Vec::new(), Vec::new());
         for request in mem::take(&mut *self.commit_queue.lock()) {

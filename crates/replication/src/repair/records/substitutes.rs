@@ -1,0 +1,97 @@
+//! Chooses the nodes to which a repair or a handoff sends data.
+//!
+//! A holder that refuses is replaced by the next node in the order, as in a write. One that does not
+//! answer is not replaced: it may only be restarting, and is marked down otherwise.
+
+use crate::placement::{Router, SEARCH_WIDTH};
+use crate::state::CallFailure;
+use futures::future::join_all;
+use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT};
+
+/// The holders of `position` and then their substitutes, as far as a search reaches, and only those
+/// ahead of `last_node`. A handoff passes its own node, so that data only moves toward its holders.
+pub fn list_candidates(
+    view: &ClusterView,
+    position: Position,
+    last_node: Option<NodeIndex>,
+) -> NodeList {
+    let nodes = view.select_nodes(position, SEARCH_WIDTH, Member::can_hold_replicas);
+    nodes.into_iter().take_while(|node| Some(*node) != last_node).collect()
+}
+
+/// The nodes to which a pass sends nothing more.
+#[derive(Default)]
+pub struct Failures(Map<NodeIndex, CallFailure>);
+
+impl Failures {
+    pub fn insert(&mut self, node: NodeIndex, failure: CallFailure) {
+        self.0.insert(node, failure);
+    }
+
+    pub fn extend(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub fn contains(&self, node: NodeIndex) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    /// Whether each of `nodes` is live, and has answered all its calls.
+    pub fn have_answered(&self, router: &Router, nodes: &[NodeIndex]) -> bool {
+        let has_answered = |node: &NodeIndex| self.0.get(node) != Some(&CallFailure::Unanswered);
+        nodes.iter().all(|node| router.is_live(*node) && has_answered(node))
+    }
+}
+
+/// The destinations of the records of one ring segment.
+pub struct Targets<'a> {
+    router: &'a Router,
+    /// Starts with the holders.
+    candidates: NodeList,
+}
+
+impl<'a> Targets<'a> {
+    /// `last_node` must not be a holder.
+    pub fn new(router: &'a Router, position: Position, last_node: Option<NodeIndex>) -> Self {
+        Self { router, candidates: list_candidates(router.view(), position, last_node) }
+    }
+
+    fn get_holders(&self) -> &[NodeIndex] {
+        &self.candidates[..REPLICA_COUNT.min(self.candidates.len())]
+    }
+
+    pub fn may_accept(&self, failures: &Failures) -> bool {
+        let usable_nodes = self.candidates.iter().filter(|node| !failures.contains(**node));
+        failures.have_answered(self.router, self.get_holders())
+            && usable_nodes.count() >= self.get_holders().len()
+    }
+
+    /// Calls `send` until as many nodes as there are holders have accepted. Returns whether they
+    /// have, and the new failures.
+    pub async fn send_page<F: Future<Output = Result<(), CallFailure>>>(
+        &self,
+        known_failures: &Failures,
+        send: impl Fn(NodeIndex) -> F,
+    ) -> (bool, Failures) {
+        let holders = self.get_holders();
+        let (mut missing_count, mut failures) = (holders.len(), Failures::default());
+        let mut untried_nodes = &self.candidates[..];
+        while missing_count > 0 && !untried_nodes.is_empty() {
+            let nodes;
+            (nodes, untried_nodes) = untried_nodes.split_at(missing_count.min(untried_nodes.len()));
+            let mut nodes = NodeList::from_slice(nodes);
+            nodes.retain(|node| !known_failures.contains(*node));
+            let replies = join_all(nodes.iter().map(|node| send(*node))).await;
+            for (node, reply) in nodes.into_iter().zip(replies) {
+                match reply {
+                    Ok(()) => missing_count -= 1,
+                    Err(failure) => failures.insert(node, failure),
+                }
+            }
+            if ![known_failures, &failures].iter().all(|f| f.have_answered(self.router, holders)) {
+                break;
+            }
+        }
+        (missing_count == 0, failures)
+    }
+}
