@@ -6,7 +6,7 @@ use crate::requirement::{PackStatus, Requirement};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use hashfold_model::{DiskId, Hash, Kind, NodeIndex, Object, wire};
+use hashfold_model::{CHUNK_BYTES, DiskId, Hash, Kind, NodeIndex, Object, wire};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +23,10 @@ pub const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 const READ_WINDOW_FRAGMENT_COUNT: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
 const MAX_REENCODED_BYTES: usize = 256 << 20;
+/// The packer sizes fragments to about one chunk, and cannot make them smaller.
+const MAX_SIZED_FRAGMENT_BYTES: usize = 2 * CHUNK_BYTES as usize;
+/// With every node up, the fragments of a pack have about 2.2 times its size.
+const MAX_EXPANSION_FACTOR: usize = 4;
 /// Requests in flight beyond the number of missing fragments, so one slow node delays nothing.
 const SPARE_REQUEST_COUNT: usize = 1;
 
@@ -122,7 +126,9 @@ impl State {
         let payload_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
         for attempt in 0..ATTEMPT_COUNT {
             let Some(data_count) = requirement.choose_data_count(targets.len()) else { break };
-            if attempt > 0 && !is_affordable(payload_bytes, data_count, targets.len()) {
+            let is_first_allowed =
+                attempt == 0 && is_well_sized(payload_bytes, data_count, targets.len());
+            if !is_first_allowed && !is_affordable(payload_bytes, data_count, targets.len()) {
                 break;
             }
             let renewed_at_ms = self.get_renewal_time_ms();
@@ -304,6 +310,13 @@ fn is_affordable(payload_bytes: usize, data_count: usize, fragment_count: usize)
     payload_bytes / data_count * fragment_count <= MAX_REENCODED_BYTES
 }
 
+/// Whether a first attempt may exceed `MAX_REENCODED_BYTES`. A tree or a manifest is not split, so
+/// near a bare majority all its full copies would be in memory at once. It waits for more nodes.
+fn is_well_sized(payload_bytes: usize, data_count: usize, fragment_count: usize) -> bool {
+    payload_bytes / data_count <= MAX_SIZED_FRAGMENT_BYTES
+        || fragment_count <= MAX_EXPANSION_FACTOR * data_count
+}
+
 /// Returns the pack's name, and one fragment for each of `status.holders`.
 fn encode_pack(pieces: &[Piece], status: &PackStatus) -> Option<(Hash, Vec<Object>)> {
     let payload = encode_pieces(pieces);
@@ -327,5 +340,12 @@ mod tests {
     fn a_full_pack_is_not_encoded_again_for_a_bare_majority_of_1000_nodes() {
         assert!(is_affordable(BATCH_BYTES as usize, 270, 800));
         assert!(!is_affordable(BATCH_BYTES as usize, 5, 505));
+    }
+
+    #[test]
+    fn only_an_unsplit_object_waits_for_more_than_a_bare_majority() {
+        assert!(is_well_sized(CHUNK_BYTES as usize, 1, 501));
+        assert!(is_well_sized(256 << 20, 450, 1000) && is_well_sized(256 << 20, 1, 4));
+        assert!(!is_well_sized(6 << 20, 1, 501));
     }
 }

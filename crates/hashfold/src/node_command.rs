@@ -232,6 +232,7 @@ fn create_node_options(
         prefetch_budget_bytes: (configuration.prefetch_budget_bytes)
             .unwrap_or(defaults.prefetch_budget_bytes),
         step_memory_bytes: configuration.memory.step_bytes,
+        graph_memory_bytes: configuration.memory.graph_bytes,
         release_freed_memory: crate::allocator::release_freed_memory,
         initialize_execution_thread: lower_thread_priority,
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),

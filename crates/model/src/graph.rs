@@ -1,6 +1,6 @@
 //! A job's description: thunks in topological order, with shared operations and labels.
 
-use crate::graph_size::measure_tables;
+use crate::graph_size::{GraphSize, measure_tables};
 use crate::{Argument, EncodingError, Hash, Limits, Operation, SEMANTICS_VERSION, Thunk, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,7 @@ pub enum GraphError {
     #[error("the steps' descriptions exceed {MAX_EXPANDED_BYTES} bytes in total")]
     TooLarge,
     #[error(
-        "the graph's operations and literals would take {size} bytes of memory; the limit for its size is {limit}"
+        "the graph's tables would take {size} bytes of memory; the limit for its size is {limit}"
     )]
     TooLargeDecoded { size: u64, limit: u64 },
 }
@@ -233,8 +233,9 @@ impl Graph {
         bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {
-        let (semantics_version, bytes) = match bytes {
+    /// Returns the encoded tables.
+    fn strip_header(bytes: &[u8]) -> Result<&[u8], GraphError> {
+        let (semantics_version, tables) = match bytes {
             [1, tables @ ..] => (1, tables),
             _ => {
                 let body = wire::strip_version(FORMAT_VERSION, bytes)?;
@@ -245,6 +246,17 @@ impl Graph {
         if semantics_version != SEMANTICS_VERSION {
             return Err(GraphError::UnknownSemantics(semantics_version));
         }
+        Ok(tables)
+    }
+
+    /// Measures a graph that is not stored yet, and fails if its tables together exceed the limit.
+    /// [`Self::decode`] accepts those, because an earlier release may have stored them.
+    pub fn measure_encoding(bytes: &[u8]) -> Result<GraphSize, GraphError> {
+        measure_new_tables(Self::strip_header(bytes)?)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {
+        let bytes = Self::strip_header(bytes)?;
         check_decoded_size(bytes)?;
         let graph: Self = wire::decode(bytes)?;
         graph.validate()?;
@@ -299,6 +311,15 @@ pub(crate) fn check_decoded_size(bytes: &[u8]) -> Result<(), GraphError> {
     let (size, (min_limit, max_limit)) = (measure_tables(bytes)?, DECODING_LIMIT_BYTES);
     let limit = (MAX_DECODING_FACTOR * bytes.len() as u64).clamp(min_limit, max_limit);
     if size > limit { Err(GraphError::TooLargeDecoded { size, limit }) } else { Ok(()) }
+}
+
+/// `bytes` start with the tables of a graph.
+pub(crate) fn measure_new_tables(bytes: &[u8]) -> Result<GraphSize, GraphError> {
+    let (size, (_, limit)) = (GraphSize::from_tables(bytes)?, DECODING_LIMIT_BYTES);
+    if size.decoded_bytes > limit {
+        return Err(GraphError::TooLargeDecoded { size: size.decoded_bytes, limit });
+    }
+    Ok(size)
 }
 
 pub(crate) fn resolve_edges<'a>(

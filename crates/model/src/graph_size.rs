@@ -1,24 +1,30 @@
 //! Measures what an encoded graph would occupy once decoded, without allocating.
 //!
-//! An empty string takes 1 byte encoded and 24 decoded, and an operation 2 and about 100. Only
-//! literals and operations are measured, since the other tables expand less than the limit allows.
-//! The types here mirror the layout of [`crate::Graph`] up to its operations.
+//! An empty string takes 1 byte encoded and 24 decoded, and an operation 2 and about 100. The types
+//! here mirror the layout of [`crate::Graph`].
 
-use crate::{Hash, Operation, ResultMode, wire};
+use crate::{Edge, Hash, Label, Limits, Operation, ResultMode, Step, StepIndex, wire};
 use serde::Deserialize;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use std::{fmt, marker::PhantomData};
 
 /// An encoded value, with the memory that it would occupy inside a vector.
-trait Measure {
-    fn count_bytes(&self) -> u64;
+trait Measure: Sized {
+    fn count_bytes(&self) -> u64 {
+        size_of::<Self>() as u64
+    }
+
+    fn is_counted(&self) -> bool {
+        true
+    }
 }
 
-struct Sequence<T>(u64, PhantomData<T>);
+/// The memory of the items, and the number of those that are counted.
+struct Sequence<T>(u64, u64, PhantomData<T>);
 
 impl<'de, T: Deserialize<'de> + Measure> Deserialize<'de> for Sequence<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Self(0, PhantomData))
+        deserializer.deserialize_seq(Self(0, 0, PhantomData))
     }
 }
 
@@ -32,6 +38,7 @@ impl<'de, T: Deserialize<'de> + Measure> Visitor<'de> for Sequence<T> {
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
         while let Some(item) = items.next_element::<T>()? {
             self.0 += item.count_bytes();
+            self.1 += u64::from(item.is_counted());
         }
         Ok(self)
     }
@@ -52,9 +59,21 @@ impl Measure for (Text<'_>, Text<'_>) {
     }
 }
 
-impl Measure for Hash {
+impl Measure for Hash {}
+impl Measure for Limits {}
+impl Measure for Step {}
+impl Measure for Edge {}
+
+/// Only outputs are counted.
+type EncodedLabel<'a> = (Text<'a>, StepIndex, bool);
+
+impl Measure for EncodedLabel<'_> {
     fn count_bytes(&self) -> u64 {
-        size_of::<Self>() as u64
+        (size_of::<Label>() + self.0.len()) as u64
+    }
+
+    fn is_counted(&self) -> bool {
+        self.2
     }
 }
 
@@ -92,7 +111,46 @@ impl Measure for EncodedOperation<'_> {
     }
 }
 
-/// The memory for the objects, literals and operations of the graph that `bytes` encodes.
+/// What a graph will occupy, so that a node can refuse it before decoding it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GraphSize {
+    /// The memory of all tables.
+    pub decoded_bytes: u64,
+    pub object_count: u64,
+    pub step_count: u64,
+    pub edge_count: u64,
+    pub output_count: u64,
+}
+
+impl GraphSize {
+    /// `bytes` start with the tables of a graph.
+    pub(crate) fn from_tables(bytes: &[u8]) -> Result<Self, wire::DecodeError> {
+        #[derive(Deserialize)]
+        #[serde(bound(deserialize = "'de: 'a"))]
+        struct Tables<'a> {
+            objects: Sequence<Hash>,
+            literals: Sequence<Text<'a>>,
+            operations: Sequence<EncodedOperation<'a>>,
+            limits: Sequence<Limits>,
+            steps: Sequence<Step>,
+            edges: Sequence<Edge>,
+            labels: Sequence<EncodedLabel<'a>>,
+        }
+        let Tables { objects, literals, operations, limits, steps, edges, labels } =
+            wire::decode_prefix(bytes)?;
+        let sizes = [objects.0, literals.0, operations.0, limits.0, steps.0, edges.0, labels.0];
+        Ok(Self {
+            decoded_bytes: sizes.iter().sum(),
+            object_count: objects.1,
+            step_count: steps.1,
+            edge_count: edges.1,
+            output_count: labels.1,
+        })
+    }
+}
+
+/// The memory for the objects, literals and operations of the graph that `bytes` encodes. The other
+/// tables take at most 11 times their encoded size.
 pub(crate) fn measure_tables(bytes: &[u8]) -> Result<u64, wire::DecodeError> {
     let (objects, literals, operations): (
         Sequence<Hash>,

@@ -7,6 +7,7 @@ mod canonical;
 pub mod chunks;
 mod cost;
 mod coverage;
+mod diagnostic;
 mod execution;
 mod graph;
 mod graph_builder;
@@ -31,6 +32,9 @@ pub use answer::{Answer, AnswerStatus, UNCONFIRMED_MESSAGE};
 pub use canonical::EncodingError;
 pub use cost::{Claim, Cost, PricedExecution, StatementId};
 pub use coverage::{Coverage, DiskId, MAX_VOTERS_WITHOUT_PACKS};
+pub use diagnostic::{
+    DiagnosticBudget, SHORT_DIAGNOSTIC_BYTES, abbreviate_diagnostic, abbreviate_text, quote_name,
+};
 pub use execution::{
     Abort, CodeCache, CodeVariant, CompilationPriority, Completion, Engine, Execution, Host, Limit,
     Limits, MODULE_HEADER, Request, UNRESERVED_MEMORY_BYTES, Value,
@@ -38,6 +42,7 @@ pub use execution::{
 pub use graph::{Edge, Graph, GraphError, GraphTables, Label, Step, StepIndex};
 pub use graph_builder::GraphBuilder;
 pub use graph_delta::{GraphDelta, MIN_BASE_STEP_COUNT, StepOrigins};
+pub use graph_size::GraphSize;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
 pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};

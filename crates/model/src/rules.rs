@@ -3,6 +3,7 @@
 use crate::{
     Abort, Argument, CodeVariant, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind,
     Limit, Limits, Object, Operation, Outcome, Request, Selector, Tree, TreeEntry, Usage, Value,
+    abbreviate_diagnostic, quote_name,
 };
 use bytes::Bytes;
 
@@ -74,7 +75,9 @@ pub fn reduce(reduction: &Reduction<'_>, engine: &dyn Engine, host: &mut dyn Hos
         Operation::Apply(application) => {
             let request =
                 Request { application, arguments: values, limits, cancellation_group, code };
-            return engine.execute(&request, host);
+            let execution = engine.execute(&request, host);
+            let diagnostic = abbreviate_diagnostic(&execution.diagnostic).into_owned();
+            return Execution { diagnostic, ..execution };
         }
         Operation::SelectPath(path)
         | Operation::SaltedSelect { selector: Selector::Path(path), .. } => {
@@ -108,11 +111,13 @@ impl From<Abort> for Stop {
 fn select_path(mut handle: Handle, path: &str, host: &mut dyn Host) -> Result<Handle, Stop> {
     for name in path.split('/') {
         if handle.kind != Kind::Tree {
-            let message = format!("path {path:?}: the parent of {name:?} is a blob, not a tree");
+            let (path, name) = (quote_name(path), quote_name(name));
+            let message = format!("path {path}: the parent of {name} is a blob, not a tree");
             return Err(Stop::Failure(Failure::WrongKind, message));
         }
         handle = host.read_tree(&handle)?.find_entry(name).ok_or_else(|| {
-            Stop::Failure(Failure::MissingEntry, format!("path {path:?}: no entry {name:?}"))
+            let (path, name) = (quote_name(path), quote_name(name));
+            Stop::Failure(Failure::MissingEntry, format!("path {path}: no entry {name}"))
         })?;
     }
     Ok(handle)

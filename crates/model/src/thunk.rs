@@ -2,7 +2,7 @@
 
 use crate::canonical::{Reader, write_count, write_string, write_strings};
 use crate::tree::validate_order;
-use crate::{EncodingError, Hash, Kind, validate_entry_name};
+use crate::{EncodingError, Hash, Kind, quote_name, validate_entry_name};
 use serde::{Deserialize, Serialize};
 
 /// The version of everything that a procedure can observe. It enters every computation hash.
@@ -177,6 +177,27 @@ impl Operation {
         Err(EncodingError(message))
     }
 
+    /// An upper bound on the length of the canonical encoding, which it does not allocate.
+    pub fn measure_encoding(&self) -> u64 {
+        /// The version, the tags, the counts and a range.
+        const FIXED_BYTES: u64 = 32;
+        let measure_string = |text: &String| 4 + text.len() as u64;
+        let string_bytes = match self {
+            Self::Apply(Application { args, env, paths, salt, .. }) => {
+                let variables = env.iter().flat_map(|(name, value)| [name, value]);
+                args.iter().chain(variables).chain(paths).chain([salt]).map(measure_string).sum()
+            }
+            Self::SelectPath(path) => measure_string(path),
+            Self::SelectRange { .. } => 0,
+            Self::Collect(names) => names.iter().map(measure_string).sum(),
+            Self::SaltedSelect { selector: Selector::Path(path), salt } => {
+                measure_string(path) + measure_string(salt)
+            }
+            Self::SaltedSelect { salt, .. } => measure_string(salt),
+        };
+        FIXED_BYTES + string_bytes
+    }
+
     /// Appends the part of a thunk's encoding that precedes its arguments.
     pub(crate) fn encode_into(&self, output: &mut Vec<u8>) {
         output.push(SEMANTICS_VERSION);
@@ -239,19 +260,21 @@ impl Application {
         validate_order(self.paths.iter())?;
         let values = self.args.iter().chain(self.env.iter().map(|(_, value)| value));
         if let Some(text) = values.into_iter().find(|text| text.contains('\0')) {
-            return Err(EncodingError(format!("{text:?} contains a NUL character")));
+            return Err(EncodingError(format!("{} contains a NUL character", quote_name(text))));
         }
         let mut names = self.env.iter().map(|(name, _)| name);
         if let Some(name) = names.find(|name| name.is_empty() || name.contains(['=', '\0'])) {
-            return Err(EncodingError(format!("invalid environment variable name {name:?}")));
+            let name = quote_name(name);
+            return Err(EncodingError(format!("invalid environment variable name {name}")));
         }
         for path in self.paths.iter().filter(|path| *path != "/") {
-            let relative_path = path
-                .strip_prefix('/')
-                .ok_or_else(|| EncodingError(format!("mount path {path:?} is not absolute")))?;
+            let relative_path = path.strip_prefix('/').ok_or_else(|| {
+                EncodingError(format!("mount path {} is not absolute", quote_name(path)))
+            })?;
             validate_components(relative_path, path)?;
             if relative_path.split('/').next() == Some("out") {
-                return Err(EncodingError(format!("mount path {path:?} is reserved for output")));
+                let path = quote_name(path);
+                return Err(EncodingError(format!("mount path {path} is reserved for output")));
             }
         }
         Ok(())
@@ -261,7 +284,7 @@ impl Application {
 /// Checks the `/`-separated names of `relative_path`. An error quotes `path`.
 fn validate_components(relative_path: &str, path: &str) -> Result<(), EncodingError> {
     let result = relative_path.split('/').try_for_each(validate_entry_name);
-    result.map_err(|error| EncodingError(format!("path {path:?}: {error}")))
+    result.map_err(|error| EncodingError(format!("path {}: {error}", quote_name(path))))
 }
 
 fn encode_arguments(output: &mut Vec<u8>, arguments: impl ExactSizeIterator<Item = Argument>) {
@@ -295,8 +318,13 @@ impl Thunk {
         Kind::Thunk.hash_bytes(&self.encode())
     }
 
+    /// An upper bound on the length of [`Self::encode`].
+    pub fn measure_encoding(&self) -> u64 {
+        self.operation.measure_encoding() + 33 * self.arguments.len() as u64
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = Vec::with_capacity(128 + 33 * self.arguments.len());
+        let mut output = Vec::with_capacity(self.measure_encoding() as usize);
         self.operation.encode_into(&mut output);
         encode_arguments(&mut output, self.arguments.iter().copied());
         output

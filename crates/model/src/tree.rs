@@ -1,7 +1,7 @@
 //! Trees: directories of named blobs and trees.
 
 use crate::canonical::{Reader, write_count, write_string};
-use crate::{EncodingError, Handle, Kind};
+use crate::{EncodingError, Handle, Kind, quote_name};
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -16,14 +16,16 @@ pub struct TreeEntry {
 pub struct Tree {
     entries: Vec<TreeEntry>,
     size: u64,
+    memory_bytes: u64,
 }
 
 /// A valid name is one path component, so writing a tree never leaves the target directory.
 pub fn validate_entry_name(name: &str) -> Result<(), EncodingError> {
     if matches!(name, "" | "." | "..") || name.contains(['/', '\0']) || name.len() > MAX_NAME_BYTES
     {
+        let name = quote_name(name);
         return Err(EncodingError(format!(
-            "invalid name {name:?}: expected 1 to {MAX_NAME_BYTES} bytes without '/' or NUL, \
+            "invalid name {name}: expected 1 to {MAX_NAME_BYTES} bytes without '/' or NUL, \
              other than \".\" and \"..\""
         )));
     }
@@ -34,7 +36,9 @@ pub(crate) fn validate_order<'a>(
     names: impl Iterator<Item = &'a String> + Clone,
 ) -> Result<(), EncodingError> {
     match names.clone().zip(names.skip(1)).find(|(first, second)| first >= second) {
-        Some((_, name)) => Err(EncodingError(format!("{name:?} is repeated or out of order"))),
+        Some((_, name)) => {
+            Err(EncodingError(format!("{} is repeated or out of order", quote_name(name))))
+        }
         None => Ok(()),
     }
 }
@@ -48,15 +52,16 @@ impl Tree {
 
     fn from_sorted_entries(entries: Vec<TreeEntry>) -> Result<Self, EncodingError> {
         validate_order(entries.iter().map(|entry| &entry.name))?;
-        let mut size = 0u64;
+        let (mut size, mut memory_bytes) = (0u64, 0);
         for entry in &entries {
             validate_entry_name(&entry.name)?;
             if entry.handle.kind == Kind::Thunk {
                 return Err(EncodingError(format!("tree entry {:?} is a thunk", entry.name)));
             }
             size = size.saturating_add(entry.handle.size);
+            memory_bytes += (size_of::<TreeEntry>() + entry.name.len()) as u64;
         }
-        Ok(Self { entries, size })
+        Ok(Self { entries, size, memory_bytes })
     }
 
     pub fn entries(&self) -> &[TreeEntry] {
@@ -71,6 +76,11 @@ impl Tree {
     /// The total size of the blobs that the tree reaches, counting each path.
     pub fn get_size(&self) -> u64 {
         self.size
+    }
+
+    /// What the decoded entries occupy. The encoding is smaller.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -17,6 +17,8 @@ pub struct NodeOptions {
     pub prefetch_budget_bytes: u64,
     /// The memory that all running executions share.
     pub step_memory_bytes: u64,
+    /// The most that one graph, or the thunks of one await, may need on the node that coordinates it.
+    pub graph_memory_bytes: u64,
     /// Makes the global allocator return its free memory to the kernel.
     pub release_freed_memory: fn(),
     /// Called by each execution thread as it starts.
@@ -57,6 +59,7 @@ impl NodeOptions {
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
             step_memory_bytes: 16 << 30,
+            graph_memory_bytes: 16 << 30,
             release_freed_memory: || {},
             initialize_execution_thread: || {},
             execution_timeout: Duration::from_secs(3600),

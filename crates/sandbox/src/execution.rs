@@ -52,8 +52,6 @@ pub fn enter_host_call<'a>(
     };
     let process = state.get_process();
     process.resources.meter.charge_fuel(OPERATION_FUEL).map_err(Error::new)?;
-    // One call adds little metadata, so the next one reserves it.
-    process.resources.reserve_memory().map_err(Error::new)?;
     Ok((GuestMemory(bytes), process))
 }
 

@@ -22,6 +22,7 @@ mod meter;
 mod module_cache;
 mod options;
 mod process;
+mod read_ahead;
 #[cfg_attr(not(target_os = "linux"), path = "reuse_unsupported.rs")]
 mod reuse;
 mod runtime;

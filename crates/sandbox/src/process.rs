@@ -5,16 +5,20 @@ use crate::file_system::FileSystem;
 use crate::guest_memory::{GuestMemory, copy_prefix};
 use crate::handles::HandleTable;
 use crate::meter::{Account, Meter};
+use crate::read_ahead::ReadAhead;
 use crate::standard_output::{SpillOptions, StandardOutput};
 use crate::wasi::{DescriptorTable, Errno};
-use bytes::Bytes;
 use hashfold_model::{
-    Abort, Application, Completion, Failure, Handle, Host, Object, Outcome, Request, ResultMode,
-    UNRESERVED_MEMORY_BYTES, Value,
+    Abort, Application, Completion, Failure, Handle, Hash, Host, Map, Object, Outcome, Request,
+    ResultMode, Tree, UNRESERVED_MEMORY_BYTES, Value,
 };
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The end of the log that a failed execution reports.
 const LOG_BYTES: usize = 8 << 10;
+/// What the host needs to index and keep a stored object, besides its bytes.
+const OBJECT_OVERHEAD_BYTES: u64 = 512;
 
 /// Why a host call did not succeed.
 #[derive(Debug)]
@@ -65,13 +69,6 @@ impl CallError {
     }
 }
 
-/// The part of the host's last chunk that follows the previous read of a blob.
-#[derive(Default)]
-pub struct ReadAhead {
-    offset: u64,
-    bytes: Bytes,
-}
-
 /// The host, and the meter of everything that passes through it.
 pub struct Resources<'a> {
     pub host: &'a mut dyn Host,
@@ -80,11 +77,17 @@ pub struct Resources<'a> {
     pub instance_bytes: u64,
     /// The part of the result that is in a file.
     spilled_bytes: u64,
+    /// Memory that the meter must not count, since that would change limits and prices.
+    unmetered_bytes: u64,
+    /// The copies that descriptors have read ahead.
+    pub read_ahead_bytes: Arc<AtomicU64>,
+    /// The decoded trees of the directories that the procedure has entered.
+    mounted_trees: Map<Hash, Arc<Tree>>,
     reserved_bytes: u64,
 }
 
 impl Resources<'_> {
-    /// Asks the host for the memory that has been metered. It may block, and changes no usage figure.
+    /// Asks the host for the memory that has been counted. It may block, and changes no usage figure.
     pub fn reserve_memory(&mut self) -> Result<(), Abort> {
         let [result_bytes, temporary_bytes, metadata_bytes] =
             [Account::Result, Account::Temporary, Account::Metadata]
@@ -93,16 +96,39 @@ impl Resources<'_> {
         // A buffer that grows is copied.
         let other_bytes =
             buffer_bytes.min(HUGE_BUFFER_BYTES) + metadata_bytes + self.instance_bytes;
-        let size_bytes = buffer_bytes.saturating_add(other_bytes);
+        let unmetered_bytes = self.unmetered_bytes + self.read_ahead_bytes.load(Ordering::Relaxed);
+        let size_bytes = buffer_bytes.saturating_add(other_bytes + unmetered_bytes);
         if size_bytes > self.reserved_bytes {
             self.reserved_bytes = self.host.reserve_memory(size_bytes)?;
         }
         Ok(())
     }
 
+    /// Meters and reserves `byte_count`. Call it before the allocation.
     pub fn allocate_bytes(&mut self, account: Account, byte_count: u64) -> Result<(), Abort> {
         self.meter.allocate_bytes(account, byte_count)?;
         self.reserve_memory()
+    }
+
+    /// Like [`Self::allocate_bytes`], for memory that no limit or price covers.
+    pub fn allocate_unmetered_bytes(&mut self, byte_count: u64) -> Result<(), Abort> {
+        self.unmetered_bytes += byte_count;
+        self.reserve_memory()
+    }
+
+    pub fn release_unmetered_bytes(&mut self, byte_count: u64) {
+        self.unmetered_bytes -= byte_count;
+    }
+
+    /// Keeps one decoded copy of the tree, however many directories show it.
+    pub fn load_mounted_tree(&mut self, handle: &Handle) -> Result<Arc<Tree>, Abort> {
+        if let Some(tree) = self.mounted_trees.get(&handle.hash) {
+            return Ok(tree.clone());
+        }
+        let tree = self.host.read_tree(handle)?;
+        self.allocate_unmetered_bytes(tree.get_memory_bytes())?;
+        self.mounted_trees.insert(handle.hash, tree.clone());
+        Ok(tree)
     }
 
     /// Fills `buffer` up to the end of `blob`, so that the host's chunking is unobservable.
@@ -118,15 +144,14 @@ impl Resources<'_> {
         self.meter.input_bytes += length;
         let (mut position, mut remaining) = (offset, &mut buffer[..length as usize]);
         while !remaining.is_empty() {
-            let chunk_end = read_ahead.offset + read_ahead.bytes.len() as u64;
-            if !(read_ahead.offset..chunk_end).contains(&position) {
+            if read_ahead.get_bytes_from(position).is_empty() {
                 let bytes = self.host.read_blob(blob, position, remaining.len() as u64)?;
                 if bytes.is_empty() {
                     return Err(Abort::MissingObject(*blob));
                 }
-                *read_ahead = ReadAhead { offset: position, bytes };
+                *read_ahead = ReadAhead::from_chunk(position, bytes);
             }
-            let chunk = &read_ahead.bytes[(position - read_ahead.offset) as usize..];
+            let chunk = read_ahead.get_bytes_from(position);
             let count = copy_prefix(remaining, chunk);
             if count == chunk.len() {
                 *read_ahead = ReadAhead::default();
@@ -139,6 +164,7 @@ impl Resources<'_> {
 
     pub fn store_object(&mut self, object: Object) -> Result<Handle, Abort> {
         let handle = object.handle();
+        self.allocate_unmetered_bytes(OBJECT_OVERHEAD_BYTES)?;
         self.host.store_object(object)?;
         Ok(handle)
     }
@@ -176,6 +202,9 @@ impl<'a> Process<'a> {
                 meter: Meter::new(request.limits),
                 instance_bytes: 0,
                 spilled_bytes: 0,
+                unmetered_bytes: 0,
+                read_ahead_bytes: Arc::default(),
+                mounted_trees: Map::default(),
                 reserved_bytes: UNRESERVED_MEMORY_BYTES,
             },
             file_system: FileSystem::new(),

@@ -352,6 +352,14 @@ impl Dispatcher {
         }
     }
 
+    /// Puts `steps` from the last `poll_outbox` back, for the worker's next message.
+    pub fn defer_steps(&mut self, node: NodeIndex, mut steps: VecDeque<StepIndex>) {
+        let pending = &mut self.workers.entry(node).or_default().outbox.steps;
+        while let Some(step) = steps.pop_back() {
+            pending.push_front(step);
+        }
+    }
+
     /// # Panics
     /// If a count differs from the placements.
     pub fn check_invariants(&self) {

@@ -255,6 +255,10 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    pub(crate) fn has_operation(&self, operation: &Operation) -> bool {
+        self.operation_indexes.contains_key(&std::ptr::from_ref(operation).addr())
+    }
+
     /// Sets the step's indexes, listing each operation once.
     pub(crate) fn add_step(
         &mut self,

@@ -7,7 +7,7 @@ mod survey;
 use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};
 use hashfold_archive::ArchiveError;
 use hashfold_control::Command;
-use hashfold_model::{Coverage, Hash, Location, Map, Object, TenantId};
+use hashfold_model::{Coverage, Hash, Location, Map, Object, TenantId, Tree, TreeEntry};
 use hashfold_store::{Disk, remove_files};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -269,6 +269,32 @@ async fn packs_expire_unless_a_job_is_unfinished_or_renews_them() {
 
     wait_until("all packs have expired", || cluster.get_fragment_bytes() == 0).await;
     let coverage = cluster.protect_tree(&objects).await;
+    cluster.destroy_minority();
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_tree_is_packed_only_once_its_fragments_fit_in_memory() {
+    let mut cluster = Cluster::start(33, 0).await;
+    (17..33).for_each(|node| cluster.crash_node(node));
+    cluster.wait_for_voter_count(33).await;
+    // With 17 nodes up, each fragment would be a full copy of these 18 MB.
+    let blob = Object::from_blob("");
+    let create_entry = |index| TreeEntry { name: format!("{index:0250}"), handle: blob.handle() };
+    let tree = Object::from_tree(&Tree::new((0..60_000).map(create_entry).collect()).unwrap());
+    let root = Location { handle: tree.handle(), holders: Default::default() };
+    let objects = vec![tree, blob];
+    let placed = objects.iter().map(|object| (object.clone(), 0)).collect();
+    cluster.get_client().replication.store_placed_objects(TENANT, placed).await.unwrap();
+    let result = cluster.get_client().archive.protect_objects(TENANT, vec![root]).await;
+    assert_eq!(result, Err(ArchiveError::Unavailable));
+    assert!(cluster.get_fragment_bytes() < 1 << 20);
+
+    for node in 17..33 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_for_voter_count(33).await;
+    let coverage = cluster.accept_job(&objects).await;
     cluster.destroy_minority();
     cluster.assert_restorable(&coverage, &objects).await;
 }

@@ -14,6 +14,8 @@ pub struct MemoryBudget {
     pub code_cache_bytes: u64,
     /// For the linear memories, results and temporary files of all running steps.
     pub step_bytes: u64,
+    /// The limit for one graph. It includes `step_bytes`, which an idle node does not use.
+    pub graph_bytes: u64,
 }
 
 impl MemoryBudget {
@@ -30,7 +32,8 @@ impl MemoryBudget {
             "memory is {total_bytes} bytes and memory_cache is {cache_bytes}, which leaves \
              {step_bytes} for steps, expected at least {MIN_STEP_BYTES}"
         );
-        Ok(Self { cache_bytes, code_cache_bytes, step_bytes })
+        let graph_bytes = step_bytes + (reserved_bytes - code_cache_bytes) / 2;
+        Ok(Self { cache_bytes, code_cache_bytes, step_bytes, graph_bytes })
     }
 }
 

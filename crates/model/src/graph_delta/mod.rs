@@ -5,8 +5,8 @@
 
 mod comparison;
 
-use crate::graph::check_decoded_size;
-use crate::{Edge, Graph, GraphError, GraphTables, Hash, Label, Step, StepIndex, wire};
+use crate::graph::{check_decoded_size, measure_new_tables};
+use crate::{Edge, Graph, GraphError, GraphSize, GraphTables, Hash, Label, Step, StepIndex, wire};
 use serde::{Deserialize, Serialize};
 
 /// A smaller graph is sent whole in about the time that comparing it would take.
@@ -76,6 +76,13 @@ impl GraphDelta {
 
     pub fn encode(&self) -> Vec<u8> {
         wire::encode_versioned(FORMAT_VERSION, self)
+    }
+
+    /// Measures the additions. `decoded_bytes` also has an upper bound for the layout.
+    pub fn measure_encoding(bytes: &[u8]) -> Result<GraphSize, GraphError> {
+        let size = measure_new_tables(wire::strip_version(FORMAT_VERSION, bytes)?)?;
+        let layout_bytes = (size_of::<u32>() * bytes.len()) as u64;
+        Ok(GraphSize { decoded_bytes: size.decoded_bytes + layout_bytes, ..size })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, GraphError> {

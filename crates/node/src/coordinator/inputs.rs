@@ -5,7 +5,7 @@ use super::driver::{Event, RunDriver};
 use crate::billing::Payments;
 use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
-use hashfold_model::{Graph, Hash, Location, Map, Object, StepIndex};
+use hashfold_model::{DiagnosticBudget, Graph, Hash, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
 use hashfold_scheduler::{Progress, RecordSummary, RunContext, Topology, mark_ancestors};
 use std::{sync::Arc, time::Duration};
@@ -113,14 +113,14 @@ impl Coordinator {
     ) -> PendingParts<RecordSummary> {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
-        let context = context.clone();
+        let (context, budget) = (context.clone(), Arc::new(DiagnosticBudget::default()));
         self.start_parts(hashes, steps, move |services, steps, keys| async move {
             let records = services.replication.read_step_records(&keys, Effort::Fast).await;
             let mut payments = Payments::new(&services, context.tenant);
             let mut summaries = Vec::with_capacity(records.iter().flatten().count());
             summaries.extend(steps.into_iter().zip(records).filter_map(|(step, record)| {
                 let is_paid = payments.is_paid(record.as_ref()?);
-                Some((step, RecordSummary::new(record?, &context, is_paid)))
+                Some((step, RecordSummary::new(record?, &context, is_paid, &budget)))
             }));
             summaries
         })

@@ -13,12 +13,16 @@ use hashfold_model::{
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{Charge, Progress, RunContext, Spending, StepError, StepResolution};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// The holders of a smaller object are not worth a lookup before planning.
 const LOCATION_THRESHOLD_BYTES: u64 = 256 << 10;
 /// Fewer charges go up with the awaiting step's report, so most awaits never contact the job's
 /// coordinator. Passing all of them up would be quadratic in the depth of a recursion.
 const MIN_REPORTED_CHARGE_COUNT: usize = 64;
+/// One node may hold a thunk as the procedure's argument, an object, a step of a graph, a message,
+/// an assigned step, and the input of a hash.
+const THUNK_COPY_COUNT: u64 = 6;
 
 pub(crate) struct NestedRequest {
     pub context: RunContext,
@@ -46,17 +50,36 @@ pub(crate) struct Evaluated {
 }
 
 impl Coordinator {
+    /// Whether this node has the memory to evaluate thunks with `encoded_bytes` in total.
+    pub(crate) fn check_thunk_memory(&self, encoded_bytes: usize) -> Result<(), Stop> {
+        let limit_bytes = self.options.graph_memory_bytes / THUNK_COPY_COUNT;
+        if encoded_bytes as u64 > limit_bytes {
+            return Err(Stop::Aborted(format!(
+                "the thunks that the step awaits or returns have more than the {limit_bytes} bytes \
+                 that node {} can evaluate at once; pass large arguments as blobs, or give the \
+                 nodes more --memory",
+                self.index
+            )));
+        }
+        Ok(())
+    }
+
+    /// Adds the length of the encoding to `total_bytes`, and checks that sum before decoding.
     pub(crate) async fn load_thunk(
         &self,
         hash: Hash,
         hints: &NodeList,
         meter: &TransferMeter,
-    ) -> Option<Thunk> {
+        total_bytes: &AtomicUsize,
+    ) -> Result<Thunk, Stop> {
         let object = match self.store.read_object(&hash) {
             Ok(Some(object)) => object,
-            _ => self.replication.fetch_by_hash(hash, hints.clone(), meter).await.ok()?,
+            _ => (self.replication.fetch_by_hash(hash, hints.clone(), meter).await)
+                .map_err(|_| Stop::Missing(hash))?,
         };
-        Thunk::decode(object.bytes()).ok()
+        let length = object.bytes().len();
+        self.check_thunk_memory(total_bytes.fetch_add(length, Ordering::Relaxed) + length)?;
+        Thunk::decode(object.bytes()).map_err(|_| Stop::Missing(hash))
     }
 
     /// Finds the kind and size of an object that a lazy argument's description names.
@@ -81,15 +104,16 @@ impl Coordinator {
     /// Loads the thunks and every thunk that they name, a level at a time.
     async fn load_thunk_closure(&self, request: &NestedRequest) -> Result<Map<Hash, Thunk>, Stop> {
         let (mut thunks, mut level) = (Map::default(), request.thunks.clone());
+        let total_bytes = AtomicUsize::new(0);
         while !level.is_empty() {
             level.sort_unstable();
             level.dedup();
             let hints = &request.context.thunk_holders;
-            let loaded =
-                join_all(level.iter().map(|h| self.load_thunk(*h, hints, &request.meter))).await;
+            let load = |hash: &Hash| self.load_thunk(*hash, hints, &request.meter, &total_bytes);
+            let loaded = join_all(level.iter().map(load)).await;
             let mut next_level = Vec::new();
             for (hash, thunk) in level.into_iter().zip(loaded) {
-                let thunk = thunk.ok_or(Stop::Missing(hash))?;
+                let thunk = thunk?;
                 let named = thunk.arguments.iter().filter(|argument| argument.is_thunk());
                 next_level.extend(named.map(|argument| argument.get_target()));
                 thunks.insert(hash, thunk);

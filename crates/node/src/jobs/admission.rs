@@ -2,15 +2,52 @@
 
 use super::JobError;
 use super::Jobs;
+use super::Storage;
 use super::types::JobSettings;
 use hashfold_control::{ControlError, Rejection};
-use hashfold_model::{JobId, Map, SharedLimit, TenantId};
+use hashfold_model::{GraphError, GraphSize, JobId, Map, SharedLimit, TenantId};
 use std::time::Duration;
 
-/// Bounds a coordinator's memory. A single job is always admitted.
+/// Bounds a coordinator's memory. A single job is limited only by `check_graph_memory`.
 const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
 const MAX_UNFINISHED_JOB_COUNT: u64 = 2048;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+// What a coordinator needs for each item of a graph, besides the decoded tables.
+const STEP_STATE_BYTES: u64 = 768;
+/// An answer, in the report and in its encodings.
+const OUTPUT_STATE_BYTES: u64 = 768;
+const OBJECT_STATE_BYTES: u64 = 256;
+const EDGE_STATE_BYTES: u64 = 16;
+
+impl Storage {
+    /// Refuses a graph of `encoded_bytes` that would exhaust the memory of its coordinator, and
+    /// then that of each successor.
+    pub(super) fn check_graph_memory(
+        &self,
+        size: Result<GraphSize, GraphError>,
+        encoded_bytes: usize,
+    ) -> Result<(), JobError> {
+        let GraphSize { decoded_bytes, object_count, step_count, edge_count, output_count } =
+            size.map_err(JobError::from_graph_error)?;
+        let required_bytes = encoded_bytes as u64
+            + decoded_bytes
+            + OBJECT_STATE_BYTES * object_count
+            + STEP_STATE_BYTES * step_count
+            + EDGE_STATE_BYTES * edge_count
+            + OUTPUT_STATE_BYTES * output_count;
+        let limit_bytes = self.options.graph_memory_bytes;
+        if required_bytes > limit_bytes {
+            return Err(JobError::TooLarge(format!(
+                "the graph, with {step_count} steps and {output_count} outputs, would need about \
+                 {required_bytes} bytes of memory, and node {} has {limit_bytes} for one graph; \
+                 split the graph, or give the nodes more --memory",
+                self.index
+            )));
+        }
+        Ok(())
+    }
+}
 
 /// Counts a submission's steps toward the node's limit until the control log does.
 pub(super) struct Admission<'a> {
@@ -64,7 +101,9 @@ impl Jobs {
             )));
         }
         let tenant_count = self.control.count_tenants();
-        let step_limit = SharedLimit { capacity: MAX_COORDINATED_STEP_COUNT, tenant_count };
+        let capacity =
+            MAX_COORDINATED_STEP_COUNT.min(self.options.graph_memory_bytes / STEP_STATE_BYTES);
+        let step_limit = SharedLimit { capacity, tenant_count };
         let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };
         let has_room = local_step_counts.values().all(|count| *count == 0)
             || step_limit.admits(&local_step_counts, tenant, step_count);

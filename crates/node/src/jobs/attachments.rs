@@ -14,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 const MIN_DELEGATED_BYTES: u64 = 1 << 20;
 const MIN_DELEGATE_TIMEOUT: Duration = Duration::from_secs(1);
 const DELEGATE_BYTES_PER_US: u64 = 8;
+const ENCODED_BYTES_PER_STEP: usize = 64;
 
 /// A decoded description with its steps' computation hashes.
 #[derive(Clone)]
@@ -96,9 +97,19 @@ impl Storage {
         Err(JobError::Unavailable(message))
     }
 
+    /// Decodes a graph from a client, unless this node lacks the memory for it.
     pub(super) fn decode_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {
-        const BYTES_PER_STEP: usize = 64;
-        let graph = self.run_in_place(bytes.len() / BYTES_PER_STEP, || Graph::decode(bytes));
+        let measure = || Graph::measure_encoding(bytes);
+        let size = self.run_in_place(bytes.len() / ENCODED_BYTES_PER_STEP, measure);
+        self.check_graph_memory(size, bytes.len())?;
+        self.decode_admitted_description(bytes)
+    }
+
+    /// Decodes a job's graph, or a part of it. A limit that is lower than at its admission must not
+    /// keep the job from finishing, or its steps from being verified.
+    pub(super) fn decode_admitted_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {
+        let graph =
+            self.run_in_place(bytes.len() / ENCODED_BYTES_PER_STEP, || Graph::decode(bytes));
         graph.map(Arc::new).map_err(JobError::from_graph_error)
     }
 
@@ -108,16 +119,19 @@ impl Storage {
         graph: Arc<Graph>,
         max_bytes: usize,
     ) -> Result<Bytes, JobError> {
+        let tasks = self.tasks.clone();
         let encode = move || match graph.encode() {
             bytes if bytes.len() > max_bytes => Err(JobError::TooLarge(format!(
                 "the graph has {} bytes; the limit is {max_bytes}",
                 bytes.len()
             ))),
-            bytes => Graph::check_encoding(&bytes)
-                .map(|()| bytes.into())
-                .map_err(JobError::from_graph_error),
+            bytes => {
+                Graph::check_encoding(&bytes).map_err(JobError::from_graph_error)?;
+                self.check_graph_memory(Graph::measure_encoding(&bytes), bytes.len())?;
+                Ok(bytes.into())
+            }
         };
-        self.tasks.run_blocking(encode).await
+        tasks.run_blocking(encode).await
     }
 
     pub(super) async fn hash_description(&self, graph: Arc<Graph>) -> Description {
@@ -175,6 +189,6 @@ impl Storage {
             let job = entry.id;
             return Err(JobError::Lost(format!("the graph of job {job} is lost; run it again")));
         }
-        self.decode_description(&result?)
+        self.decode_admitted_description(&result?)
     }
 }

@@ -79,6 +79,12 @@ impl Jobs {
         let jobs = self.clone();
         self.run_detached(async move {
             let Description { graph, hashes } = &base.description;
+            let measure = || GraphDelta::measure_encoding(&changes.delta);
+            let size = jobs.run_in_place(graph.step_count(), measure);
+            // The estimate for a delta is rough, so the whole submission decides.
+            (jobs.storage.check_graph_memory(size, changes.delta.len())).map_err(|error| {
+                if let JobError::TooLarge(_) = error { JobError::NotFound } else { error }
+            })?;
             let applied = jobs.run_in_place(graph.step_count(), || {
                 let (graph, origins) = GraphDelta::decode(&changes.delta)?.apply(graph)?;
                 Ok((origins.derive_hashes(&graph, hashes), graph, origins))

@@ -193,17 +193,26 @@ impl Jobs {
         let lookups = self.control.lookup_publications(tenant, keys).await?;
         let is_failure = |lookup: &Lookup| matches!(lookup, Lookup::Found(Outcome::Failure(_)));
         let failed = keys.iter().zip(&lookups).filter(|(_, lookup)| is_failure(lookup));
-        let failed: Vec<Hash> = failed.map(|(key, _)| *key).take(MAX_DIAGNOSTIC_COUNT).collect();
-        let mut records = Vec::new().into_iter();
+        let mut failed: Vec<Hash> =
+            failed.map(|(key, _)| *key).take(MAX_DIAGNOSTIC_COUNT).collect();
+        // A record of an earlier release may have a diagnostic of any length.
+        failed.sort_unstable();
+        failed.dedup();
+        let mut records = Vec::new();
         if !failed.is_empty() {
-            records = self.replication.read_step_records(&failed, Effort::Fast).await.into_iter();
+            records = self.replication.read_step_records(&failed, Effort::Fast).await;
         }
+        let mut failure_count = 0;
         let create_answer = |(computation, lookup): (&Hash, Lookup)| {
             let status = match lookup {
                 Lookup::Found(Outcome::Value(handle)) => AnswerStatus::Ok(handle),
                 Lookup::Found(Outcome::Failure(failure)) => {
-                    let record = records.next().flatten().unwrap_or_default();
-                    AnswerStatus::Failed(append_diagnostic(failure, &record.diagnostic))
+                    failure_count += 1;
+                    let index = failed.binary_search(computation).ok();
+                    let index = index.filter(|_| failure_count <= MAX_DIAGNOSTIC_COUNT);
+                    let record = index.and_then(|index| records[index].as_ref());
+                    let diagnostic = record.map_or("", |record| &record.diagnostic);
+                    AnswerStatus::Failed(append_diagnostic(failure, diagnostic))
                 }
                 Lookup::Faulted => AnswerStatus::DeterminismFault(FAULT_MESSAGE.into()),
                 Lookup::NotFound => AnswerStatus::NotFound,

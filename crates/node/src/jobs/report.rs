@@ -6,31 +6,29 @@ use super::timeline::MAX_SAMPLE_COUNT;
 use super::types::StoredReport;
 use super::usage::itemize_bill;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
-use hashfold_model::{Hash, Map, Operation, Outcome, StepIndex};
+use hashfold_model::{
+    DiagnosticBudget, Hash, Limit, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
+    abbreviate_diagnostic, abbreviate_text, quote_name,
+};
 use hashfold_scheduler::{Progress, StepError, StepResolution};
-use std::{cell::LazyCell, collections::BTreeMap, fmt::Display, time::Duration};
+use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, fmt::Display, time::Duration};
 use tokio::time::Instant;
 
 const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// Thousands of outputs may depend on one failed step, and each repeats this much of its error.
-const DEPENDENT_ERROR_BYTES: usize = 600;
 /// A diagnostic has up to 8 KiB, so only this many answers of a report or a lookup include theirs.
 pub(super) const MAX_DIAGNOSTIC_COUNT: usize = 1000;
 
 pub(crate) fn append_diagnostic(summary: impl Display, diagnostic: &str) -> String {
     match diagnostic.trim_end() {
         "" => summary.to_string(),
-        diagnostic => format!("{summary}: {diagnostic}"),
+        diagnostic => format!("{summary}: {}", abbreviate_diagnostic(diagnostic)),
     }
 }
 
 pub(crate) fn describe_step_error(error: &StepError) -> String {
-    match error {
-        StepError::Failure { failure, diagnostic } => append_diagnostic(failure, diagnostic),
-        StepError::Aborted(message) => message.clone(),
-        StepError::DeterminismFault => FAULT_MESSAGE.into(),
-    }
+    let (summary, log) = split_step_error(error);
+    append_diagnostic(summary, log)
 }
 
 pub(crate) fn describe_budget_stop(budget: Option<u64>) -> String {
@@ -171,16 +169,18 @@ fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
     itemize_bill(bill, &modules)
 }
 
-/// Keeps the start of a long `message`, which names the step, and its end, where a traceback names
-/// the exception.
-fn abbreviate_error(message: &str) -> String {
-    if message.len() <= DEPENDENT_ERROR_BYTES {
-        return message.into();
+/// Splits the description of `error` into its summary and the step's log, which may be empty.
+fn split_step_error(error: &StepError) -> (Cow<'_, str>, &str) {
+    match error {
+        StepError::Failure { failure, diagnostic } => (failure.to_string().into(), diagnostic),
+        StepError::Aborted(message) => {
+            let parts = message.split_once(": ");
+            let parts = parts.filter(|_| message.starts_with(Limit::MESSAGE_PREFIX));
+            let (summary, log) = parts.unwrap_or((message, ""));
+            (summary.into(), log)
+        }
+        StepError::DeterminismFault => (FAULT_MESSAGE.into(), ""),
     }
-    let head_end = message.floor_char_boundary(DEPENDENT_ERROR_BYTES / 2);
-    let tail_start = message.ceil_char_boundary(message.len() - DEPENDENT_ERROR_BYTES / 2);
-    let (head, tail) = (&message[..head_end], &message[tail_start..]);
-    format!("{head} [{} bytes omitted] {tail}", tail_start - head_end)
 }
 
 /// Whether the budget stopped `step`, or does not pay for the outcome that its answer would show.
@@ -204,34 +204,39 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     let names: LazyCell<Map<StepIndex, &str>, _> =
         LazyCell::new(|| labels.iter().rev().map(|label| (label.step, &label.name[..])).collect());
     let name_step = |step: StepIndex| match names.get(&step) {
-        Some(name) => format!("step {name:?}"),
+        Some(name) => format!("step {}", quote_name(name)),
         None => format!("step {}", progress.hashes()[step as usize]),
     };
-    let mut diagnostic_count = 0;
+    let (budget, mut diagnostic_count) = (DiagnosticBudget::default(), 0);
+    let mut describe_error = |step: StepIndex, cause: StepIndex, summary: &str, log: &str| {
+        let summary = format!("{} failed: {summary}", name_step(cause));
+        diagnostic_count += usize::from(cause == step && !log.is_empty());
+        budget.copy_diagnostic(&if cause != step {
+            // Thousands of outputs may depend on one failed step.
+            let message = append_diagnostic(summary, log);
+            let message = abbreviate_text(&message, SHORT_DIAGNOSTIC_BYTES);
+            format!("an input is missing because {message}")
+        } else if diagnostic_count <= MAX_DIAGNOSTIC_COUNT {
+            append_diagnostic(summary, log)
+        } else {
+            summary
+        })
+    };
     let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {
         resolution if is_withheld(progress, step, &resolution) => {
             AnswerStatus::Failed(describe_budget_stop(options.budget))
         }
         StepResolution::Error { cause, error } => {
-            let mut message =
-                format!("{} failed: {}", name_step(cause), describe_step_error(error));
-            if cause != step {
-                message = format!("an input is missing because {}", abbreviate_error(&message));
-            }
+            let (summary, log) = split_step_error(error);
+            let message = describe_error(step, cause, &summary, log);
             match error {
                 StepError::DeterminismFault => AnswerStatus::DeterminismFault(message),
                 _ => AnswerStatus::Failed(message),
             }
         }
         StepResolution::Settled(Outcome::Failure(failure)) => {
-            let summary = format!("{} failed: {failure}", name_step(step));
-            diagnostic_count += 1;
-            AnswerStatus::Failed(match diagnostic_count {
-                ..=MAX_DIAGNOSTIC_COUNT => {
-                    append_diagnostic(summary, progress.get_diagnostic(step))
-                }
-                _ => summary,
-            })
+            let log = progress.get_diagnostic(step);
+            AnswerStatus::Failed(describe_error(step, step, &failure.to_string(), log))
         }
         StepResolution::Settled(Outcome::Value(handle)) if progress.is_output_returnable(step) => {
             AnswerStatus::Ok(handle)

@@ -93,7 +93,10 @@ impl Jobs {
         tracing::debug!(%job, "received the description");
         let (graph, encoding, derived) = match received {
             ReceivedGraph::Whole(bytes) => {
-                let graph = self.storage.decode_description(&bytes)?;
+                let graph = match options.is_evaluation {
+                    true => self.storage.decode_admitted_description(&bytes)?,
+                    false => self.storage.decode_description(&bytes)?,
+                };
                 (graph, futures::future::ready(Ok(bytes)).boxed(), None)
             }
             ReceivedGraph::Changed {

@@ -236,7 +236,7 @@ impl Worker {
     ) -> Result<Resumption, Stop> {
         let (hints, meter) = (&task.run.context.thunk_holders, &task.run.meter);
         let Thunk { operation, arguments } =
-            self.coordinator.load_thunk(hash, hints, meter).await.ok_or(Stop::Missing(hash))?;
+            self.coordinator.load_thunk(hash, hints, meter, &Default::default()).await?;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
             let evaluation = self.start_evaluation(task, continuation, demands, None);

@@ -339,6 +339,7 @@ impl Worker {
         continuation: &Continuation,
     ) -> Option<(Operation, SmallVec<[Value; 5]>)> {
         let object = self.store.read_object(thunk).ok()??;
+        self.coordinator.check_thunk_memory(object.bytes().len()).ok()?;
         let Thunk { operation, arguments } = Thunk::decode(object.bytes()).ok()?;
         let is_range = matches!(operation.get_selector(), Some(Selector::Range { .. }));
         let resolve_argument = |argument: &Argument| match argument {

@@ -24,6 +24,8 @@ const SMALL_OUTPUT_BYTES: u64 = 16 << 10;
 /// The readers of a value count as its holders, so that it outlives its producer, if they are few.
 const MAX_LISTED_READER_COUNT: usize = 2;
 const REPORT_ATTEMPT_COUNT: usize = 3;
+/// A step may make a million tail calls. Only the records of its first and last ones have its log.
+const MAX_CALLER_DIAGNOSTIC_COUNT: usize = 64;
 
 pub(super) struct CompletedStep {
     pub ticket: Ticket,
@@ -159,6 +161,8 @@ impl CompletedStep {
     fn create_outcome_record(&self, position: usize) -> StepRecord {
         let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;
         let is_executed = position < self.tail_calls.len() || self.costs.last.is_some();
+        let has_diagnostic =
+            position == 0 || position + MAX_CALLER_DIAGNOSTIC_COUNT >= self.tail_calls.len();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
         StepRecord {
             claims: self.claim.into_iter().collect(),
@@ -167,7 +171,7 @@ impl CompletedStep {
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
             parents: parent.or(self.computation).into_iter().collect(),
             cost: self.create_cost(position),
-            diagnostic: diagnostic.clone(),
+            diagnostic: if has_diagnostic { diagnostic.clone() } else { String::new() },
             ..StepRecord::default()
         }
     }

@@ -1,5 +1,7 @@
 //! The wall-time timeout, and budgets of jobs whose executions are aborted or created at run time.
 
+mod sizes;
+
 use crate::harness::{Cluster, create_step, get_error, parse_graph};
 use hashfold_node::{JobOptions, JobReport};
 use serde_json::{Value, json};

@@ -1,7 +1,7 @@
 //! Directories: sorted entries over an optional mounted tree.
 
 use super::{Content, FileSystem, InodeIndex, ROOT};
-use crate::meter::{Account, Meter, OPERATION_FUEL};
+use crate::meter::{Account, OPERATION_FUEL};
 use crate::process::Resources;
 use hashfold_model::{Abort, Handle, Tree};
 use std::{collections::BTreeMap, ops::Bound, rc::Rc, sync::Arc};
@@ -36,7 +36,7 @@ impl Directory {
 
     fn load_source(&mut self, resources: &mut Resources<'_>) -> Result<Option<&Arc<Tree>>, Abort> {
         if let (Some(handle), None) = (&self.source, &self.source_tree) {
-            self.source_tree = Some(resources.host.read_tree(handle)?);
+            self.source_tree = Some(resources.load_mounted_tree(handle)?);
         }
         Ok(self.source_tree.as_ref())
     }
@@ -75,9 +75,8 @@ impl FileSystem {
             return Ok(Some(entry.inode));
         }
         let handle = directory.load_source(resources)?.and_then(|tree| tree.find_entry(name));
-        let meter = &mut resources.meter;
         handle
-            .map(|handle| self.create_entry(meter, parent, name, Content::from_handle(handle)))
+            .map(|handle| self.create_entry(resources, parent, name, Content::from_handle(handle)))
             .transpose()
     }
 
@@ -92,7 +91,7 @@ impl FileSystem {
         for entry in tree.entries() {
             if !self.get_directory(parent).entries.contains_key(entry.name.as_str()) {
                 let content = Content::from_handle(entry.handle);
-                self.create_entry(&mut resources.meter, parent, &entry.name, content)?;
+                self.create_entry(resources, parent, &entry.name, content)?;
             }
         }
         let directory = self.get_directory_mut(parent);
@@ -102,26 +101,26 @@ impl FileSystem {
 
     pub(super) fn create_entry(
         &mut self,
-        meter: &mut Meter,
+        resources: &mut Resources<'_>,
         parent: InodeIndex,
         name: &str,
         content: Content,
     ) -> Result<InodeIndex, Abort> {
-        let inode = self.allocate_inode(meter, parent, content)?;
-        self.insert_entry(meter, parent, name, inode)?;
+        let inode = self.allocate_inode(resources, parent, content)?;
+        self.insert_entry(resources, parent, name, inode)?;
         Ok(inode)
     }
 
     /// Links `inode`. It hides an entry of the mounted tree that has the same name.
     pub(super) fn insert_entry(
         &mut self,
-        meter: &mut Meter,
+        resources: &mut Resources<'_>,
         parent: InodeIndex,
         name: &str,
         inode: InodeIndex,
     ) -> Result<(), Abort> {
-        meter.charge_fuel(OPERATION_FUEL)?;
-        meter.allocate_bytes(Account::Metadata, ENTRY_BYTES + name.len() as u64)?;
+        resources.meter.charge_fuel(OPERATION_FUEL)?;
+        resources.allocate_bytes(Account::Metadata, ENTRY_BYTES + name.len() as u64)?;
         self.get_directory_mut(parent).entries.insert(name.into(), Entry { inode, cookie: None });
         let child = self.get_inode_mut(inode);
         child.link_count += 1;
@@ -180,9 +179,7 @@ impl FileSystem {
         let next_cookie = match entry.cookie {
             Some(cookie) => cookie,
             None => {
-                resources
-                    .meter
-                    .allocate_bytes(Account::Metadata, ENTRY_BYTES + name.len() as u64)?;
+                resources.allocate_bytes(Account::Metadata, ENTRY_BYTES + name.len() as u64)?;
                 cookie_names.push(name.clone());
                 *entry.cookie.insert(FIRST_ENTRY_COOKIE + cookie_names.len() as u64 - 1)
             }

@@ -3,7 +3,8 @@
 use super::{Content, FileSystem, InodeIndex};
 use crate::guest_memory::copy_prefix;
 use crate::meter::reserve_buffer;
-use crate::process::{CallResult, ReadAhead, Resources};
+use crate::process::{CallResult, Resources};
+use crate::read_ahead::ReadAhead;
 use crate::wasi::Errno;
 use hashfold_model::Abort;
 

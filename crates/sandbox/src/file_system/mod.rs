@@ -15,6 +15,7 @@ pub use namespace::OpenOptions;
 pub use path::Location;
 
 use crate::meter::{Account, Meter};
+use crate::process::Resources;
 use crate::wasi::{Errno, FileType, START_TIME_NS};
 use directory::Directory;
 use hashfold_model::{Abort, Handle, Kind};
@@ -108,11 +109,11 @@ impl FileSystem {
     /// The new inode has no link yet.
     fn allocate_inode(
         &mut self,
-        meter: &mut Meter,
+        resources: &mut Resources<'_>,
         parent: InodeIndex,
         content: Content,
     ) -> Result<InodeIndex, Abort> {
-        meter.allocate_bytes(Account::Metadata, content.count_metadata_bytes())?;
+        resources.allocate_bytes(Account::Metadata, content.count_metadata_bytes())?;
         let Inode { is_read_only, account, .. } = *self.get_inode(parent);
         let inode = Inode::new(content, is_read_only, account);
         if let Some(index) = self.free_indexes.pop() {

@@ -4,7 +4,7 @@ use super::directory::Directory;
 use super::{Content, FileSystem, InodeIndex, ROOT};
 use crate::meter::Account;
 use crate::process::{Resources, Termination};
-use hashfold_model::{Failure, Handle, Kind};
+use hashfold_model::{Failure, Handle, Kind, quote_name};
 
 impl FileSystem {
     /// `mounts` is sorted by path, so a mount precedes those nested in it, which hide its entries.
@@ -44,7 +44,8 @@ impl FileSystem {
             parent = match self.find_entry(resources, parent, name)? {
                 Some(inode) if self.is_directory(inode) => inode,
                 Some(_) => {
-                    let message = format!("mount path {mount_path:?}: {name:?} is a blob");
+                    let message =
+                        format!("mount path {}: {name:?} is a blob", quote_name(mount_path));
                     return Err(Termination::Failure(Failure::InvalidMount, message));
                 }
                 None => {
@@ -63,7 +64,7 @@ impl FileSystem {
         name: &str,
         content: Content,
     ) -> Result<InodeIndex, Termination> {
-        let index = self.create_entry(&mut resources.meter, parent, name, content)?;
+        let index = self.create_entry(resources, parent, name, content)?;
         match (parent, name) {
             (ROOT, "in") => self.get_inode_mut(index).is_read_only = true,
             (ROOT, "out") => self.get_inode_mut(index).account = Account::Result,

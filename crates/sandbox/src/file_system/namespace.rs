@@ -70,7 +70,7 @@ impl FileSystem {
         content: Content,
     ) -> CallResult<InodeIndex> {
         self.check_creatable(resolution, matches!(content, Content::Directory(_)))?;
-        Ok(self.create_entry(&mut resources.meter, resolution.parent, &resolution.name, content)?)
+        Ok(self.create_entry(resources, resolution.parent, &resolution.name, content)?)
     }
 
     pub fn create_directory(
@@ -105,7 +105,7 @@ impl FileSystem {
         if self.is_directory(inode) {
             return Err(Errno::Perm.into());
         }
-        Ok(self.insert_entry(&mut resources.meter, resolution.parent, &resolution.name, inode)?)
+        Ok(self.insert_entry(resources, resolution.parent, &resolution.name, inode)?)
     }
 
     pub fn remove_file(
@@ -185,7 +185,7 @@ impl FileSystem {
                 self.remove_entry(resources, target.parent, &target.name)?;
             }
         }
-        self.insert_entry(&mut resources.meter, target.parent, &target.name, inode)?;
+        self.insert_entry(resources, target.parent, &target.name, inode)?;
         Ok(self.remove_entry(resources, source.parent, &source.name)?)
     }
 

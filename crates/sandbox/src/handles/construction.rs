@@ -8,7 +8,8 @@ use crate::guest_memory::{GuestMemory, read_u32};
 use crate::meter::{Account, reserve_buffer};
 use crate::process::{CallResult, Process};
 use hashfold_model::{
-    Application, Argument, Kind, Object, Operation, ResultMode, Thunk, Tree, TreeEntry, Value,
+    Application, Argument, Handle, Kind, Object, Operation, ResultMode, Thunk, Tree, TreeEntry,
+    Value, quote_name,
 };
 
 const STRING_BYTES: usize = 8;
@@ -56,13 +57,14 @@ impl Process<'_> {
             let name = self.copy_string(memory, record, 0)?;
             let value = self.handles.get(read_u32(record, 8))?;
             let handle = value.get_handle().ok_or_else(|| {
-                create_misuse_error(format!("entry {name:?} is a thunk; use create_collection"))
+                let name = quote_name(&name);
+                create_misuse_error(format!("entry {name} is a thunk; use create_collection"))
             })?;
             is_readable &= matches!(value, Value::Object(_));
             entries.push(TreeEntry { name, handle });
         }
         let tree = Tree::new(entries).map_err(create_misuse_error)?;
-        let handle = self.resources.store_object(Object::from_tree(&tree))?;
+        let handle = self.store_encoding(tree.get_memory_bytes(), || Object::from_tree(&tree))?;
         self.insert_value(if is_readable {
             Value::Object(handle)
         } else {
@@ -111,7 +113,7 @@ impl Process<'_> {
         path_length: u32,
     ) -> CallResult<u32> {
         let path = self.read_string(memory, path_address, path_length)?;
-        self.resources.meter.allocate_bytes(Account::Result, path_length.into())?;
+        self.resources.allocate_bytes(Account::Result, path_length.into())?;
         let argument = self.bind_argument(source, ACCESS_SHALLOW)?;
         self.store_thunk(Operation::SelectPath(path.into()), vec![argument])
     }
@@ -164,7 +166,7 @@ impl Process<'_> {
     ) -> CallResult<String> {
         let text =
             self.read_string(memory, read_u32(record, offset), read_u32(record, offset + 4))?;
-        self.resources.meter.allocate_bytes(Account::Result, text.len() as u64)?;
+        self.resources.allocate_bytes(Account::Result, text.len() as u64)?;
         Ok(text.into())
     }
 
@@ -174,7 +176,7 @@ impl Process<'_> {
         let hash = value.to_argument().get_target();
         let object = value.get_handle();
         if let Some(object) = object {
-            self.handles.add_reference(&mut self.resources.meter, object)?;
+            self.handles.add_reference(&mut self.resources, object)?;
         }
         Ok(match (access, object.map_or(Kind::Thunk, |object| object.kind)) {
             (ACCESS_STRICT, Kind::Thunk) => Argument::Strict(hash),
@@ -188,8 +190,21 @@ impl Process<'_> {
 
     fn store_thunk(&mut self, operation: Operation, arguments: Vec<Argument>) -> CallResult<u32> {
         let thunk = Thunk::new(operation, arguments).map_err(create_misuse_error)?;
-        let handle = self.resources.store_object(Object::from_thunk(&thunk))?;
+        let handle =
+            self.store_encoding(thunk.measure_encoding(), || Object::from_thunk(&thunk))?;
         self.insert_value(Value::Thunk(handle.hash))
+    }
+
+    /// The meter counts an object once, but its decoded form still exists while it is encoded.
+    fn store_encoding(
+        &mut self,
+        encoded_bytes: u64,
+        encode: impl FnOnce() -> Object,
+    ) -> CallResult<Handle> {
+        self.resources.allocate_unmetered_bytes(encoded_bytes)?;
+        let handle = self.resources.store_object(encode())?;
+        self.resources.release_unmetered_bytes(encoded_bytes);
+        Ok(handle)
     }
 }
 

@@ -4,9 +4,13 @@ use super::create_misuse_error;
 use super::table::{NULL_HANDLE, PROCEDURE_HANDLE};
 use crate::guest_memory::{GuestMemory, copy_prefix};
 use crate::meter::OPERATION_FUEL;
-use crate::process::{CallResult, Process, ReadAhead};
-use hashfold_model::{Abort, Handle, Kind, Outcome, Tree, Value};
-use std::sync::Arc;
+use crate::process::{CallResult, Process};
+use crate::read_ahead::ReadAhead;
+use hashfold_model::{Abort, Handle, Kind, Map, Outcome, Tree, Value};
+use std::{collections::hash_map::Entry, sync::Arc};
+
+/// The copies of an awaited thunk's hash and outcome, here and in the host.
+const AWAITED_THUNK_BYTES: u64 = 256;
 
 impl Process<'_> {
     pub fn get_procedure(&mut self, _: &mut GuestMemory<'_>) -> CallResult<u32> {
@@ -142,12 +146,18 @@ impl Process<'_> {
         let records = memory.get_records(handles_address, count)?;
         memory.get_records::<4>(results_address, count)?;
         self.charge_list(count)?;
-        let mut handles: Vec<u32> = records.iter().copied().map(u32::from_le_bytes).collect();
-        let (mut thunks, mut thunk_indexes) = (Vec::new(), Vec::new());
-        for (index, handle) in handles.iter().enumerate() {
-            if let Value::Thunk(hash) = self.handles.get(*handle)? {
+        // The results may overlap the handles.
+        let list_bytes = size_of_val(records) as u64;
+        self.resources.allocate_unmetered_bytes(list_bytes)?;
+        let mut handles = records.to_vec();
+        let (mut thunks, mut thunk_indexes) = (Vec::new(), Map::default());
+        for handle in &handles {
+            if let Value::Thunk(hash) = self.handles.get(u32::from_le_bytes(*handle))?
+                && let Entry::Vacant(entry) = thunk_indexes.entry(hash)
+            {
+                self.resources.allocate_unmetered_bytes(AWAITED_THUNK_BYTES)?;
+                entry.insert(thunks.len());
                 thunks.push(hash);
-                thunk_indexes.push(index);
             }
         }
         if !thunks.is_empty() {
@@ -157,15 +167,18 @@ impl Process<'_> {
                     format!("got {} outcomes for {} thunks", outcomes.len(), thunks.len());
                 return Err(Abort::Transient(message).into());
             }
-            for (index, outcome) in thunk_indexes.into_iter().zip(outcomes) {
-                handles[index] = match outcome {
-                    Outcome::Value(object) => self.insert_value(Value::Object(object))?,
-                    Outcome::Failure(_) => NULL_HANDLE,
-                };
+            for handle in &mut handles {
+                if let Value::Thunk(hash) = self.handles.get(u32::from_le_bytes(*handle))? {
+                    *handle = u32::to_le_bytes(match outcomes[thunk_indexes[&hash]] {
+                        Outcome::Value(object) => self.insert_value(Value::Object(object))?,
+                        Outcome::Failure(_) => NULL_HANDLE,
+                    });
+                }
             }
         }
-        let results: Vec<_> = handles.into_iter().map(u32::to_le_bytes).collect();
-        Ok(memory.write_bytes(results_address, results.as_flattened())?)
+        let thunk_bytes = AWAITED_THUNK_BYTES * thunks.len() as u64;
+        self.resources.release_unmetered_bytes(list_bytes + thunk_bytes);
+        Ok(memory.write_bytes(results_address, handles.as_flattened())?)
     }
 
     pub fn set_result(&mut self, _: &mut GuestMemory<'_>, handle: u32) -> CallResult {
@@ -174,7 +187,7 @@ impl Process<'_> {
     }
 
     pub(super) fn insert_value(&mut self, value: Value) -> CallResult<u32> {
-        Ok(self.handles.insert(&mut self.resources.meter, value)?)
+        Ok(self.handles.insert(&mut self.resources, value)?)
     }
 
     pub(super) fn charge_list(&mut self, item_count: u32) -> Result<(), Abort> {

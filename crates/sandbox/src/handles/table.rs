@@ -4,8 +4,8 @@
 //! what it derives from them. Index 0 is the null handle, and the arguments follow in order.
 
 use super::create_misuse_error;
-use crate::meter::{Account, Meter};
-use crate::process::CallResult;
+use crate::meter::Account;
+use crate::process::{CallResult, Resources};
 use hashfold_model::{Abort, Completion, Handle, Hash, Outcome, Set, Tree, Value};
 use std::sync::Arc;
 
@@ -40,16 +40,20 @@ impl<'a> HandleTable<'a> {
         value.copied().ok_or_else(|| create_misuse_error(format!("handle {handle} does not exist")))
     }
 
-    pub fn insert(&mut self, meter: &mut Meter, value: Value) -> Result<u32, Abort> {
-        meter.allocate_bytes(Account::Metadata, HANDLE_BYTES)?;
+    pub fn insert(&mut self, resources: &mut Resources<'_>, value: Value) -> Result<u32, Abort> {
+        resources.allocate_bytes(Account::Metadata, HANDLE_BYTES)?;
         self.derived_values.push(value);
         u32::try_from(self.arguments.len() + self.derived_values.len())
             .map_err(|_| Abort::Transient("the execution has 2^32 handles".into()))
     }
 
-    pub fn add_reference(&mut self, meter: &mut Meter, object: Handle) -> Result<(), Abort> {
+    pub fn add_reference(
+        &mut self,
+        resources: &mut Resources<'_>,
+        object: Handle,
+    ) -> Result<(), Abort> {
         if self.referenced_hashes.insert(object.hash) {
-            meter.allocate_bytes(Account::Metadata, HANDLE_BYTES)?;
+            resources.allocate_bytes(Account::Metadata, HANDLE_BYTES)?;
             self.references.push(object);
         }
         Ok(())

@@ -93,6 +93,7 @@ impl Process<'_> {
             position +=
                 self.file_system.read_file(resources, inode, position, buffer, read_ahead)? as u64;
         }
+        self.descriptors.limit_read_ahead(&mut self.resources, fd)?;
         Ok((position - offset) as u32)
     }
 
@@ -201,6 +202,7 @@ impl Process<'_> {
             let descriptor = self.descriptors.remove(fd)?;
             let replaced = std::mem::replace(self.descriptors.get(target_fd)?, descriptor);
             self.release_descriptor(&replaced);
+            self.descriptors.limit_read_ahead(&mut self.resources, target_fd)?;
         }
         Ok(())
     }

@@ -2,10 +2,17 @@
 
 use super::Errno;
 use crate::file_system::{InodeIndex, ROOT};
-use crate::process::ReadAhead;
-use std::{cmp::Reverse, collections::BinaryHeap};
+use crate::process::Resources;
+use crate::read_ahead::ReadAhead;
+use hashfold_model::{Abort, CHUNK_BYTES};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 16;
+/// Only the descriptors that were read last keep a whole chunk of the host.
+const MAX_RETAINED_CHUNK_COUNT: usize = 8;
+/// The other descriptors keep copies, each of up to an equal share of this.
+const COPIED_READ_AHEAD_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Target {
@@ -56,6 +63,8 @@ impl Descriptor {
 pub struct DescriptorTable {
     descriptors: Vec<Option<Descriptor>>,
     free_numbers: BinaryHeap<Reverse<u32>>,
+    /// The descriptors that may retain a chunk. The one that was read last is at the back.
+    retaining_numbers: VecDeque<u32>,
 }
 
 impl DescriptorTable {
@@ -69,7 +78,7 @@ impl DescriptorTable {
             Some(Descriptor::new(Target::StandardError, false, true)),
             Some(Descriptor { is_preopened: true, ..root }),
         ]);
-        Self { descriptors, free_numbers: BinaryHeap::new() }
+        Self { descriptors, free_numbers: BinaryHeap::new(), retaining_numbers: VecDeque::new() }
     }
 
     pub fn get(&mut self, number: u32) -> Result<&mut Descriptor, Errno> {
@@ -83,9 +92,41 @@ impl DescriptorTable {
         }
     }
 
+    fn count_open_descriptors(&self) -> usize {
+        self.descriptors.len() - self.free_numbers.len()
+    }
+
+    /// Call it when descriptor `number` has a new `read_ahead`.
+    pub fn limit_read_ahead(
+        &mut self,
+        resources: &mut Resources<'_>,
+        number: u32,
+    ) -> Result<(), Abort> {
+        if self.retaining_numbers.back() == Some(&number)
+            || !self.get(number).is_ok_and(|descriptor| descriptor.read_ahead.retains_chunk())
+        {
+            return Ok(());
+        }
+        self.retaining_numbers.retain(|other| *other != number);
+        self.retaining_numbers.push_back(number);
+        let share_bytes = COPIED_READ_AHEAD_BYTES / self.count_open_descriptors();
+        if self.retaining_numbers.len() > MAX_RETAINED_CHUNK_COUNT
+            && let Some(oldest) = self.retaining_numbers.pop_front()
+            && let Ok(descriptor) = self.get(oldest)
+        {
+            descriptor
+                .read_ahead
+                .release_chunk(resources, share_bytes.min(CHUNK_BYTES as usize))?;
+        }
+        Ok(())
+    }
+
     pub fn check_capacity(&self) -> Result<(), Errno> {
-        let open_count = self.descriptors.len() - self.free_numbers.len();
-        if open_count < MAX_DESCRIPTOR_COUNT { Ok(()) } else { Err(Errno::Mfile) }
+        if self.count_open_descriptors() < MAX_DESCRIPTOR_COUNT {
+            Ok(())
+        } else {
+            Err(Errno::Mfile)
+        }
     }
 
     pub fn insert(&mut self, descriptor: Descriptor) -> u32 {

@@ -4,6 +4,11 @@ use super::{Progress, StepError};
 use hashfold_model::{Hash, StepIndex};
 
 impl Progress {
+    pub(super) fn abort_step(&mut self, step: StepIndex, message: &str) {
+        let message = self.steps.diagnostic_budget.copy_diagnostic(message);
+        self.fail_step(step, StepError::Aborted(message));
+    }
+
     pub(super) fn fail_step(&mut self, step: StepIndex, error: StepError) {
         if self.steps.errors.get(&step) == Some(&StepError::DeterminismFault) {
             return;

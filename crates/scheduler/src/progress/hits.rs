@@ -3,8 +3,8 @@
 use super::Progress;
 use crate::{Charge, RunContext};
 use hashfold_model::{
-    Cost, Edge, Evidence, Graph, Hash, Kind, Location, NodeList, Outcome, Selector, StepIndex,
-    StepRecord, Witness,
+    Cost, DiagnosticBudget, Edge, Evidence, Graph, Hash, Kind, Location, NodeList, Outcome,
+    Selector, StepIndex, StepRecord, Witness,
 };
 use smallvec::smallvec;
 
@@ -20,7 +20,12 @@ pub struct RecordSummary {
 }
 
 impl RecordSummary {
-    pub fn new(record: StepRecord, context: &RunContext, is_paid: bool) -> Self {
+    pub fn new(
+        record: StepRecord,
+        context: &RunContext,
+        is_paid: bool,
+        diagnostic_budget: &DiagnosticBudget,
+    ) -> Self {
         let has_evidence = !record.evidence.is_empty();
         let origin = record.find_origin(context.tenant);
         Self {
@@ -31,7 +36,7 @@ impl RecordSummary {
             witness: record.find_trusted_witness(&context.suspects),
             // A nested run charges paid steps too.
             cost: record.cost.filter(|_| !is_paid || context.depth > 0).map(Box::new),
-            diagnostic: record.diagnostic.into(),
+            diagnostic: diagnostic_budget.copy_diagnostic(&record.diagnostic).into(),
         }
     }
 }
@@ -59,9 +64,7 @@ impl Progress {
         {
             return;
         }
-        if !record.diagnostic.is_empty() {
-            self.steps.diagnostics.insert(step, record.diagnostic.to_string());
-        }
+        self.steps.set_diagnostic(step, &record.diagnostic);
         let state = &mut self.steps[step];
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);

@@ -2,8 +2,8 @@
 //!
 //! A miss only makes values doubtful. The next plan's survey decides what is recomputed.
 
+use super::Progress;
 use super::steps::Availability;
-use super::{Progress, StepError};
 use crate::{MissingInput, ValueId};
 use hashfold_model::{Edge, Hash, Kind, NodeIndex, Selector, Set, StepIndex};
 use std::{collections::BTreeMap, time::Duration};
@@ -149,7 +149,7 @@ impl Progress {
             let must_run = self.checks.is_pending(step) || state.is_pending() || state.is_lost();
             if must_run && state.cause.is_none() {
                 let message = format!("object {hash} {LOST_OBJECT_SUFFIX}");
-                self.fail_step(step, StepError::Aborted(message));
+                self.abort_step(step, &message);
                 self.needs_replanning = true;
             }
         }

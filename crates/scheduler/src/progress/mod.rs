@@ -187,7 +187,7 @@ impl Progress {
     }
 
     pub fn get_diagnostic(&self, step: StepIndex) -> &str {
-        self.steps.diagnostics.get(&step).map_or("", String::as_str)
+        self.steps.get_diagnostic(step)
     }
 
     pub fn is_published(&self, step: StepIndex) -> bool {

@@ -27,7 +27,7 @@ impl Progress {
             _ if !is_assignee => {}
             StepResult::Aborted(message, spending) => {
                 self.add_spending(step, spending);
-                self.fail_step(step, StepError::Aborted(message));
+                self.abort_step(step, &message);
             }
             StepResult::TimedOut => {
                 let attempt = self.attempts.open_attempt(step);
@@ -45,7 +45,7 @@ impl Progress {
                 let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
                 nodes.insert(node);
                 if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count()) {
-                    self.fail_step(step, StepError::Aborted(message));
+                    self.abort_step(step, &message);
                 } else {
                     self.retry_on_other_node(step, node);
                 }
@@ -113,9 +113,7 @@ impl Progress {
                     self.context.create_witness(Evidence { outcome, node: executor }, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
-                if !finished.diagnostic.is_empty() {
-                    self.steps.diagnostics.insert(step, finished.diagnostic);
-                }
+                self.steps.set_diagnostic(step, &finished.diagnostic);
             }
         }
         if !self.checks.is_pending(step) {

@@ -9,6 +9,15 @@ use crate::{
 };
 use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
 
+/// With its literals and routes, an assignment must fit in one message of the transport.
+const MAX_ASSIGNMENT_BYTES: u64 = 1000 << 20;
+/// The steps after an assignment's first one add at most this much.
+const FURTHER_STEP_BYTES: u64 = 64 << 20;
+/// The worker fetches an assignment's further literals from the coordinator.
+const MAX_INLINED_BYTES: usize = 16 << 20;
+/// An edge in a message, with its value's handle and holders.
+const EDGE_BYTES: u64 = 96;
+
 impl Progress {
     /// Forwards the value of `step` to the consumers that its producer may not have told. Unless
     /// `is_assignee`, the step had been taken from its reporter. Then no consumer is sure to have the
@@ -58,8 +67,13 @@ impl Progress {
 
     /// The next message for a worker. Pass the call's result to `handle_assignment_reply`.
     pub fn poll_assignment(&mut self) -> Option<(NodeIndex, Assignment)> {
+        self.build_assignment(MAX_ASSIGNMENT_BYTES)
+    }
+
+    /// Defers the steps that do not fit in `max_bytes`, and aborts one that does not fit alone.
+    pub(super) fn build_assignment(&mut self, max_bytes: u64) -> Option<(NodeIndex, Assignment)> {
         let (node, outbox, has_more_steps) = self.dispatcher.poll_outbox()?;
-        let Outbox { steps, forwarded, rerouted, revoked } = outbox;
+        let Outbox { mut steps, forwarded, rerouted, revoked } = outbox;
         let mut builder = AssignmentBuilder::default();
         builder.assignment.revoked = revoked;
         builder.assignment.has_more_steps = Some(has_more_steps);
@@ -68,7 +82,8 @@ impl Progress {
         forwarded.into_iter().for_each(|step| builder.add_value(self, ValueId::Step(step)));
         builder.assignment.routes =
             rerouted.into_iter().map(|step| self.find_route(step)).collect();
-        for step in steps {
+        let mut remaining_bytes = None;
+        while let Some(step) = steps.pop_front() {
             let is_unlocated = |edge: &Edge| {
                 matches!(ValueId::from_edge(*edge), Some(ValueId::Object(index))
                     if self.objects.locations[index as usize].is_none())
@@ -78,10 +93,33 @@ impl Progress {
                 self.needs_replanning = true;
                 continue;
             }
-            builder.add_inputs(self, step);
-            let (assigned, limits) = (self.describe_step(step), self.get_limits(step));
             let operation =
                 ShippedOperation::InGraph(self.graph.clone(), self.graph.get_operation_index(step));
+            let step_bytes = builder.measure_step(&operation, self.graph.get_edges(step));
+            remaining_bytes = Some(match remaining_bytes {
+                None if step_bytes > max_bytes => {
+                    let message = format!(
+                        "the step's arguments and inputs take {step_bytes} bytes to describe; \
+                         the limit is {max_bytes}"
+                    );
+                    self.dispatcher.unassign_step(step, Some(node));
+                    self.abort_step(step, &message);
+                    steps.retain(|step| self.dispatcher.find_worker(*step) == Some(node));
+                    continue;
+                }
+                None => FURTHER_STEP_BYTES.min(max_bytes - step_bytes),
+                Some(remaining_bytes) if step_bytes <= remaining_bytes => {
+                    remaining_bytes - step_bytes
+                }
+                Some(_) => {
+                    steps.push_front(step);
+                    self.dispatcher.defer_steps(node, steps);
+                    builder.assignment.has_more_steps = Some(true);
+                    break;
+                }
+            });
+            builder.add_inputs(self, step);
+            let (assigned, limits) = (self.describe_step(step), self.get_limits(step));
             builder.assignment.add_step(assigned, operation, limits);
         }
         Some((node, builder.assignment))
@@ -169,18 +207,28 @@ impl Progress {
 struct AssignmentBuilder {
     assignment: Assignment,
     listed_values: Set<ValueId>,
+    inlined_bytes: usize,
 }
 
 impl AssignmentBuilder {
+    /// What a step would add to the message, without its literals.
+    fn measure_step(&self, operation: &Operation, edges: &[Edge]) -> u64 {
+        let is_listed = self.assignment.has_operation(operation);
+        EDGE_BYTES * edges.len() as u64 + if is_listed { 0 } else { operation.measure_encoding() }
+    }
+
     fn add_value(&mut self, progress: &Progress, id: ValueId) {
         let Some(location) = progress.find_location(id) else { return };
         if progress.topology.count_consumers(id) > 1 && !self.listed_values.insert(id) {
             return;
         }
         let bytes = match id {
-            ValueId::Object(index) => progress.objects.literals.get(&index).cloned(),
-            ValueId::Step(_) => None,
+            ValueId::Object(index) if self.inlined_bytes < MAX_INLINED_BYTES => {
+                progress.objects.literals.get(&index).cloned()
+            }
+            ValueId::Object(_) | ValueId::Step(_) => None,
         };
+        self.inlined_bytes += bytes.as_ref().map_or(0, |bytes| bytes.len());
         let (location, is_shared) = (location.clone(), progress.topology.is_shared(id));
         let is_exclusive = progress.topology.count_consumers(id) == 1;
         let value = KnownValue {

@@ -2,7 +2,8 @@
 
 use super::StepError;
 use hashfold_model::{
-    Failure, Graph, Location, Map, NodeIndex, NodeList, Outcome, StepIndex, Witness,
+    DiagnosticBudget, Failure, Graph, Location, Map, NodeIndex, NodeList, Outcome, StepIndex,
+    Witness,
 };
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -155,7 +156,9 @@ pub(super) struct StepTable {
     step_count: usize,
     settled_count: u64,
     pub errors: BTreeMap<StepIndex, StepError>,
-    pub diagnostics: Map<StepIndex, String>,
+    diagnostics: Map<StepIndex, String>,
+    /// Covers `diagnostics`, and the messages of aborts in `errors`.
+    pub diagnostic_budget: DiagnosticBudget,
 }
 
 impl StepTable {
@@ -177,6 +180,7 @@ impl StepTable {
             settled_count: 0,
             errors: BTreeMap::new(),
             diagnostics: Map::default(),
+            diagnostic_budget: DiagnosticBudget::default(),
         };
         outputs.iter().for_each(|output| table[*output].is_output = true);
         table
@@ -192,6 +196,16 @@ impl StepTable {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut StepState> {
         self.chunks.iter_mut().flatten()
+    }
+
+    pub fn get_diagnostic(&self, step: StepIndex) -> &str {
+        self.diagnostics.get(&step).map_or("", String::as_str)
+    }
+
+    pub fn set_diagnostic(&mut self, step: StepIndex, diagnostic: &str) {
+        if !diagnostic.is_empty() {
+            self.diagnostics.insert(step, self.diagnostic_budget.copy_diagnostic(diagnostic));
+        }
     }
 
     pub fn settled_count(&self) -> u64 {

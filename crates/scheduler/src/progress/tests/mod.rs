@@ -3,6 +3,7 @@
 mod claims;
 mod dispatch;
 mod misses;
+mod sizes;
 
 use super::Progress;
 use crate::{Binding, WorkerCapacity, WorkerStatus};
