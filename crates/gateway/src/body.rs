@@ -79,11 +79,20 @@ pub fn check_size(size: u64, limit_bytes: u64) -> io::Result<()> {
     })
 }
 
-/// The body's chunks. It fails as soon as the declared or received size exceeds `limit_bytes`.
-pub fn stream_body(body: Body, limit_bytes: u64) -> impl Stream<Item = io::Result<Bytes>> + Send {
+/// The body's chunks. It fails as soon as the declared or received size exceeds `limit_bytes`,
+/// and if it ends before `min_bytes`.
+pub fn stream_body(
+    body: Body,
+    min_bytes: u64,
+    limit_bytes: u64,
+) -> impl Stream<Item = io::Result<Bytes>> + Send {
     futures::stream::try_unfold((body, 0), move |(mut body, size)| async move {
         check_size(body.size_hint().lower().saturating_add(size), limit_bytes)?;
         let Some(frame) = tokio::time::timeout(IDLE_TIMEOUT, body.frame()).await? else {
+            if size < min_bytes {
+                let message = format!("the body ends after {size} of {min_bytes} bytes");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
             return Ok(None);
         };
         let chunk = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
@@ -112,7 +121,7 @@ impl GatewayState {
         let mut reservation = self.buffer_budget.create_reservation(tenant);
         // Pages that are never written cost nothing, so only received bytes are reserved.
         let mut bytes = Vec::with_capacity(declared_bytes as usize);
-        let mut chunks = pin!(stream_body(body, limit_bytes as u64));
+        let mut chunks = pin!(stream_body(body, 0, limit_bytes as u64));
         while let Some(chunk) = chunks.try_next().await? {
             if bytes.len() + chunk.len() > UNMETERED_BYTES {
                 reservation.add_bytes(chunk.len() as u64, self.node.control().count_tenants())?;

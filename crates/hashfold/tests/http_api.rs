@@ -80,6 +80,20 @@ fn bad_requests_get_a_json_error_that_names_the_cause() {
 }
 
 #[test]
+fn a_body_that_is_shorter_than_its_size_is_not_stored() {
+    let cluster = Cluster::start(1);
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    for (length, size) in [(0, 100), (50, 100), (5 << 20, 8 << 20)] {
+        let (route, body) = (format!("PUT /v1/objects?size={size}"), generate_bytes(length, 0));
+        let error = send_request(&endpoint, Some(&token), &route, &body).expect_status(400);
+        let expected = format!("ends after {length} of {size} bytes");
+        assert!(get_text(&error.parse_json(), "error").contains(&expected));
+        let route = format!("GET /v1/objects/{}", hash_blob(&body));
+        send_request(&endpoint, Some(&token), &route, b"").expect_status(404);
+    }
+}
+
+#[test]
 fn an_oversized_body_is_refused_before_it_is_sent() {
     let cluster = Cluster::start(1);
     let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);

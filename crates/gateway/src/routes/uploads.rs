@@ -32,7 +32,8 @@ struct BlobParameters {
     /// If given, a body with another hash is refused.
     #[param(value_type = Option<String>)]
     hash: Option<Hash>,
-    /// The size of a chunked body, so that limits and quotas are checked at once.
+    /// The size of a chunked body, so that limits and quotas are checked at once. A body of another
+    /// size is refused.
     size: Option<u64>,
     /// The placement key. Blobs with the same key share holders. By default this node is one.
     #[param(value_type = Option<u64>)]
@@ -57,7 +58,8 @@ async fn put_blob(
     let position = position.unwrap_or_else(|| {
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
-    let chunks = stream_body(body, size.unwrap_or(gateway.options.max_blob_bytes));
+    let chunks =
+        stream_body(body, size.unwrap_or(0), size.unwrap_or(gateway.options.max_blob_bytes));
     let upload = gateway.node.retention.upload_stream(
         create_uploader(tenant, input),
         position,
