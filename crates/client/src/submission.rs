@@ -103,6 +103,8 @@ impl Submission<'_> {
     ) -> Result<Vec<Hash>> {
         let uploader = self.client.for_job_inputs();
         let (hashes, mut objects) = uploader.hash_files(file, directory).await?;
+        // The description omits a file that no step names, so no release would remove it.
+        objects.retain(|object| object.consumer.is_some());
         self.deferred_objects.clear();
         if let Some(cache) =
             self.client.base_cache.as_ref().filter(|_| hashes.len() > MAX_UNPARSED_FILE_COUNT)
@@ -196,8 +198,10 @@ impl Submission<'_> {
         {
             // The parser names the line of the error.
             let Ok(path) = path else { return Ok(None) };
-            if object.is_none_or(|object| objects[object as usize] != path.handle.hash) {
-                changes.extend(object.map(|object| (object, path.handle.hash)));
+            if let Some(object) =
+                object.filter(|index| objects[*index as usize] != path.handle.hash)
+            {
+                changes.push((object, path.handle.hash));
                 uploads.extend(path.objects);
             }
         }

@@ -158,3 +158,25 @@ fn a_text_line_that_becomes_a_file_line_is_uploaded() {
     assert_eq!(cluster.expect_success(&["get", &hash_blob("777777")]).stdout, b"777777");
     cluster.expect_success(&["verify", get_text(&second.find_record("total"), "computation")]);
 }
+
+#[test]
+fn a_file_that_no_step_names_does_not_outlast_its_job() {
+    let cluster = start_logging_cluster();
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "unused", "file": "unused"}));
+    for index in 0..MIN_BASE_STEP_COUNT {
+        graph.add_step(&format!("constant-{index}"), &format!("sum {index}"), &[]);
+    }
+    graph.write_file(&cluster.workspace, "night.jsonl");
+    let run_night = |content: &str| {
+        cluster.workspace.write_file("unused", content);
+        cluster.expect_success(&["run", "night.jsonl"]).get_last_record()
+    };
+    let contents = ["first night", "second night"];
+    let summaries = contents.map(run_night);
+    assert_eq!(count_messages(&cluster, "applied the changes"), 1);
+    for (summary, content) in summaries.iter().zip(contents) {
+        cluster.expect_success(&["release", get_text(summary, "job")]);
+        cluster.run_command(&["get", &hash_blob(content)]).expect_invalid_input(&["not found"]);
+    }
+}

@@ -19,11 +19,31 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A cancelled job that cannot write its claims in this time leaves its steps to a later job.
-const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+/// A cancelled job that cannot read its records or write its claims in this time leaves its steps
+/// to a later job.
+const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a job continues to publish after its cancellation.
+const CANCELLED_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A run used a memo hit whose cost is unreachable, so it cannot be billed.
 struct MissingCost;
+
+/// Runs `future` until `timeout` after the job's cancellation.
+async fn run_with_cancellation_timeout<T>(
+    live: &LiveJob,
+    timeout: Duration,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    let expiry = async {
+        live.cancel_requested.cancelled().await;
+        tokio::time::sleep(timeout).await
+    };
+    tokio::select! {
+        biased;
+        value = future => Some(value),
+        () = expiry => None,
+    }
+}
 
 impl Jobs {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
@@ -64,8 +84,9 @@ impl Jobs {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
-        let Some(PreparedJob { mut driver, start_time, verified_trees }) =
-            live.cancel_requested.run_until_cancelled(preparing).await
+        // A cancelled job is prepared too, since only the records show which steps it must pay for.
+        let Some(Some(PreparedJob { mut driver, start_time, verified_trees })) =
+            run_with_cancellation_timeout(live, CANCELLED_CLAIM_TIMEOUT, preparing).await
         else {
             self.finish_unbilled_job(entry, live, None).await;
             return Ok(());
@@ -85,20 +106,16 @@ impl Jobs {
                     }
                 }
             };
-            if live.cancel_requested.run_until_cancelled(driving).await.is_none() {
-                self.finish_cancelled_job(entry, live, driver, &mut observer).await;
-                return Ok(());
-            }
-            while let Err(error) =
-                self.finish_job(entry, live, driver, &mut observer, verified_trees.as_deref()).await
-            {
-                if driver.progress.ledger().lacks_cost() {
-                    return Err(MissingCost);
+            if live.cancel_requested.run_until_cancelled(driving).await.is_some() {
+                let trees = verified_trees.as_deref();
+                let finishing = self.retry_finish(entry, live, driver, &mut observer, trees);
+                let timeout = CANCELLED_PUBLICATION_TIMEOUT;
+                if let Some(result) = run_with_cancellation_timeout(live, timeout, finishing).await
+                {
+                    return result;
                 }
-                tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
-                live.status.lock().waiting_for = Some(format!("publication: {error}"));
-                self.wait_for_finish_retry().await;
             }
+            self.finish_cancelled_job(entry, live, driver, &mut observer).await;
             Ok(())
         };
         tokio::select! {
@@ -109,19 +126,20 @@ impl Jobs {
     }
 
     /// Takes the plan that this node made at submission, or rebuilds one from the records.
+    /// Returns `None` if the description is lost.
     async fn obtain_prepared_job(
         &self,
         entry: &JobEntry,
         options: &JobOptions,
         live: &LiveJob,
         requires_whole_costs: bool,
-    ) -> PreparedJob {
+    ) -> Option<PreparedJob> {
         // A concurrent submission with the same ID, which the log rejects, may have left its plan.
         if let Some((spec, prepared)) = self.prepared.lock().remove(&entry.id)
             && spec == entry.spec
             && self.knows_all_suspects(&prepared.driver.progress)
         {
-            return prepared;
+            return Some(prepared);
         }
         let start_time = Instant::now();
         self.begin_later_run(entry, live);
@@ -133,11 +151,13 @@ impl Jobs {
                 self.prepare_job(description, context, None, Authorization::NeededObjects).await
             };
             match preparing.await {
-                Ok((driver, _)) => return PreparedJob { driver, start_time, verified_trees: None },
+                Ok((driver, _)) => {
+                    return Some(PreparedJob { driver, start_time, verified_trees: None });
+                }
                 // The job was never accepted, and has no output that could be reported as failed.
                 Err(JobError::Lost(_)) => {
                     tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
-                    live.cancel_requested.cancel();
+                    return None;
                 }
                 Err(error) => {
                     live.status.lock().waiting_for = Some(format!("its description: {error}"))
@@ -161,6 +181,26 @@ impl Jobs {
             && options.execute_twice
             && driver.progress.request_all_checks()
         {}
+    }
+
+    async fn retry_finish(
+        &self,
+        entry: &JobEntry,
+        live: &LiveJob,
+        driver: &mut RunDriver,
+        observer: &mut ProgressObserver<'_>,
+        verified_trees: Option<&[Hash]>,
+    ) -> Result<(), MissingCost> {
+        while let Err(error) = self.finish_job(entry, live, driver, observer, verified_trees).await
+        {
+            if driver.progress.ledger().lacks_cost() {
+                return Err(MissingCost);
+            }
+            tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
+            live.status.lock().waiting_for = Some(format!("publication: {error}"));
+            self.wait_for_finish_retry().await;
+        }
+        Ok(())
     }
 
     async fn finish_job(
@@ -282,8 +322,15 @@ impl Jobs {
             let report = build_report(&mut driver.progress, live, observer.options);
             let report = StoredReport { outputs: Vec::new(), ..report };
             let totals = live.status.lock().totals;
-            let finish = self.create_finish_command(entry, EndState::Cancelled, totals, &report);
-            if let Ok(finish) = finish.await
+            let state = EndState::Cancelled;
+            let finish = match self.create_finish_command(entry, state, totals, &report).await {
+                // An empty report is inline, so the job ends even if no node can store an object.
+                Err(_) => {
+                    self.create_finish_command(entry, state, totals, &Default::default()).await
+                }
+                finish => finish,
+            };
+            if let Ok(finish) = finish
                 && let commands = sample.iter().cloned().chain([settle, finish]).collect()
                 && let Ok(Ok(_)) =
                     self.retention.propose_results(entry.spec.tenant, &[], commands).await

@@ -1,12 +1,14 @@
 //! Everything that a result reaches is stored from the moment that a lookup can return it.
 
+mod cancellation;
+
 use crate::deletion::{is_readable, wait_until};
 use crate::faulty_engine::{FaultyEngine, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::next_night::{keep_every_base, run_changes};
 use crate::release::wait_until_indexed;
 use hashfold_control::{Attachment, Command, EndState, JobEnd, Lookup, RetentionCommand};
-use hashfold_model::{Handle, Hash, JobId, Outcome};
+use hashfold_model::{Handle, Hash, JobId, Object, Outcome};
 use hashfold_node::{JobOptions, Node};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -55,6 +57,23 @@ async fn begin_empty_removal(node: &Node) {
     node.control().propose(Command::Retention(TENANT, command)).await.unwrap();
 }
 
+/// Removes `hash` and releases `jobs`, whatever roots there are. `delay` runs while the removal is open.
+pub async fn commit_unchecked_removal(
+    node: &Node,
+    hash: Hash,
+    jobs: Vec<JobId>,
+    delay: impl Future<Output = ()>,
+) {
+    let propose = |command| node.control().propose(Command::Retention(TENANT, command));
+    let (id, hashes) = (node.transport().get_local_index().into(), vec![hash]);
+    let last_epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
+    propose(RetentionCommand::BeginRemoval { id, last_epoch, hashes: hashes.clone() })
+        .await
+        .unwrap();
+    delay.await;
+    propose(RetentionCommand::EndRemoval { id, hashes, jobs }).await.unwrap();
+}
+
 fn list_output_keys(lines: &[Value]) -> Vec<Hash> {
     let graph = parse_graph(lines);
     let (hashes, outputs) = (graph.compute_hashes(), graph.labels().iter().filter(|l| l.is_output));
@@ -101,6 +120,27 @@ async fn a_removed_entry_is_stored_again_after_an_attempt_without_a_majority() {
     cluster.wait_until_ready().await;
     assert!(cluster.wait_for_report(job).await.outputs[0].get_result().is_some());
     assert!(is_readable(&node, shared.hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_output_is_stored_again_while_three_nodes_are_down() {
+    let mut cluster = Cluster::start(7).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(10)).await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("fast", "toolbox", "sum 40 2", &[]),
+        create_step("slow", "toolbox", "spin 500000000 echo slow", &[]),
+    ];
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    let (node, output) = (cluster.get_gateway(), Object::from_blob("42").handle().hash);
+    while !is_readable(node, output).await {
+        sleep(Duration::from_millis(10)).await;
+    }
+    commit_unchecked_removal(node, output, Vec::new(), async {}).await;
+    assert!(!has_ended(node, job));
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    assert!(is_readable(node, output).await);
 }
 
 #[tokio::test(start_paused = true)]

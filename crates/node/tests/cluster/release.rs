@@ -1,5 +1,7 @@
 //! Releasing and expiring jobs, and the pins that make that cheap.
 
+mod scope;
+
 use crate::deletion::{
     count_copies, create_directory, delete_object, get_hash, is_readable, put_objects, wait_until,
 };

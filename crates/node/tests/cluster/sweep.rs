@@ -4,8 +4,9 @@ use crate::deletion::{
     count_copies, create_directory, get_hash, is_readable, put_objects, wait_until,
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::publication::commit_unchecked_removal;
 use crate::release::{send_inputs, wait_until_indexed};
-use hashfold_control::{Attachment, Command, RetentionCommand, Settlement};
+use hashfold_control::{Attachment, Command, Settlement};
 use hashfold_model::{Hash, JobId, Location, Object, StatementId};
 use hashfold_node::{JobOptions, NodeOptions};
 use hashfold_replication::Grant;
@@ -223,15 +224,8 @@ async fn a_result_that_was_absent_when_its_job_was_indexed_stays() {
     let (node, hash) = (cluster.get_gateway().clone(), output.handle().hash);
     let job = start_blocked_job(&mut cluster, lines).await;
     wait_for_sweeps(&cluster, "unfinished").await;
-    // No release takes a published result of an unfinished job, so this removal skips the search.
-    let (id, hashes) = (0, vec![hash]);
-    let last_epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
-    let commands = [
-        RetentionCommand::BeginRemoval { id, last_epoch, hashes: hashes.clone() },
-        RetentionCommand::EndRemoval { id, hashes, jobs: vec![first_job] },
-    ];
-    let batch = commands.map(|command| Command::Retention(TENANT, command));
-    node.control().propose(Command::Batch(batch.into())).await.unwrap();
+    // No release takes a published result of an unfinished job.
+    commit_unchecked_removal(&node, hash, vec![first_job], async {}).await;
     node.jobs.cancel_job(TENANT, job).await.unwrap();
     wait_until_indexed(&cluster).await;
     assert!(!is_readable(&node, hash).await);

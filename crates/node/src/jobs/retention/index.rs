@@ -128,19 +128,19 @@ impl Retention {
         let mut pins: BTreeMap<u64, RootSet> =
             pins.into_iter().map(|pin| (pin, roots.clone())).collect();
         pins.extend(self.pin_reports(tenant, &roots).await?);
-        let mut expiries = Vec::new();
+        let (mut expiries, mut evaluations) = (Vec::new(), Vec::new());
         for RootContents { root, job, .. } in group {
             let Some((job, options)) = job else { continue };
             expiries.extend(options.expire_after_ms.map(|duration_ms| (*job, duration_ms)));
             if let Some(parent) = options.parent {
-                if self.control.is_job_released(tenant, parent)? {
-                    expiries.push((*job, 0));
-                }
+                evaluations.extend(self.read_evaluation(tenant, *root, &Set::default()).await?);
                 pins.entry(derive_parent_pin(parent))
                     .or_default()
                     .add_roots(&RootSet::from_iter([*root]));
             }
         }
+        let unassigned = self.reassign_evaluations(tenant, evaluations, &Set::default()).await?;
+        expiries.extend(unassigned.iter().map(|entry| (entry.id, 0)));
         let command =
             RetentionCommand::IndexRoots { roots, pins: pins.into_iter().collect(), expiries };
         self.control.propose(Command::Retention(tenant, command)).await?;

@@ -3,11 +3,9 @@
 //! A removal whose node fails before that entry has no effect, and nothing completes it later.
 
 use super::guard::{MAX_ATTEMPT_COUNT, create_contention_error, is_stale_epoch};
-use super::index::derive_parent_pin;
 use super::roots::{InputScope, MAX_GROUP_ROOT_COUNT, ReachedObjects, find_description_hash};
 use super::search::{Purpose, RootSearch, Verdict};
 use super::{DeletionStatus, create_unavailable_error};
-use crate::jobs::types::JobSettings;
 use crate::logging::LogError;
 use crate::{JobError, Retention};
 use hashfold_control::{Command, EndState, JobEntry, RetentionCommand, RootSet};
@@ -52,7 +50,7 @@ impl Retention {
         self.run_detached(async move {
             let current_epoch = retention.read_removal_epoch(tenant).await?;
             let max_epoch = max_epoch.unwrap_or(current_epoch);
-            let purpose = Purpose::Deletion { max_epoch };
+            let purpose = Purpose::Deletion { max_epoch, is_recursive };
             let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
             if is_recursive {
                 let objects = reached.add_hashes(&retention, &hashes).await?.into_iter();
@@ -112,8 +110,16 @@ impl Retention {
         // An unindexed root only makes the search longer.
         self.index_roots(tenant).await.log_error("index the roots");
         let (mut removed_bytes, mut result) = (0, Ok(()));
-        for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT) {
-            let entries = self.list_jobs_with_descendants(tenant, jobs).await?;
+        let mut groups = Vec::new();
+        for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT).rev() {
+            let mut entries = Vec::new();
+            for job in jobs {
+                entries.push(self.storage.find_job(tenant, *job).await?);
+            }
+            groups.push(entries);
+        }
+        while let Some(mut entries) = groups.pop() {
+            result = self.add_descendants(tenant, &mut entries).await.and(result);
             let mut hashes = Vec::new();
             for entry in &entries {
                 match self.list_released_objects(entry).await {
@@ -142,6 +148,10 @@ impl Retention {
                 removed_bytes +=
                     self.remove_objects(tenant, &purpose, &candidates).await?.removable_bytes;
             }
+            // A concurrent release may have passed evaluations to these jobs.
+            let released_count = entries.len();
+            result = self.add_descendants(tenant, &mut entries).await.and(result);
+            groups.extend(Some(entries.split_off(released_count)).filter(|late| !late.is_empty()));
         }
         result.map(|()| removed_bytes).map_err(|error| {
             create_unavailable_error(format!(
@@ -150,30 +160,8 @@ impl Retention {
         })
     }
 
-    async fn list_jobs_with_descendants(
-        &self,
-        tenant: TenantId,
-        jobs: &[JobId],
-    ) -> Result<Vec<JobEntry>, JobError> {
-        let mut entries = Vec::new();
-        for job in jobs {
-            entries.push(self.storage.find_job(tenant, *job).await?);
-        }
-        let mut expanded_count = 0;
-        while let Some(parent) = entries.get(expanded_count).map(|entry| entry.id) {
-            for root in self.control.read_pin_roots(tenant, derive_parent_pin(parent))?.iter() {
-                let is_child = |entry: &JobEntry| {
-                    entry.end.is_some()
-                        && JobSettings::from_entry(entry).options.parent == Some(parent)
-                };
-                entries.extend(self.read_retained_job(tenant, root)?.filter(is_child));
-            }
-            expanded_count += 1;
-        }
-        Ok(entries)
-    }
-
-    /// What the job needs, and the outputs that it may have stored without returning them.
+    /// What the job needs, the files that were sent with it, and the outputs that it may have stored
+    /// without returning them.
     async fn list_released_objects(&self, entry: &JobEntry) -> Result<Vec<Hash>, JobError> {
         let description_hashes = Vec::from_iter(find_description_hash(entry));
         if let Err(JobError::UnknownObjects(_)) =
@@ -183,6 +171,11 @@ impl Retention {
         }
         let objects = self.list_job_objects(entry, InputScope::All).await?;
         let mut hashes: Vec<Hash> = objects.into_iter().map(|(hash, _)| hash).collect();
+        // A client also sends a file that has the bytes of a literal.
+        match self.storage.load_any_job_graph(entry).await {
+            Err(JobError::Lost(_)) => {}
+            graph => hashes.extend(graph?.objects()),
+        }
         // A job that started again after a new suspect may have succeeded with other outputs.
         if self.get_faults().count() > 0
             || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
@@ -242,11 +235,18 @@ impl Retention {
             }
         }
         let (mut search, mut total) = (RootSearch::new(self, tenant, purpose), Verdict::default());
+        let named_hashes: Set<Hash> = match purpose {
+            Purpose::Deletion { is_recursive: false, .. } => candidates.iter().copied().collect(),
+            _ => Set::default(),
+        };
         let no_candidates = candidates.is_empty().then_some(candidates);
         for candidates in candidates.chunks(MAX_REMOVAL_OBJECT_COUNT).chain(no_candidates) {
             let Verdict { statuses, removable_hashes, .. } =
                 search.judge_candidates(candidates).await?;
             total.statuses.extend(statuses);
+            if let Purpose::Deletion { is_recursive: false, .. } = purpose {
+                self.upload_entries(tenant, &removable_hashes, &named_hashes).await?;
+            }
             if !removable_hashes.is_empty() || !jobs.is_empty() {
                 let jobs = std::mem::take(&mut jobs);
                 let verdict =

@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 /// What a removal gives up.
 pub(super) enum Purpose {
     /// Uploads of at most `max_epoch`. A later one follows the deletion, so a delayed copy of the
-    /// request cannot remove it.
-    Deletion { max_epoch: u64 },
+    /// request cannot remove it. Without `is_recursive`, the entries of a tree become uploads.
+    Deletion { max_epoch: u64, is_recursive: bool },
     /// These jobs with their inputs, and no upload.
     Release(Set<JobId>),
     /// These inputs, and no job or upload. It spares what unfinished jobs have stored so far.
@@ -93,7 +93,7 @@ impl<'a> RootSearch<'a> {
                 Purpose::Release(_) => true,
                 // A tree's later upload is a root, which keeps it.
                 Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
-                Purpose::Deletion { max_epoch } => {
+                Purpose::Deletion { max_epoch, .. } => {
                     object.get_grant().get_sending_epoch() <= Some(max_epoch)
                 }
             };
@@ -223,7 +223,7 @@ impl<'a> RootSearch<'a> {
         let TreeRoot { epoch, is_input, mut trees } =
             self.retention.read_retained_trees(self.tenant, root)?;
         let is_given_up = match *self.purpose {
-            Purpose::Deletion { max_epoch } => epoch <= max_epoch,
+            Purpose::Deletion { max_epoch, .. } => epoch <= max_epoch,
             Purpose::Release(_) | Purpose::Sweep { .. } => is_input,
         };
         trees.retain(|tree| !(is_given_up && self.given_up_trees.contains(tree)));

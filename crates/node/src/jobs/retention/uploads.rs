@@ -1,6 +1,7 @@
 //! Uploads and reads that are ordered with the tenant's removals.
 
-use super::guard::{MAX_ATTEMPT_COUNT, RemovalCheck, RemovalGuard};
+use super::guard::{MAX_ATTEMPT_COUNT, RemovalCheck, RemovalGuard, create_contention_error};
+use super::roots::ReachedObjects;
 use crate::{JobError, Retention};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -9,7 +10,7 @@ use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
     TreeEntry,
 };
-use hashfold_replication::{Grant, GrantState, LocateError, StoreError};
+use hashfold_replication::{Grant, GrantState, GrantedObject, LocateError, StoreError};
 
 /// Bounds a log entry.
 const MAX_ROOT_TREE_COUNT: usize = 65_536;
@@ -36,6 +37,10 @@ impl Uploader {
             false => Grant::for_upload(self.tenant, epoch),
         }
     }
+}
+
+fn is_tree(object: &GrantedObject) -> bool {
+    object.get_location().handle.kind == Kind::Tree
 }
 
 fn convert_error(error: impl std::fmt::Display) -> StoreError {
@@ -258,32 +263,73 @@ impl Retention {
     ) -> Result<(), JobError> {
         let listed_hashes = Vec::from_iter(hashes.drain());
         let results = self.replication.read_grants(tenant, &listed_hashes, false).await;
-        let (mut trees, mut blobs) = (Vec::new(), Vec::new());
-        for object in results.into_iter().flatten() {
-            hashes.insert(object.hash);
-            if object.state != GrantState::Uploaded
+        let mut objects = Vec::from_iter(results.into_iter().flatten());
+        hashes.extend(objects.iter().map(|object| object.hash));
+        objects.retain(|object| {
+            object.state != GrantState::Uploaded
                 || object.get_grant().get_sending_epoch() < Some(epoch)
-            {
-                match object.get_location().handle.kind {
-                    Kind::Tree => trees.push(object.hash),
-                    _ => blobs.push(object),
-                }
-            }
-        }
-        if trees.is_empty() && blobs.is_empty() {
+        });
+        if objects.is_empty() {
             return Ok(());
         }
-        let grant = Grant::for_upload(tenant, epoch);
-        let result = self.replication.extend_grants(blobs, &grant).await;
-        result.map_err(super::create_unavailable_error)?;
         // The earlier root of a tree keeps its entries until the tree is announced.
-        match self.add_tree_roots(tenant.into(), guard, &trees, &trees).await {
+        let trees = Vec::from_iter(objects.iter().filter(|o| is_tree(o)).map(|tree| tree.hash));
+        match self.grant_uploads(guard, objects, &trees).await {
             Err(JobError::UnknownObjects(_)) => {
                 trees.iter().for_each(|tree| _ = hashes.remove(tree))
             }
             result => result?,
         }
         Ok(self.control.wait_for_read_barrier().await?)
+    }
+
+    /// Makes uploads of stored `objects`, which were read after `guard` was created. The trees among
+    /// them get a root, unless one of `guarded_hashes` was removed since.
+    async fn grant_uploads(
+        &self,
+        guard @ RemovalGuard { tenant, epoch }: RemovalGuard,
+        objects: Vec<GrantedObject>,
+        guarded_hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        let (trees, blobs): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_tree);
+        let result = self.replication.extend_grants(blobs, &Grant::for_upload(tenant, epoch)).await;
+        result.map_err(super::create_unavailable_error)?;
+        let trees = Vec::from_iter(trees.iter().map(|tree| tree.hash));
+        self.add_tree_roots(tenant.into(), guard, &trees, guarded_hashes).await
+    }
+
+    /// Makes uploads of the entries of the trees among `hashes`, which a deletion is about to take,
+    /// apart from `deleted_hashes`. An entry may be only an input or a result so far.
+    pub(super) async fn upload_entries(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        deleted_hashes: &Set<Hash>,
+    ) -> Result<(), JobError> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let guard = RemovalGuard::new(self, tenant);
+            // A tree that no client sent is in no root, and may be incomplete.
+            let mut trees = self.read_granted_objects(tenant, hashes).await?;
+            trees.retain(|object| is_tree(object) && object.state >= GrantState::Input);
+            let mut reached = ReachedObjects::new(tenant);
+            reached.add_hashes(self, &Vec::from_iter(trees.iter().map(|tree| tree.hash))).await?;
+            let locations = Vec::from_iter(trees.iter().map(GrantedObject::get_location));
+            let mut entries = Set::default();
+            for tree in self.replication.fetch_trees(&locations).await.into_iter().flatten() {
+                entries.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+            }
+            let entries = Vec::from_iter(entries.difference(deleted_hashes).copied());
+            let mut objects = self.read_granted_objects(tenant, &entries).await?;
+            objects.retain(|object| object.state != GrantState::Uploaded);
+            if objects.is_empty() {
+                return Ok(());
+            }
+            match self.grant_uploads(guard, objects, &reached.hashes).await {
+                Err(JobError::UnknownObjects(_)) => {}
+                result => return result,
+            }
+        }
+        Err(create_contention_error())
     }
 
     /// Like [`Self::locate_or_restore_objects`], but never finds an object whose removal was confirmed.
