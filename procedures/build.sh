@@ -43,6 +43,11 @@ for package in "${packages[@]}"; do
             sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
     )
     for module in $modules; do
+        if [ "$package" = arrays ]; then
+            # The hash also selects the Python package's rules, which this custom section numbers.
+            { cat "$module" && printf '\0\12\10revision5'; } >target/arrays.wasm
+            module=target/arrays.wasm
+        fi
         if $is_check; then
             cmp "$module" "modules/$(basename "$module")"
         else

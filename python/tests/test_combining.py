@@ -165,3 +165,68 @@ def test_arguments_of_open_mfdataset_work_or_are_refused(tmp_path: Path) -> None
     for name in ("join", "unknown"):
         with pytest.raises(hashfold.InvalidInputError, match=name):
             open_parts(tmp_path, *parts, **{name: "sideways"})
+
+
+@pytest.mark.parametrize("concat_dim", [None, "time"])
+@pytest.mark.parametrize("latitudes", [[10.0, -10.0], [-10.0, 20.0]])
+def test_override_relabels_no_other_grid(tmp_path: Path, latitudes: Any, concat_dim: Any) -> None:
+    parts = create_part([0]), create_part([1]).assign_coords(lat=latitudes)
+    with pytest.raises(hashfold.InvalidInputError, match="'lat'"):
+        open_parts(tmp_path, *parts, join="override", concat_dim=concat_dim)
+
+
+def test_override_relabels_no_other_time(tmp_path: Path) -> None:
+    parts = create_part([0]), create_part([1]).assign_coords(lat=[30.0, 40.0])
+    with pytest.raises(hashfold.InvalidInputError, match="'time'"):
+        open_parts(tmp_path, *parts, join="override")
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_override_accepts_rounding_in_every_tile(tmp_path: Path, calendar: Any) -> None:
+    parts = []
+    for days in ([0, 1], [2, 3]):
+        rounded = create_part(days, "pr")
+        rounded = rounded.assign_coords(time=rounded.time + pd.Timedelta("1s"), lat=[-10.01, 10])
+        parts += [item.convert_calendar(calendar) for item in (create_part(days), rounded)]
+    combined = open_parts(tmp_path, *parts, join="override").compute()
+    assert combined.tas.shape == (4, 2)
+    xr.testing.assert_equal(combined.tas, combined.pr)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_compatible"),
+    [
+        ({"calendar": "noleap"}, {"calendar": "360_day"}, False),
+        ({}, {"calendar": "360_day"}, False),
+        ({}, {"_FillValue": -999}, False),
+        ({"missing_value": -999}, {}, False),
+        ({}, {"_Unsigned": "true"}, False),
+        ({"valid_max": 5}, {"valid_max": 9}, False),
+        ({"units": ".1 mm"}, {"units": "1 mm"}, False),
+        ({"units": ".1 mm"}, {"units": "0.1 mm"}, True),
+        ({"calendar": "noleap"}, {"calendar": "365_day"}, True),
+        ({}, {"calendar": "proleptic_gregorian"}, True),
+        ({}, {"_Unsigned": "false"}, True),
+    ],
+)
+def test_undecoded_attributes_must_agree(
+    tmp_path: Path, first: Any, second: Any, is_compatible: bool
+) -> None:
+    parts = [
+        create_part([day], onset=("time", [day], {"units": "days since 1850-01-01"} | attributes))
+        for day, attributes in enumerate([first, second])
+    ]
+    parts = [part.assign_coords(time=[day]) for day, part in enumerate(parts)]
+    if is_compatible:
+        assert open_parts(tmp_path, *parts, decode_cf=False).onset.values.tolist() == [0, 1]
+    else:
+        with pytest.raises(hashfold.InvalidInputError, match=r"'onset' has .*0\.nc.*1\.nc"):
+            open_parts(tmp_path, *parts, decode_cf=False)
+
+
+def test_scalar_time_must_not_repeat_an_indexed_one(tmp_path: Path) -> None:
+    archive = create_part([0, 1])
+    with pytest.raises(hashfold.InvalidInputError, match=r"0\.nc and .*1\.nc overlap"):
+        open_parts(tmp_path, archive, create_part([1]).isel(time=0), concat_dim="time")
+    combined = open_parts(tmp_path, archive, create_part([2]).isel(time=0), concat_dim="time")
+    assert combined.tas[:, 0].values.tolist() == [0, 1, 2]

@@ -1,7 +1,8 @@
-"""The pinned first kernels reproduce the computation hashes and bytes of their release.
+"""Pinned kernels reproduce the computation hashes and bytes of their release.
 
 `fixtures/kernels-1.json` holds what `describe_results` returned with the package of commit e766293,
-whose module is `fixtures/kernels-1.wasm`. Never regenerate either with a later package.
+whose module is `fixtures/kernels-1.wasm`. `fixtures/kernels-4.json` is from commit 437c4ec. Never
+regenerate any of them with a later package.
 """
 
 import json
@@ -37,6 +38,14 @@ RESULTS: dict[str, Callable[[Any], Any]] = {
         .mean("x")
     ),
 }
+# The fifth revision corrected these.
+LATER_RESULTS: dict[str, Callable[[Any], Any]] = {
+    "masked operand": lambda data: data.plain * np.ma.array([1, 2, 3], mask=[False, True, False]),
+    "nearest": lambda data: data.plain.assign_coords(x=[0.1, 0.2, 0.7]).interp(
+        x=[0.1 / 2 + 0.2 / 2], method="nearest"
+    ),
+    "parabola": lambda data: data.ranged.polyfit("x", 2).polyfit_coefficients,
+}
 
 
 def write_file(path: Path, first_day: int) -> None:
@@ -67,13 +76,15 @@ def write_file(path: Path, first_day: int) -> None:
                 setattr(variable, key, value)
 
 
-def describe_results(client: hashfold.Client, directory: Path) -> dict[str, list[str]]:
+def describe_results(
+    client: hashfold.Client, directory: Path, results: dict[str, Callable[[Any], Any]] = RESULTS
+) -> dict[str, list[str]]:
     """The hash of each result's bytes, and then its computation hashes."""
     for first_day in (0, 20):
         write_file(directory / f"{first_day}.nc", first_day)
     dataset = hashfold.open_dataset(directory / "*.nc")
     hashes = {}
-    for name, operation in RESULTS.items():
+    for name, operation in results.items():
         hashes[name] = [_native.hash_blob(operation(dataset).values.tobytes())]
         assert client.last_job is not None
         hashes[name] += sorted(item.computation for item in client.last_job.get_results().values())
@@ -93,3 +104,29 @@ def test_first_kernels_reproduce_their_release(
     [first_hash] = cluster.put_paths(FIXTURE_DIRECTORY / "kernels-1.wasm")
     hashfold.pin_kernels(first_hash)
     assert describe_results(cluster, tmp_path) == expected
+
+
+def test_first_kernels_keep_their_squares_and_missing_labels(
+    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    [first_hash] = cluster.put_paths(FIXTURE_DIRECTORY / "kernels-1.wasm")
+    monkeypatch.setattr(kernels, "_pinned_hash", first_hash)
+    write_file(tmp_path / "0.nc", 0)
+    counts = hashfold.open_dataset(tmp_path / "0.nc").counts
+    assert np.square(counts > 3).dtype == bool
+    for labels in ([0, np.nan, 2], [np.nan, 1, 2]):
+        assert np.isnan(hashfold.fit_trend(counts.assign_coords(x=labels), "x").slope.values).all()
+
+
+def test_fourth_kernels_reproduce_their_release(
+    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(kernels, "_pinned_hash", hashfold.KERNELS_HASH)
+    expected = json.loads((FIXTURE_DIRECTORY / "kernels-4.json").read_text())
+    current = describe_results(cluster, tmp_path, RESULTS | LATER_RESULTS)
+    assert {name for name in expected if current[name][0] != expected[name][0]} == {*LATER_RESULTS}
+
+    (tmp_path / "kernels.wasm").write_bytes(_native.KERNELS.removesuffix(b"\0\12\10revision5"))
+    assert cluster.put_paths(tmp_path / "kernels.wasm") == [kernels.FOURTH_KERNELS_HASH]
+    hashfold.pin_kernels(kernels.FOURTH_KERNELS_HASH)
+    assert describe_results(cluster, tmp_path, RESULTS | LATER_RESULTS) == expected

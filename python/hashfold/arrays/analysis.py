@@ -10,7 +10,13 @@ import scipy.sparse
 import xarray as xr
 from numpy.typing import ArrayLike, NDArray
 
-from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation, register_function
+from hashfold.arrays.array import (
+    LazyArray,
+    convert_to_lazy,
+    is_masked_array,
+    refuse_operation,
+    register_function,
+)
 from hashfold.arrays.expressions import Elementwise
 from hashfold.arrays.functions import FLOAT64
 from hashfold.arrays.kernels import is_first_revision
@@ -71,7 +77,7 @@ def fit_line(offsets: NDArray[np.float64], values: Any) -> tuple[Any, Any]:
     """The least-squares slope and the value at offset 0, along axis 0, skipping NaN."""
     offsets = offsets.reshape(-1, *[1] * (values.ndim - 1))
     is_valid = ~np.isnan(values)
-    if np.isnan(offsets).any():
+    if np.isnan(offsets).any() and not is_first_revision():
         is_valid = is_valid & ~np.isnan(offsets)
     x, y = np.where(is_valid, offsets, 0.0), np.where(is_valid, values.astype(np.float64), 0.0)
     if is_first_revision():
@@ -86,7 +92,7 @@ def fit_line(offsets: NDArray[np.float64], values: Any) -> tuple[Any, Any]:
 
 def compute_offsets(coordinate: NDArray[Any]) -> tuple[NDArray[np.float64], int]:
     """Returns the distances from the first label, and how many of their units a slope is per."""
-    labels = coordinate[~pd.isnull(coordinate)]
+    labels = coordinate if is_first_revision() else coordinate[~pd.isnull(coordinate)]
     if coordinate.dtype.kind in "iu" and not is_first_revision():
         coordinate, labels = coordinate.astype(object), labels.astype(object)
     elif coordinate.dtype.kind in "biuf":
@@ -143,6 +149,7 @@ def regrid_array(
     order. A missing source value makes its targets missing, unless `skipna` renormalizes the other
     weights. A target without weights is NaN. The result is `float64`.
     """
+    weights = weights.filled(0) if is_masked_array(weights) else weights
     matrix = scipy.sparse.csr_array(weights, dtype=np.float64, copy=True)
     matrix.eliminate_zeros()
     source_shape = [array.sizes[dim] for dim in source_dims]

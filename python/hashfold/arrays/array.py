@@ -2,16 +2,17 @@
 
 import math
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NoReturn, Self, TypeVar
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
+from xarray.core import dtypes
 
 from hashfold.arrays import views
 from hashfold.arrays.expressions import Constant, Elementwise, Expression
-from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.kernels import has_fifth_revision_rules, is_first_revision
 from hashfold.arrays.planner import Plan
 from hashfold.client import Client, get_default_client
 from hashfold.errors import UnsupportedOperationError
@@ -25,6 +26,9 @@ EXPLICIT_CONVERSIONS = (
     "to_series",
     "values",
 )
+
+# `numpy.ma` also masks the results of these that are undefined.
+DIVISIONS = (np.divide, np.floor_divide, np.remainder)
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -53,6 +57,40 @@ def is_explicit_conversion(function_name: str | None = None) -> bool:
             break
         frame = frame.f_back
     return function_name in EXPLICIT_CONVERSIONS
+
+
+def is_masked_array(value: Any) -> bool:
+    return isinstance(value, np.ma.MaskedArray) and has_fifth_revision_rules()
+
+
+def promote_for_nan(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """As xarray does, except that booleans become `float64` instead of objects."""
+    return np.dtype(np.float64) if dtype.kind == "b" else dtypes.maybe_promote(dtype)[0]
+
+
+def replace_masks(value: Any) -> Any:
+    """Gives the masked elements of an array, or of a list of arrays, the value NaN."""
+    if type(value) in (list, tuple):
+        return type(value)(map(replace_masks, value))
+    if not (is_masked_array(value) and np.ma.is_masked(value)):
+        return value
+    if value.dtype.kind not in "iuf":
+        refuse_operation(f"A masked {value.dtype} operand", "Pass its .filled(...) instead. ")
+    return np.where(value.mask, np.nan, value.data.astype(promote_for_nan(value.dtype)))
+
+
+def apply_with_masks(ufunc: np.ufunc, operands: Sequence[Any]) -> Any:
+    """The result is NaN wherever `numpy.ma` would mask it."""
+    masks: list[Any] = [
+        item.mask for item in operands if is_masked_array(item) and np.ma.is_masked(item)
+    ]
+    operands = [np.ma.filled(item, 1) if is_masked_array(item) else item for item in operands]
+    result = ufunc(*operands)
+    if ufunc in DIVISIONS:
+        masks += [np.equal(operands[1], 0), ~np.isfinite(result)]
+    for mask in masks:
+        result = np.where(mask, np.nan, result.astype(promote_for_nan(result.dtype)))
+    return result
 
 
 def delegate_to(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -125,6 +163,8 @@ class LazyArray(NDArrayOperatorsMixin):
         if method != "__call__" or options or ufunc not in IMPLEMENTATIONS:
             details = "" if method == "__call__" else f".{method}"
             refuse_operation(f"numpy.{ufunc.__name__}{details}({', '.join(['...', *options])})")
+        if any(map(is_masked_array, operands)):
+            return apply_with_masks(ufunc, operands)
         return IMPLEMENTATIONS[ufunc](*operands)
 
     def __array_function__(
@@ -132,7 +172,8 @@ class LazyArray(NDArrayOperatorsMixin):
     ) -> Any:
         if function not in IMPLEMENTATIONS:
             refuse_operation(f"{function.__module__}.{function.__name__}")
-        return IMPLEMENTATIONS[function](*arguments, **options)
+        options = {name: replace_masks(value) for name, value in options.items()}
+        return IMPLEMENTATIONS[function](*replace_masks(arguments), **options)
 
     def __pow__(self, exponent: Any) -> Any:
         """NumPy's operator squares booleans to another dtype than `numpy.power` does."""
@@ -211,6 +252,9 @@ class LazyArray(NDArrayOperatorsMixin):
 def convert_to_lazy(value: Any, dtype: DTypeLike | None = None) -> LazyArray:
     if isinstance(value, LazyArray):
         return value if dtype is None else value.astype(dtype)
+    if is_masked_array(value) and np.ma.is_masked(value):
+        # As for any lazy array, a missing value that reaches an integer result fails its step.
+        return convert_to_lazy(convert_to_lazy(replace_masks(value)), dtype)
     return LazyArray(Constant(np.asarray(value, dtype)))
 
 

@@ -4,18 +4,22 @@ xarray's `combine_by_coords` either takes a variable from the first file uncheck
 also drops a file that starts where another does.
 """
 
+import bisect
 import contextlib
 import itertools
 import re
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 import xarray as xr
+from numpy.typing import NDArray
 
 from hashfold.arrays.comparison import Comparer
+from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.kernels import is_first_revision
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
 # Each with the value that its absence means, if any. Decoding removes all of them but `units`.
@@ -23,9 +27,19 @@ INTERPRETING_ATTRIBUTES = {
     "units": None,
     "scale_factor": 1,
     "add_offset": 0,
-    "_FillValue": None,
-    "missing_value": None,
+    "calendar": None,
+    "_Unsigned": None,
+    # NaN marks no number.
+    **dict.fromkeys((*MARKER_ATTRIBUTES, *RANGE_ATTRIBUTES), np.nan),
 }
+CALENDAR_ALIASES = {"365_day": "noleap", "366_day": "all_leap", "gregorian": "standard"}
+FIRST_GREGORIAN_YEAR = 1583
+# For a time coordinate of one label, which has no step to compare with.
+MAX_TIME_ROUNDING = pd.Timedelta(100, "us")
+# Of the coordinates whose first labels are next to a given one's, on each side.
+MAX_NEIGHBOR_COUNT = 2
+# `join="override"` is exact too, once rounding is removed.
+EXACT_JOINS = ("exact", "override")
 # Other spellings of units, after `normalize_attribute` has removed their punctuation.
 UNIT_ALIASES = {
     r"[Kk]elvins?|deg(rees?)?K": "K",
@@ -51,20 +65,56 @@ class Part(NamedTuple):
 
 def normalize_attribute(value: Any) -> str:
     if not isinstance(value, str):
-        return str(np.ravel(value).astype(float).tolist())
-    text = re.sub(r"[\s_*^]|(?<!\d)\.", "", value)
+        values = np.ravel(value)
+        return str((values.astype(float) if values.dtype.kind in "biuf" else values).tolist())
+    text = re.sub(r"(?<![\w.])\.(?=\d)", "0.", value)
+    text = re.sub(r"[\s_*^]|(?<!\d)\.", "", text)
     text = re.sub(r"/([A-Za-z]+)(\d?)", lambda match: f"{match[1]}-{match[2] or 1}", text)
     return next((name for alias, name in UNIT_ALIASES.items() if re.fullmatch(alias, text)), text)
 
 
+def find_calendar(attributes: Mapping[Any, Any]) -> str | None:
+    """The canonical name of the calendar of undecoded times."""
+    _, separator, reference = str(attributes.get("units")).partition(" since ")
+    name = str(attributes.get("calendar", "standard" if separator else "")).lower()
+    year = re.match(r"\s*\d+", reference)
+    if name == "proleptic_gregorian" and year and int(year[0]) >= FIRST_GREGORIAN_YEAR:
+        return "standard"
+    return CALENDAR_ALIASES.get(name, name) or None
+
+
+def list_interpreting_values(name: Hashable, variable: xr.Variable) -> Iterator[tuple[str, Any]]:
+    """Omits the attributes whose absence is compatible with any value."""
+    # A dimension coordinate has no missing values, and the first rules ignore valid ranges.
+    is_dimension = variable.dims == (name,)
+    for key, default in INTERPRETING_ATTRIBUTES.items():
+        value = variable.attrs.get(key, default)
+        if key in RANGE_ATTRIBUTES and (is_dimension or is_first_revision()):
+            continue
+        if key in MARKER_ATTRIBUTES and is_dimension:
+            continue
+        if key == "calendar":
+            value = find_calendar(variable.attrs)
+        elif key == "_Unsigned":
+            value = str(variable.attrs.get(key, variable.dtype.kind == "u")).lower()
+            value = value if variable.dtype.kind in "iu" else None
+        if value is not None and not (isinstance(value, str) and not value):
+            yield key, value
+
+
 def check_attributes(parts: Sequence[Part]) -> None:
     """The combined variable has one set of attributes, which must describe every file's values."""
+    keys = {
+        (name, key)
+        for _, dataset in parts
+        for name, variable in dataset.variables.items()
+        for key in variable.attrs
+    }
     first_values: dict[tuple[Hashable, str], tuple[str, Any]] = {}
     for path, dataset in parts:
         for name, variable in dataset.variables.items():
-            for key, default in INTERPRETING_ATTRIBUTES.items():
-                value = variable.attrs.get(key, default)
-                if value is None or (isinstance(value, str) and not value):
+            for key, value in list_interpreting_values(name, variable):
+                if (name, key) not in keys:
                     continue
                 first_path, first = first_values.setdefault((name, key), (path, value))
                 if first is not value and normalize_attribute(first) != normalize_attribute(value):
@@ -77,6 +127,14 @@ def check_attributes(parts: Sequence[Part]) -> None:
 def get_index(part: Part, dim: Hashable) -> Any:
     index = part.dataset._indexes.get(dim) if dim in part.dataset.dims else None
     return None if index is None else index.to_pandas_index()
+
+
+def get_labels(part: Part, dim: Hashable) -> Any:
+    """Like `get_index`, but a scalar coordinate is an index of one label."""
+    variable = part.dataset.variables.get(dim)
+    if variable is not None and variable.ndim == 0 and dim in part.dataset.coords:
+        return pd.Index(np.ravel(variable.values))
+    return get_index(part, dim)
 
 
 def list_variables(parts: Sequence[Part]) -> dict[Hashable, list[tuple[str, xr.Variable]]]:
@@ -114,7 +172,7 @@ def check_value_types(parts: Sequence[Part], dim: Hashable) -> None:
     """Dates of different calendars, or dates and numbers, have no common order."""
     examples = {}
     for part in parts:
-        if (index := get_index(part, dim)) is not None and len(index) > 0:
+        if (index := get_labels(part, dim)) is not None and len(index) > 0:
             kind = "number" if index.dtype.kind in "iuf" else type(index[0]).__name__
             examples[kind] = part.path
     if len(examples) > 1:
@@ -167,16 +225,15 @@ def sort_tiles(parts: Sequence[Part], dim: Hashable) -> list[list[Part]]:
 def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
     """For `concat_dim`. Files may all number their members alike, but must not repeat a time."""
     check_value_types(parts, dim)
-    labeled = [(part, index) for part in parts if (index := get_index(part, dim)) is not None]
-    labeled = labeled or [
-        (part, pd.Index(np.ravel(part.dataset[dim])))
-        for part in parts
-        if dim in part.dataset.coords and part.dataset[dim].ndim == 0
-    ]
+    labeled = [(part, index) for part in parts if (index := get_labels(part, dim)) is not None]
     if not labeled:
         return
     first = labeled[0][1]
-    is_time = "time" in str(dim).lower() or first.dtype.kind == "M" or hasattr(first, "calendar")
+    is_time = (
+        "time" in str(dim).lower()
+        or first.dtype.kind == "M"
+        or any(hasattr(label, "calendar") for label in first[:1])
+    )
     if not is_time and all(index.equals(first) for _, index in labeled):
         return
     owners: dict[Any, Part] = {}
@@ -190,17 +247,47 @@ def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
                 )
 
 
+def differs_by_rounding(values: NDArray[Any], expected: NDArray[Any]) -> bool:
+    """Whether each value is within a hundredth of a grid step, or as close as its dtype allows."""
+    steps = np.abs(np.diff(expected))
+    if values.dtype.kind not in "iuf":
+        errors = np.abs(values - expected).astype("timedelta64[ns]")
+        tolerance = steps.min() / 100 if steps.size else MAX_TIME_ROUNDING
+        return bool((errors <= pd.Timedelta(tolerance).to_timedelta64()).all())
+    errors = np.abs(values.astype(float) - expected.astype(float))
+    spacings = [np.spacing(np.abs(item)) for item in (values, expected) if item.dtype.kind == "f"]
+    tolerance = np.max(spacings, axis=0) if spacings else 0
+    if steps.size and spacings:
+        tolerance = np.clip(tolerance, steps.min() / 100, steps.min() / 4)
+    return bool((errors <= tolerance).all())
+
+
+def get_label_type(values: NDArray[Any]) -> Any:
+    """Equal for labels that can be subtracted, and `None` for others."""
+    if values.size == 0 or pd.isnull(values[0]):
+        return None
+    if values.dtype.kind in "iufMm":
+        return "number" if values.dtype.kind in "iuf" else values.dtype.kind
+    return getattr(values[0], "calendar", None)
+
+
 def unify_rounded_coordinates(parts: Sequence[Part]) -> Iterator[Part]:
-    """Replaces coordinates that are within a hundredth of a grid step of the first part's."""
-    first = parts[0].dataset
+    """Replaces each coordinate that differs from an earlier part's only by rounding."""
+    # By dimension, length and type: the distinct coordinates, in the order of their first labels.
+    known: dict[tuple[Any, ...], list[xr.Variable]] = {}
     for path, dataset in parts:
-        for dim in dataset.indexes.keys() & first.indexes.keys():
-            values, expected = dataset[dim].to_numpy(), first[dim].to_numpy()
-            if values.dtype.kind == expected.dtype.kind == "f" and values.shape == expected.shape:
-                steps = np.abs(np.diff(expected))
-                tolerance = steps.min() / 100 if steps.size else np.spacing(np.abs(values))
-                if (np.abs(values - expected) <= tolerance).all():
-                    dataset = dataset.assign_coords({dim: first.variables[dim]})
+        for dim in dataset.indexes.keys() & dataset.dims:
+            variable = dataset.variables[dim]
+            if (kind := get_label_type(values := variable.to_numpy())) is None:
+                continue
+            others = known.setdefault((dim, len(values), kind), [])
+            index = bisect.bisect(others, values[0], key=lambda item: item.values[0])
+            for other in others[max(0, index - MAX_NEIGHBOR_COUNT) : index + MAX_NEIGHBOR_COUNT]:
+                if differs_by_rounding(values, other.to_numpy()):
+                    dataset = dataset.assign_coords({dim: other})
+                    break
+            else:
+                others.insert(index, variable)
         yield Part(path, dataset)
 
 
@@ -256,13 +343,14 @@ class Combiner:
         return self._merge_parts(parts)
 
     def _check_alignment(self, parts: Sequence[Part], excluded_dim: Hashable = None) -> None:
-        for dim, pair in find_differing_dims(parts).items() if self.join == "exact" else ():
+        for dim, pair in find_differing_dims(parts).items() if self.join in EXACT_JOINS else ():
             if dim != excluded_dim:
                 context = "" if excluded_dim is None else f", and so does {excluded_dim!r}"
                 raise InvalidInputError(
                     f"dimension {dim!r} of {describe_variables(pair, dim)} differs between "
                     f"{pair[0].path} and {pair[1].path}{context}; pass concat_dim to stack the "
-                    "files along it, or join to align them"
+                    "files along it, join='outer' to align them, or join='override' if they differ "
+                    "only by rounding"
                 )
 
     def _find_conflict(self, copies: list[tuple[str, xr.Variable]]) -> str | None:
@@ -273,7 +361,7 @@ class Combiner:
         return None
 
     def _align_parts(self, parts: Sequence[Part], excluded_dims: list[Hashable]) -> list[Part]:
-        if self.join == "exact":
+        if self.join in EXACT_JOINS:
             return list(parts)
         with name_files(parts):
             datasets = (part.dataset for part in parts)

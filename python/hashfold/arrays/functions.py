@@ -88,7 +88,8 @@ def convert_to_float(array: LazyArray) -> LazyArray:
 
 
 def square_elements(array: LazyArray) -> LazyArray:
-    array = array.astype(np.square.resolve_dtypes((array.dtype, None))[0])
+    if not is_first_revision():
+        array = array.astype(np.square.resolve_dtypes((array.dtype, None))[0])
     return apply_ufunc(np.multiply, array, array)
 
 

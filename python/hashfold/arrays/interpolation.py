@@ -12,6 +12,7 @@ from xarray.core.variable import broadcast_variables
 
 from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.functions import FLOAT64
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.lines import scan_lines
 
 
@@ -31,6 +32,13 @@ def locate_points(
     ranks = np.searchsorted(grid[order], points, side).clip(1, len(grid) - 1)
     lower, upper = order[np.maximum(ranks - 1, 0)], order[ranks]
     return lower, upper, (points - grid[lower]) / (grid[upper] - grid[lower])
+
+
+def find_nearest_indexes(grid: NDArray[Any], points: NDArray[Any]) -> NDArray[np.intp]:
+    """As SciPy does along one dimension, by midpoints that are rounded to the grid's dtype."""
+    order = np.argsort(grid, kind="stable")
+    halves = grid[order] / 2.0
+    return order[np.searchsorted(halves[1:] + halves[:-1], points)]
 
 
 @np.errstate(divide="ignore", invalid="ignore")
@@ -67,6 +75,12 @@ def interpolate_points(
     for grid, points in zip(grids, targets, strict=True):
         is_outside |= (points < grid.min()) | (points > grid.max())
         lower, upper, fraction = locate_points(grid, points, "left" if count == 1 else "right")
+        if has_fifth_revision_rules() and count > 1:
+            fraction = np.where(lower == upper, 0.0, fraction)
+        if has_fifth_revision_rules() and count == 1 and method == "nearest":
+            labels = coordinates[0] if coordinates[0].dtype.kind == "f" else grid
+            choices.append([(find_nearest_indexes(labels, points), 1)])
+            continue
         if method == "nearest":
             choices.append([(np.where(fraction <= 0.5, lower, upper), 1)])
             continue

@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hashfold.arrays.blocks import Boundaries, Index, find_blocks
+from hashfold.arrays.calls import CallResult
 from hashfold.arrays.expressions import (
     Concatenation,
     Constant,
@@ -27,7 +28,7 @@ from hashfold.arrays.expressions import (
     Tiled,
     View,
 )
-from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.kernels import has_fifth_revision_rules, is_first_revision
 from hashfold.arrays.storage import Blob, Chunk, ChunkFinder, Coordinates, Encoding, StoredFile
 from hashfold.graph import Node
 
@@ -230,6 +231,10 @@ class ProgramBuilder:
                 register = self._lower_read(encoding, expression.boundaries, indexes, find_tile)
             case _:
                 raise TypeError(f"cannot lower {expression!r}")
+        is_foreign = isinstance(expression, Source | CallResult)
+        if is_foreign and expression.dtype.kind == "b" and has_fifth_revision_rules():
+            # A file or a user's procedure may store any nonzero byte for true.
+            register = self._share_instruction("cast", ("bool", register))
         self._registers[key] = register
         return register
 

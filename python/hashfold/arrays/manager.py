@@ -11,6 +11,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from hashfold.arrays import blocks, scans  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.planner import Plan
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import Description, describe_variables
@@ -125,6 +126,13 @@ def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = Non
     Once it has run, computing the same objects only downloads its results. `client` is used only to
     store files from an object store.
     """
-    pairs = [pair for item in objects for pair in zip(*describe_object(item), strict=True)]
-    expressions = [array.expression for array, _ in pairs]
-    return Plan(expressions, client, [description for _, description in pairs]).graph
+    expressions: list[Any] = []
+    descriptions: list[Description] = []
+    starts = []
+    for arrays, own_descriptions in map(describe_object, objects):
+        starts.append(len(expressions))
+        expressions += [array.expression for array in arrays]
+        descriptions += own_descriptions
+    return Plan(
+        expressions, client, descriptions, starts if has_fifth_revision_rules() else [0]
+    ).graph

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import IO, Any
 
 import h5netcdf
@@ -13,6 +13,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from hashfold.arrays import conventions
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -218,6 +219,26 @@ class Hdf5Container:
         )
 
 
+def correct_name(name: Any) -> str:
+    """The format specifies UTF-8, but SciPy reads and writes names in Latin-1."""
+    with contextlib.suppress(UnicodeDecodeError):
+        return str(name.encode("latin1").decode() if has_fifth_revision_rules() else name)
+    return str(name)
+
+
+def correct_names(dataset: xr.Dataset) -> xr.Dataset:
+    def correct_keys(items: Mapping[Any, Any]) -> dict[str, Any]:
+        return {correct_name(name): value for name, value in items.items()}
+
+    names = {name: correct_name(name) for name in (*dataset.dims, *dataset.variables)}
+    if changes := {old: new for old, new in names.items() if old != new}:
+        dataset = dataset.rename(changes)
+    dataset.attrs = correct_keys(dataset.attrs)
+    for variable in dataset.variables.values():
+        variable.attrs = correct_keys(variable.attrs)
+    return dataset
+
+
 class ClassicHeader:
     """The variables' positions in a file of the classic or 64-bit offset format.
 
@@ -276,8 +297,7 @@ class ClassicHeader:
         return self._read_bytes(size + -size % 4)[:size]
 
     def _read_name(self) -> str:
-        # As SciPy decodes it.
-        return self._read_padded(self._read_integer()).rstrip(b"\0").decode("latin1")
+        return correct_name(self._read_padded(self._read_integer()).rstrip(b"\0").decode("latin1"))
 
     def _read_list_length(self) -> int:
         self._read_integer()
@@ -345,7 +365,7 @@ def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf
             header = ClassicHeader(stream, file.size)
             stream.seek(0)
             with xr.open_dataset(source, engine="scipy", **RAW_OPTIONS) as dataset:
-                yield ClassicContainer(file, header, dataset)
+                yield ClassicContainer(file, header, correct_names(dataset))
         elif signature == HDF5_SIGNATURE:
             with h5py.File(source) as hdf5:
                 yield Hdf5Container(file, hdf5, group)

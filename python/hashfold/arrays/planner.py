@@ -106,6 +106,7 @@ class Plan:
     """The graph that computes `expressions`.
 
     Its outputs are their tiles and, with `descriptions`, a tree that describes each one's tiles.
+    From each of `section_starts` on, the expressions get the steps that they would get alone.
     """
 
     def __init__(
@@ -113,6 +114,7 @@ class Plan:
         expressions: Sequence[Expression],
         client: Client | None,
         descriptions: Sequence[results.Description] = (),
+        section_starts: Sequence[int] = (0,),
     ) -> None:
         self.graph = Graph()
         self._kernels = add_kernels(self.graph)
@@ -130,20 +132,25 @@ class Plan:
         ]
         names = [item.name for item in descriptions] or ["array"] * len(expressions)
         self._root_names = dict(zip(self.roots, names, strict=True))
-        self._groups = group_reductions(self.roots)
         self._outputs: list[tuple[int, Coordinates, Node, Chunk]] = []
         self._trees: dict[int, Node] = {}
         self._bytes_nodes: dict[bytes, Node] = {}
-        with pause_collector(), contextlib.closing(RecipeBook()) as self._recipes:
-            self._add_outputs(descriptions)
-        if self._call_tiles:
+        has_calls = False
+        for start, end in itertools.pairwise([*section_starts, len(self.roots)]):
+            self._groups = group_reductions(self.roots[start:end])
+            self._tiles, self._call_tiles, self._call_inputs = {}, {}, {}
+            with pause_collector(), contextlib.closing(RecipeBook()) as self._recipes:
+                self._add_outputs(range(start, end), descriptions)
+            has_calls |= bool(self._call_tiles)
+        if has_calls:
             use_stored_runtime(self.graph, client)
         remote_files = [file for file in self._files if file.file_system is not None]
         for file, hash in upload_remote_files(remote_files, client).items():
             self.graph._replace_object(self._files[file], hash)
 
-    def _add_outputs(self, descriptions: Sequence[results.Description]) -> None:
-        for index, root in enumerate(self.roots):
+    def _add_outputs(self, indexes: range, descriptions: Sequence[results.Description]) -> None:
+        for index in indexes:
+            root = self.roots[index]
             tile_counts = [len(axis) - 1 for axis in root.boundaries]
             tiles = {
                 coordinates: self.find_tile(root, coordinates)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from hashfold.arrays.analysis import fit_line
 from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.functions import FLOAT64
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.views import orient_key
 
 # Relative to its length, less of a column than this is the rounding error of a dependent one.
@@ -48,14 +49,45 @@ def substitute_backward(triangle: Any, right_sides: list[Any]) -> list[Any]:
     return solution
 
 
+def solve_by_projections(basis: list[NDArray[Any]], samples: Any, is_valid: Any) -> list[Any]:
+    """Modified Gram-Schmidt over each cell's valid positions, which may be a small part of all."""
+    columns: list[Any] = [*(np.where(is_valid, vector, 0.0) for vector in basis), samples]
+    squared_lengths = [(column * column).sum(axis=0) for column in columns[:-1]]
+    triangle = []
+    for row, original in enumerate(squared_lengths):
+        pivot = (columns[row] * columns[row]).sum(axis=0) if row else original
+        pivot = np.where(pivot > original * MIN_INDEPENDENT_PART**2, pivot, np.nan)
+        factors: dict[int, Any] = {row: 1.0}
+        for index in range(row + 1, len(columns)):
+            factors[index] = (columns[row] * columns[index]).sum(axis=0) / pivot
+            columns[index] = columns[index] - factors[index] * columns[row]
+        triangle.append(factors)
+    return substitute_backward(triangle, [factors[len(basis)] for factors in triangle])
+
+
+def check_rank(matrix: NDArray[Any], rcond: float | None) -> None:
+    """NumPy would return the solution of least norm among those of a truncated matrix."""
+    if (
+        has_fifth_revision_rules()
+        and rcond is not None
+        and rcond > len(matrix) * np.finfo(float).eps
+    ):
+        singular_values = np.linalg.svd(matrix, compute_uv=False)
+        if singular_values[-1] <= rcond * singular_values[0]:
+            refuse_operation(f"A fit that rcond={rcond} truncates")
+
+
 def fit_polynomial(matrix: NDArray[Any], values: Any, is_valid: Any, skips_nan: bool) -> list[Any]:
-    """Solves each cell's normal equations in a basis that is orthonormal over all positions."""
+    """Solves for each cell in a basis that is orthonormal over all positions."""
     columns, triangle = factor_columns(matrix)
     basis = [orient_key(column, 0, values.ndim) for column in columns]
     samples = np.where(is_valid, values, 0.0) if skips_nan else values
     moments = [(samples * vector).sum(axis=0) for vector in basis]
     if not skips_nan:
         return substitute_backward(triangle, moments)
+    if has_fifth_revision_rules():
+        return substitute_backward(triangle, solve_by_projections(basis, samples, is_valid))
+    # The normal equations lose twice as many digits.
     order = len(basis)
     gram = [
         {

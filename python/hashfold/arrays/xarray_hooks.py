@@ -27,7 +27,7 @@ from hashfold.arrays.array import (
 from hashfold.arrays.expressions import is_supported_dtype
 from hashfold.arrays.kernels import has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
-from hashfold.arrays.polynomials import fit_coefficients
+from hashfold.arrays.polynomials import check_rank, fit_coefficients
 from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
@@ -210,6 +210,7 @@ def fit_polynomials(
 @install_hook("least_squares", fit)
 def solve_least_squares(original: Original, matrix: Any, values: Any, **options: Any) -> Any:
     if isinstance(values, LazyArray) and has_line_functions():
+        check_rank(matrix, options.get("rcond"))
         return fit_coefficients(matrix, values, bool(options["skipna"]))
     return original(matrix, values, **options)
 
@@ -262,5 +263,20 @@ def convert_to_numpy(original: Original, array: xr.DataArray) -> Any:
 
 
 install_hook("to_numpy", xr.DataArray)(convert_to_numpy)
-_values: Any = vars(xr.DataArray)["values"]
-xr.DataArray.values = _values.getter(functools.partial(convert_to_numpy, _values.fget))  # type: ignore[method-assign]
+
+
+def get_values(original: Original, item: Any) -> Any:
+    """The values of a lazy array are a temporary copy, so an assignment to them must fail."""
+    is_array = isinstance(item, xr.DataArray)
+    values = convert_to_numpy(original, item) if is_array else original(item)
+    if is_lazy(item.variable if is_array else item):
+        # xarray passes them on as a copy, such as the data of a DataFrame.
+        values.flags.writeable = (
+            sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
+        )
+    return values
+
+
+for _owner in (xr.DataArray, xr.Variable):
+    _values: Any = vars(_owner)["values"]
+    _owner.values = _values.getter(functools.partial(get_values, _values.fget))  # type: ignore[method-assign]

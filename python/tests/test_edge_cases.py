@@ -1,0 +1,129 @@
+"""Unusual operands, grids and files give xarray's values, or an error."""
+
+import operator
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from support import PLAIN_OPTIONS, write_and_open
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+
+def open_copy(directory: Path, array: xr.DataArray) -> Any:
+    array.rename("field").to_netcdf(directory / "field.nc")
+    return hashfold.open_dataset(directory / "field.nc").field
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int16"])
+@pytest.mark.parametrize(
+    "operation",
+    [
+        operator.mul,
+        operator.truediv,
+        operator.floordiv,
+        operator.gt,
+        np.maximum,
+        np.fmax,
+        lambda array, operand: np.subtract(operand, array),
+        lambda array, operand: array - operand[1],
+        lambda array, operand: array.clip(max=operand),
+        lambda array, operand: (array > 0) & (operand > 1),
+    ],
+)
+def test_masked_elements_are_missing(tmp_path: Path, operation: Any, dtype: str) -> None:
+    eager = xr.DataArray(np.array([10, 20, 30, 40], dtype))
+    operand: Any = np.ma.array([2, 9999, 4, 0], dtype, mask=[False, True, False, False])
+    result = operation(open_copy(tmp_path, eager), operand).values
+    assert np.isnan(result[1])
+    np.testing.assert_array_equal(result, operation(eager, operand).values.astype(float))
+
+
+def test_no_function_reads_under_a_mask(tmp_path: Path) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.array([1.0, 2.0]))
+    operand = np.ma.array([5.0, 1e20], mask=[False, True])
+    np.testing.assert_array_equal(array.where(array > 9, operand).values, [5, np.nan])
+    regridded = hashfold.regrid_array(array, operand[None], ["x0"], {"y": [0]})
+    assert regridded.values.tolist() == [5]
+    with pytest.raises(hashfold.UnsupportedOperationError, match="masked bool"):
+        np.where(operand > 1, array.data, 0)
+    array[0] = np.ma.masked
+    np.testing.assert_array_equal(array.values, [np.nan, 2])
+
+
+@pytest.mark.parametrize("step", [0.1, -0.1, 1 / 3])
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+def test_nearest_cell_of_an_edge_is_xarrays(tmp_path: Path, dtype: str, step: float) -> None:
+    grid = (np.arange(40) * step).astype(dtype)
+    eager = xr.DataArray(np.arange(40.0), {"lon": grid})
+    lazy = open_copy(tmp_path, eager)
+    for targets in ((grid[1:] + grid[:-1]) / 2, (np.arange(39) + 0.5) * step):
+        result, expected = (item.interp(lon=targets, method="nearest") for item in (lazy, eager))
+        xr.testing.assert_equal(result.compute(), expected)
+
+
+def test_points_are_interpolated_at_the_only_level(tmp_path: Path) -> None:
+    eager = xr.DataArray([[1.0, 3.0]], {"level": [850.0], "lon": [0.0, 10.0]})
+    points = {"level": xr.DataArray([850.0, 850.0, 900.0]), "lon": xr.DataArray([5.0, 10.0, 5.0])}
+    result = open_copy(tmp_path, eager).interp(points).values
+    np.testing.assert_array_equal(result, [2, 3, np.nan])
+
+
+@pytest.mark.parametrize(("degree", "count"), [(2, 10), (3, 90), (4, 365)])
+def test_short_record_on_a_long_axis_is_fitted(tmp_path: Path, degree: int, count: int) -> None:
+    values = np.full(10957, np.nan)
+    values[-count:] = 280 + 10 * np.sin(np.arange(count) * 2 * np.pi / 365)
+    eager = xr.DataArray(values, {"day": np.arange(10957.0)})
+    lazy = open_copy(tmp_path, eager)
+    with xr.set_options(**PLAIN_OPTIONS):
+        fits = [
+            item.polyfit("day", degree).polyfit_coefficients.compute() for item in (lazy, eager)
+        ]
+    result, expected = (xr.polyval(eager.day[-count:], item) for item in fits)
+    xr.testing.assert_allclose(result, expected, rtol=1e-6)
+    with pytest.raises(hashfold.UnsupportedOperationError, match="rcond"):
+        lazy.polyfit("day", degree, rcond=0.5)
+
+
+def test_any_nonzero_boolean_byte_counts_as_one(tmp_path: Path) -> None:
+    mask = np.array([0, 255, 2, 1], "uint8").view(bool)
+    xr.Dataset({"mask": ("x", mask)}).to_zarr(tmp_path)
+    lazy = hashfold.open_dataset(tmp_path).mask
+    assert int(lazy.sum()) == int((lazy == np.True_).sum()) == 3
+
+
+def test_assignment_to_temporary_values_is_an_error(tmp_path: Path) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.array([1.0, 2.0]))
+    for item in (array, array.variable):
+        with pytest.raises(ValueError, match="read-only"):
+            item.values[0] = 0
+    series = array.to_series()
+    series.iloc[0] = array.to_numpy()[0] = 0
+    array.load().values[0] = 0
+    assert float(array.sum()) == 2
+
+
+def test_names_in_netcdf3_are_utf8(tmp_path: Path) -> None:
+    with netCDF4.Dataset(tmp_path / "data.nc", "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("höhe", 2)
+        for name in ("höhe", "température"):
+            file.createVariable(name, "f8", ("höhe",))[:] = [1, 2]
+        file["température"].setncattr("qualité", "é")
+    expected = xr.load_dataset(tmp_path / "data.nc", engine="netcdf4")
+    xr.testing.assert_identical(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
+
+
+def test_objects_of_a_built_graph_are_not_executed_again(
+    cluster: hashfold.Client, tmp_path: Path
+) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.arange(8.0) + 7013, chunks=2)
+    results = [array.mean(), array.max(), array - array.mean()]
+    cluster.run_graph(hashfold.build_graph(*results)).get_results()
+    for result in results:
+        result.compute()
+        assert cluster.last_job is not None
+        assert cluster.last_job.get_status().execution_count == 0
