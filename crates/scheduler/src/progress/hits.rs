@@ -3,8 +3,8 @@
 use super::Progress;
 use crate::{Charge, RunContext};
 use hashfold_model::{
-    Cost, DiagnosticBudget, Edge, Evidence, Graph, Hash, Kind, Location, NodeList, Outcome,
-    Selector, StepIndex, StepRecord, Witness,
+    Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
+    StepIndex, StepRecord, Witness,
 };
 use smallvec::smallvec;
 
@@ -93,12 +93,6 @@ impl Progress {
         self.steps[step].is_published = true;
         self.steps[step].set_outcome(outcome, NodeList::new());
         self.settle_step(step, false);
-    }
-
-    /// The graph's objects that are located, and are trees.
-    pub fn list_located_trees(&self) -> Vec<Hash> {
-        let handles = self.objects.locations.iter().flatten().map(|location| location.handle);
-        handles.filter(|handle| handle.kind == Kind::Tree).map(|tree| tree.hash).collect()
     }
 
     /// The demanded selections of a path from a located object. `graph` is the run's graph.

@@ -3,15 +3,13 @@
 use super::Progress;
 use super::steps::Availability;
 use crate::Topology;
-use hashfold_model::{Handle, Hash, Location, NodeIndex, Outcome, StepIndex, StepOrigins};
+use hashfold_model::{Handle, Location, NodeIndex, Outcome, StepIndex, StepOrigins};
 use std::sync::Arc;
 
 /// The values that a job has settled and paid for. It has the demands of each of its steps too, so a
 /// run that starts from it can compare every key that it depends on with the faults (I4).
 pub struct Manifest {
     pub topology: Arc<Topology>,
-    /// The job's located objects that are trees.
-    pub trees: Vec<Hash>,
     entries: Vec<Option<Entry>>,
 }
 
@@ -75,7 +73,7 @@ impl Progress {
                 state.find_value().zip(state.executor).filter(|_| is_included).map(create_entry),
             );
         }
-        Manifest { topology: self.topology.clone(), trees: self.list_located_trees(), entries }
+        Manifest { topology: self.topology.clone(), entries }
     }
 
     /// Settles the steps that `inheritance` has a value for. Call it before every other `apply_*`.
