@@ -2,9 +2,9 @@
 //!
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
+use crate::Services;
 use crate::component::{Component, deref_to_services};
 use crate::jobs::Storage;
-use crate::{Maintenance, Services};
 use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState};
 use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{
@@ -147,18 +147,16 @@ pub type Billing = Component<BillingParts>;
 pub struct BillingParts {
     services: Services,
     storage: Storage,
-    maintenance: Maintenance,
     started_before_jobs: AtomicBool,
 }
 
 deref_to_services!(BillingParts);
 
 impl Billing {
-    pub(crate) fn start(services: &Services, storage: &Storage, maintenance: &Maintenance) -> Self {
+    pub(crate) fn start(services: &Services, storage: &Storage) -> Self {
         let billing = Self::from(BillingParts {
             services: services.clone(),
             storage: storage.clone(),
-            maintenance: maintenance.clone(),
             started_before_jobs: AtomicBool::new(false),
         });
         billing.tasks.spawn(billing.clone().detect_first_job());
@@ -266,10 +264,6 @@ impl Billing {
         if keys.is_empty() || !is_stray && self.has_single_job(tenant).await {
             return Set::default();
         }
-        // The claims of a provisional payment may be beyond the nodes that a search asks.
-        let is_exhaustive = !context.searches_all_claims
-            || self.maintenance.is_search_exhaustive()
-            || self.maintenance.confirm_record_handoff().await;
         let results =
             self.search_through_partition(&keys, |_| !self.storage.has_three_nodes_down()).await;
         let mut unreachable_keys = Set::default();
@@ -286,7 +280,7 @@ impl Billing {
                 record.merge(&create_claim_record(tenant, StatementId::PAID));
             }
         }
-        if is_stray || !is_exhaustive { keys.into_iter().collect() } else { unreachable_keys }
+        if is_stray { keys.into_iter().collect() } else { unreachable_keys }
     }
 
     /// If so, any other job reads the claims after this one has written its own.

@@ -85,7 +85,7 @@ impl Node {
         let fault_log = FaultLog::start(&services, conflicts);
         let maintenance = Maintenance::start(&services);
         let storage = Storage::start(&services, &maintenance);
-        let billing = Billing::start(&services, &storage, &maintenance);
+        let billing = Billing::start(&services, &storage);
         let coordinator = Coordinator::start(&services, &storage, &billing, &fault_log);
         let reviewer = Reviewer::start(&services, &storage, &fault_log, &coordinator);
         let worker = Worker::start(&services, &billing, &fault_log, &coordinator, releases)?;

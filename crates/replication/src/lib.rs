@@ -20,7 +20,7 @@ mod types;
 
 use objects::ObjectRecord;
 pub use objects::{Grant, GrantState, UNKNOWN_PIN};
-pub use placement::{PREVIOUS_VIEW_RETENTION, SEARCH_WIDTH, StrayWrite};
+pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
@@ -99,8 +99,7 @@ impl Replication {
         &self.state
     }
 
-    /// A search proves that a record is absent only if this holds for its `view` afterwards: the
-    /// record may be on members that this node has not heard of.
+    /// Whether no later view than `view` was committed before the call.
     pub async fn is_view_current(&self, view: &ClusterView) -> bool {
         self.state.is_view_current(view).await
     }
@@ -116,8 +115,7 @@ impl Replication {
             Effort::Fast => state.read_records(keys).await,
             Effort::Thorough => {
                 let has_outcome = |record: &StepRecord| !record.evidence.is_empty();
-                let results = state.search_records(keys, has_outcome).await;
-                results.into_iter().map(|(record, _)| record).collect()
+                state.read_all_replicas(keys, has_outcome).await
             }
         }
     }

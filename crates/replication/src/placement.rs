@@ -4,6 +4,7 @@
 //! for a node to be marked down.
 
 use crate::slow_nodes::WriteLatencies;
+pub use hashfold_model::SEARCH_WIDTH;
 use hashfold_model::{
     ClusterView, Map, Member, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT,
 };
@@ -24,8 +25,6 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 /// If more nodes seem slow, this node is the slow one, and avoiding them all would make every choice
 /// of a substitute walk the whole ring.
 const MAX_AVOIDED_COUNT: usize = 32;
-/// The nodes that a search asks: the holders, and the substitutes for six failures.
-pub const SEARCH_WIDTH: usize = 3 * REPLICA_COUNT;
 
 /// Nodes with the times until which they are avoided, oldest first.
 #[derive(Default)]
@@ -103,7 +102,7 @@ impl PlacementHistory {
         has_data: impl FnOnce() -> bool,
     ) -> Router {
         let now = Instant::now();
-        if !Arc::ptr_eq(view, &self.view) {
+        if view.version() != self.view.version() {
             let replaced = std::mem::replace(&mut self.view, view.clone());
             if now - self.view_changed_at >= MIN_VIEW_LIFETIME
                 || !replaced.members().is_empty() && has_data()
@@ -192,8 +191,7 @@ impl Router {
         std::iter::once(&self.view).chain(&self.previous_views)
     }
 
-    /// Keeps writes within the first [`SEARCH_WIDTH`] nodes that the view calls up. A minority that
-    /// is cut off cannot change the view, so it acknowledges nothing that a search would overlook.
+    /// Keeps writes within the first [`SEARCH_WIDTH`] nodes that the view calls up, which a search asks.
     pub fn confine_writes(mut self) -> Self {
         self.is_confined = exceeds_search_width(&self.view);
         self
@@ -222,8 +220,8 @@ impl Router {
         self.view.is_up(node) && self.is_reachable(node)
     }
 
-    /// Whether each of the first three voters is reachable and not bypassed, and was a live voter
-    /// with its present disk in every recent view.
+    /// Whether each of the first three voters is reachable and not bypassed, and is stable, and was
+    /// a live voter with its present disk in every recent view.
     pub fn has_stable_holders(&self, position: Position, bypassed_nodes: &[NodeIndex]) -> bool {
         let is_stable = |node: NodeIndex| {
             let incarnation = self.view.find_member(node).map(|member| member.incarnation);
@@ -231,6 +229,7 @@ impl Router {
                 member.can_hold_replicas() && Some(member.incarnation) == incarnation
             };
             self.is_live(node)
+                && self.view.is_stable(node)
                 && !bypassed_nodes.contains(&node)
                 && self.iterate_views().all(|view| view.find_member(node).is_some_and(was_holder))
         };
@@ -290,14 +289,18 @@ impl Router {
             let nodes = self.view.select_nodes(position, tried_nodes.len() + 1, predicate);
             nodes.into_iter().find(|node| !tried_nodes.contains(node))
         };
-        // The view and the failure detector may be stale, so neither excludes a voter.
+        // The view and the failure detector may be stale, so neither excludes a voter that a search counts.
+        let is_searched =
+            |member: &Member| is_voting(member) && self.view.stability().may_have_records(member);
         select(&|member| self.is_preferred(member))
             .or_else(|| select(&|member| is_voting(member) && self.is_live(member.index)))
             .or_else(|| {
                 let is_required = !self.is_development_cluster() || tried_nodes.is_empty();
                 is_required.then(|| {
-                    select(&|member| is_voting(member) && self.transport.is_reachable(member.index))
-                        .or_else(|| select(&is_voting))
+                    select(&|member| {
+                        is_searched(member) && self.transport.is_reachable(member.index)
+                    })
+                    .or_else(|| select(&is_searched))
                 })?
             })
     }

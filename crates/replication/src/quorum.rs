@@ -6,7 +6,7 @@
 use crate::placement::{Router, SegmentCache, StrayWrite, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -225,7 +225,7 @@ impl QuorumWrite {
             state.placement_history.lock().bypassed_nodes.insert(node);
         }
         let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
-        Acknowledgements { items: self.items, required_count, stray_write }
+        Acknowledgements { view: view.clone(), items: self.items, required_count, stray_write }
     }
 
     fn is_complete(&self) -> bool {
@@ -289,6 +289,7 @@ impl QuorumWrite {
 }
 
 pub struct Acknowledgements {
+    view: Arc<ClusterView>,
     items: Vec<Item>,
     required_count: usize,
     pub stray_write: Option<StrayWrite>,
@@ -303,6 +304,26 @@ impl Acknowledgements {
 
     pub fn is_complete(&self) -> bool {
         (0..self.items.len()).all(|index| self.get_holders(index).is_some())
+    }
+
+    pub fn get_view_version(&self) -> u64 {
+        self.view.version()
+    }
+
+    /// Whether enough disks have synced each item that searches ask in `view` and in all later views,
+    /// until repair has copied it.
+    pub fn is_complete_in(&self, view: &ClusterView) -> bool {
+        let mut candidates =
+            SegmentCache::new(view, |position| view.list_confirmed_candidates(position));
+        let has_same_disk = |node: NodeIndex| {
+            let find_incarnation = |view: &ClusterView| Some(view.find_member(node)?.incarnation);
+            find_incarnation(view) == find_incarnation(&self.view)
+        };
+        self.items.iter().all(|item| {
+            let candidates = candidates.get(item.position);
+            let is_counted = |node: &&NodeIndex| candidates.contains(node) && has_same_disk(**node);
+            item.acknowledged_nodes.iter().filter(is_counted).count() >= self.required_count
+        })
     }
 }
 

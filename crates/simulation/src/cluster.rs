@@ -39,7 +39,7 @@ pub struct Settings {
     max_direct_member_count: usize,
     check_rate: f64,
     failure_domain_count: u32,
-    repair_grace_period: Duration,
+    pub repair_grace_period: Duration,
     ignores_syncs: bool,
 }
 
@@ -73,7 +73,8 @@ struct Machine {
 impl Settings {
     fn draw(options: &Options, random: &mut Random) -> Self {
         let founder_count = random.choose_value([5, 5, 5, 6, 7, 7, 7, 9]);
-        let founder_count = options.node_count.unwrap_or(founder_count);
+        let scripted_count = options.scenario.and_then(Scenario::find_founder_count);
+        let founder_count = options.node_count.or(scripted_count).unwrap_or(founder_count);
         let corruption =
             (random.draw_count(0..founder_count as usize) as u32, random.choose_value([0.1, 1.0]));
         let tuning = Tuning::default();
@@ -88,7 +89,7 @@ impl Settings {
             } else {
                 founder_count
             },
-            corruption: random.draw_bool(0.25).then_some(corruption),
+            corruption: (random.draw_bool(0.25) && scripted_count.is_none()).then_some(corruption),
             memory_cache_bytes: random.choose_value([16 << 10, 64 << 20]),
             disk_cache_bytes: random.choose_value([4 << 20, 1 << 30]),
             checkpoint_interval_bytes: random.choose_value([

@@ -16,6 +16,7 @@ mod random;
 mod runner;
 mod scenario;
 pub mod scheduling;
+mod scripts;
 mod workload;
 
 pub use checker::{Promise, Violation};

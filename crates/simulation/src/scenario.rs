@@ -7,6 +7,7 @@ use crate::cluster::{Cluster, wait_until};
 use crate::dataset::generate_dataset;
 use crate::faults::{FaultInjector, RECOVERY_TIMEOUT, is_ready_voter};
 use crate::random::Random;
+use crate::scripts::run_script;
 use crate::workload::Workload;
 use hashfold_control::Command;
 use hashfold_model::TenantId;
@@ -37,6 +38,12 @@ pub enum Scenario {
     Runbook,
     /// The seeds are a minority, and restart with empty disks
     EmptiedSeeds,
+    /// The cluster grows to 30 nodes, while the first ones cannot hand off their records
+    Growth,
+    /// One minority returns only after another has failed
+    TwoOutages,
+    /// Nodes fail in turn and stay down, and jobs are then released
+    SuccessiveFailures,
 }
 
 impl Scenario {
@@ -48,6 +55,16 @@ impl Scenario {
             _ => Self::EmptiedSeeds,
         }
     }
+
+    /// The size of the cluster for which a script is written.
+    pub(crate) fn find_founder_count(self) -> Option<u32> {
+        match self {
+            Self::Growth => Some(7),
+            Self::TwoOutages => Some(33),
+            Self::SuccessiveFailures => Some(72),
+            _ => None,
+        }
+    }
 }
 
 pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
@@ -56,6 +73,9 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
         return cluster.checker.report_violation(Promise::Completion, error);
     }
     tokio::spawn(monitor_nodes(cluster.clone()));
+    if run_script(&cluster, &mut random).await {
+        return;
+    }
     let max_interval_ms = random.choose_value([50, 1000, 4000]);
     let length_factor = if random.draw_bool(0.05) { 4 } else { 1 };
     let load = Arc::new(draw_load(&cluster, max_interval_ms, length_factor, &mut random));
@@ -141,7 +161,7 @@ fn draw_load(
         match cluster.settings.scenario {
             Scenario::Retention => (0.75, 48, 4, max_interval_ms / 4),
             Scenario::Runbook => (0.3, 20, max_step_count / 4, max_interval_ms),
-            Scenario::Jobs | Scenario::EmptiedSeeds => (0.0, 16, max_step_count, max_interval_ms),
+            _ => (0.0, 16, max_step_count, max_interval_ms),
         };
     Load {
         operation_count: operation_count * length_factor,

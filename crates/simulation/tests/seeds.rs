@@ -2,6 +2,8 @@
 
 #[path = "seeds/scheduling.rs"]
 mod scheduling;
+#[path = "seeds/scripts.rs"]
+mod scripts;
 
 use hashfold_simulation::{Options, Promise, Report, run_seed, run_seeds};
 use std::ops::Range;

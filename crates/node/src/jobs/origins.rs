@@ -140,15 +140,13 @@ impl Jobs {
 impl Storage {
     async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
         let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
-        let view = self.get_view();
         let search = self.replication.search_step_record(computation, has_origin).await;
         let is_inconclusive = search.is_err();
         if let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant)) {
             return Ok(origin);
         }
-        let is_inconclusive = is_inconclusive || !self.replication.is_view_current(&view).await;
         let publication = self.control.read_local_publications(tenant, &[computation])?;
-        let is_inconclusive = is_inconclusive || self.may_be_out_of_reach(&computation);
+        let is_inconclusive = is_inconclusive || self.is_segment_unreachable(&computation);
         if !is_inconclusive && self.was_record_lost(&computation) {
             return Err(JobError::Lost(format!(
                 "any record of {computation} was lost with three disks, and no job has the step \

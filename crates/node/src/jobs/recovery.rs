@@ -18,8 +18,6 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const PAGE_JOB_COUNT: usize = 10_000;
-/// A search is repeated while the members change.
-const MAX_SEARCH_COUNT: usize = 4;
 /// The recomputation continues, and the client's retry joins it.
 const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
@@ -136,13 +134,9 @@ impl Storage {
         self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
     }
 
-    /// Whether the record of `key` may be on nodes that are down, or not yet repaired.
-    pub(super) fn may_be_out_of_reach(&self, key: &Hash) -> bool {
-        self.has_three_nodes_down()
-            || self
-                .maintenance
-                .find_losses()
-                .is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
+    /// Whether each usual holder of the record of `key` is down, or lost and not yet repaired.
+    pub(super) fn is_segment_unreachable(&self, key: &Hash) -> bool {
+        self.maintenance.find_losses().is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
     }
 
     pub(crate) fn has_three_nodes_down(&self) -> bool {
@@ -193,7 +187,7 @@ impl Storage {
             // Another tenant may have written a lost record again, without this tenant's grant.
             hashes.retain(|hash| {
                 lost_hashes.contains(hash)
-                    || self.may_be_out_of_reach(hash)
+                    || self.is_segment_unreachable(hash)
                     || self.was_record_lost(hash)
             });
         }
@@ -227,40 +221,13 @@ impl Storage {
         lost_hashes.len() < lost_count
     }
 
-    /// An object is `NotFound` only if the search has reached every node that may have its record.
-    async fn locate_conclusively(
-        &self,
-        tenant: TenantId,
-        hashes: &[Hash],
-    ) -> Vec<Result<Location, LocateError>> {
-        let (mut results, mut confirmed_version) = (Vec::new(), None);
-        for _ in 0..MAX_SEARCH_COUNT {
-            let view = self.get_view();
-            let is_exhaustive = confirmed_version == Some(view.version())
-                || self.maintenance.is_search_exhaustive();
-            results = self.locate_in_parts(Some(tenant), hashes).await;
-            if !results.contains(&Err(LocateError::NotFound))
-                || is_exhaustive && self.replication.is_view_current(&view).await
-            {
-                return results;
-            }
-            if !is_exhaustive && self.maintenance.confirm_record_handoff().await {
-                confirmed_version = Some(view.version());
-            } else if self.get_view().version() == view.version() {
-                break;
-            }
-        }
-        let hide_absence = |result: Result<_, _>| result.map_err(|_| LocateError::Unavailable);
-        results.into_iter().map(hide_absence).collect()
-    }
-
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.
     pub async fn locate_or_restore_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
-        let mut results = self.locate_conclusively(tenant, hashes).await;
+        let mut results = self.locate_in_parts(Some(tenant), hashes).await;
         if !self.may_have_lost_replicas() {
             return results;
         }
@@ -276,7 +243,7 @@ impl Storage {
         let lost = hashes.iter().zip(&results).filter(is_lost);
         let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
         if self.restore_from_recent_jobs(tenant, &lost_hashes).await {
-            results = self.locate_conclusively(tenant, hashes).await;
+            results = self.locate_in_parts(Some(tenant), hashes).await;
         }
         // The empty disks of two holders do not show what the third has.
         for (hash, result) in hashes.iter().zip(&mut results) {

@@ -115,11 +115,6 @@ impl Jobs {
 
         let keys: Vec<Hash> = executions.iter().map(|(key, _)| *key).collect();
         let searched_view = self.get_view();
-        if !self.storage.maintenance.is_search_exhaustive()
-            && !self.storage.maintenance.confirm_record_handoff().await
-        {
-            return Err(create_error("records are being handed off").into());
-        }
         let results = self.replication.search_step_records(&keys).await;
         let (mut payments, mut refund) = (Payments::new(self, tenant), Bill::default());
         for ((key, execution), (record, conclusion)) in executions.into_iter().zip(results) {

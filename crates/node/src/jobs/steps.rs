@@ -10,7 +10,6 @@ use hashfold_control::Lookup;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
-use hashfold_replication::LocateError;
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -82,7 +81,7 @@ impl Jobs {
             let results = answers.iter().filter_map(Answer::get_result);
             let result_hashes: Vec<Hash> = results.map(|result| result.hash).collect();
             let locations = self.retention.locate_current_objects(tenant, &result_hashes).await;
-            if !locations.contains(&Err(LocateError::NotFound)) {
+            if locations.iter().all(Result::is_ok) {
                 return Ok(answers);
             }
         }

@@ -16,8 +16,6 @@ const MAX_LISTED_HASH_COUNT: usize = 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HealthReport {
     pub view_version: u64,
-    /// The last view to whose holders the node has handed off all its records.
-    pub placed_view_version: u64,
     pub is_ready: bool,
     pub replication: Health,
     /// The node has yet to rebuild pack fragments that lost disks held.
@@ -87,7 +85,6 @@ impl Node {
         let missing_objects = self.replication.list_missing_objects(MAX_LISTED_HASH_COUNT);
         HealthReport {
             view_version,
-            placed_view_version: self.replication.get_placed_view_version(),
             is_ready: self.control.is_ready() && losses.is_some(),
             replication: self.replication.get_health(),
             is_refill_pending: self.archive.is_refill_pending(),

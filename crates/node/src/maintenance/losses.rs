@@ -159,17 +159,9 @@ impl Maintenance {
         self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
     }
 
-    fn is_local_disk_in_ledger(&self) -> bool {
-        let local_disk = (self.index, self.control.get_status().incarnation);
-        self.control.get_disk_ledger().is_ok_and(|ledger| {
-            ledger.holders.iter().any(|disk| (disk.index, disk.incarnation) == local_disk)
-        })
-    }
-
     pub(super) async fn maintain_disk_ledger(self) {
         loop {
             self.control.wait_until_ready().await;
-            self.replication.confirm_filled_disk(|| self.is_local_disk_in_ledger());
             if self.control.get_status().leader == Some(self.index)
                 && let Err(error) = self.update_disk_ledger().await
             {
@@ -202,7 +194,7 @@ impl Maintenance {
         }
     }
 
-    fn get_survey_interval(&self) -> Duration {
+    pub(super) fn get_survey_interval(&self) -> Duration {
         MIN_SURVEY_INTERVAL.max(SURVEY_INTERVAL_PER_NODE * self.get_view().members().len() as u32)
     }
 
@@ -212,7 +204,7 @@ impl Maintenance {
             return Ok(());
         };
         // Without a ledger, no loss would be noticed at all. But a replacement disk in the ledger
-        // vouches for the absence of records, so it must be filled first.
+        // counts as a holder of its segments, so it must be filled first.
         let has_replacement = losses.view.members().iter().any(|member| member.incarnation > 0);
         if losses.ledger.view_version > 0 || has_replacement {
             let survey = self.survey_and_expedite_repairs().await;

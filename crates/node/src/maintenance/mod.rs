@@ -2,7 +2,7 @@
 
 mod health;
 mod losses;
-mod returns;
+mod placement;
 mod stopping;
 
 pub use health::{HealthReport, HealthSurvey};
@@ -11,7 +11,6 @@ use crate::Services;
 use crate::component::{Component, deref_to_services};
 use hashfold_control::{Command, LedgerUpdate};
 use losses::LossCache;
-use returns::ReturnWatch;
 use std::time::Duration;
 
 const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
@@ -22,7 +21,6 @@ pub type Maintenance = Component<MaintenanceParts>;
 pub struct MaintenanceParts {
     services: Services,
     losses: LossCache,
-    returns: ReturnWatch,
 }
 
 deref_to_services!(MaintenanceParts);
@@ -32,10 +30,9 @@ impl Maintenance {
         let maintenance = Self::from(MaintenanceParts {
             services: services.clone(),
             losses: LossCache::default(),
-            returns: ReturnWatch::default(),
         });
         services.tasks.spawn(maintenance.clone().announce_drains());
-        services.tasks.spawn(maintenance.clone().watch_returns());
+        services.tasks.spawn(maintenance.clone().confirm_placements());
         services.tasks.spawn(maintenance.clone().maintain_disk_ledger());
         services.tasks.spawn(maintenance.clone().record_added_holders());
         maintenance

@@ -13,7 +13,8 @@ impl Maintenance {
     pub async fn list_stop_blockers(&self, target: Option<NodeIndex>) -> Vec<String> {
         let synchronizing = async {
             self.control.wait_for_read_barrier().await?;
-            self.update_disk_ledger().await
+            self.update_disk_ledger().await?;
+            self.confirm_placement().await
         };
         if let Err(error) = synchronizing.await {
             return vec![format!("no majority confirms the list of members: {error}")];
@@ -28,6 +29,10 @@ impl Maintenance {
             }
         }
         blockers.extend(list_loss_blockers(&survey));
+        if let Some(node) = survey.view.stability().iterate_lost_nodes().next() {
+            blockers
+                .push(format!("the records of the lost disk of node {node} are not repaired yet"));
+        }
         let blocking_job_count = self.control.list_blocking_jobs().len();
         if blocking_job_count > 0 {
             blockers.push(format!("{blocking_job_count} accepted jobs are being packed again"));

@@ -1,5 +1,6 @@
 //! Whole nodes with the real sandbox, on the simulated network and disk.
 
+mod absence;
 mod billing;
 mod compilation;
 mod compiler_failures;

@@ -79,13 +79,18 @@ async fn protect_request_on_a_stale_view_does_not_report_a_stored_object_unknown
     let position = ClusterView::find_owned_position(0, 0);
     cluster.nodes[&1].replication().store_objects(TENANT, position, blobs).await.unwrap();
     let stale_node = cluster.nodes[&4].clone();
-    let results = stale_node.replication().locate_objects(Some(TENANT), &hashes).await;
-    let index = results.iter().position(|result| *result == Err(LocateError::NotFound)).unwrap();
+    let view = cluster.nodes[&1].control().subscribe_view().borrow().clone();
+    let is_on_new_nodes =
+        |hash: &Hash| view.select_holders(hash.get_prefix()).iter().all(|node| *node >= 5);
+    let index = hashes.iter().position(is_on_new_nodes).unwrap();
+    assert_eq!(stale_node.control().subscribe_view().borrow().members().len(), 5);
     assert!(stale_node.control().is_ready());
 
     let mut router =
-        create_router(stale_node, Signer::from_secret(b"test"), GatewayOptions::default());
+        create_router(stale_node.clone(), Signer::from_secret(b"test"), GatewayOptions::default());
     let request = Request::post("/v1/objects/protect").header("authorization", "Bearer t");
     let request = request.body(Body::from(encode_hashes(&[hashes[index]]))).unwrap();
     assert_eq!(router.call(request).await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    let results = stale_node.replication().locate_objects(Some(TENANT), &[hashes[index]]).await;
+    assert_eq!(results, [Err(LocateError::Unavailable)]);
 }

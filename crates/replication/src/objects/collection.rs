@@ -53,10 +53,8 @@ impl State {
         hashes.iter().for_each(|hash| _ = marks.entry(*hash).or_insert(pass));
         drop(marks);
         tokio::time::sleep(COLLECTION_DELAY).await;
-        let searched_view = self.get_view();
         // Revoked grants prove nothing while silent nodes, or unknown members, may have a newer one.
         let results = self.search_records::<ObjectRecord>(&hashes, |_| false).await;
-        let is_view_current = self.is_view_current(&searched_view).await;
 
         let mut marks = self.collector.marks.lock().await;
         let (mut revoked_hashes, mut is_complete) = (Vec::new(), true);
@@ -67,7 +65,7 @@ impl State {
             }
             match record.map(|record| self.is_revoked(hash, &record)) {
                 Some(false) => {}
-                _ if status.is_err() || !is_view_current || !is_marked => is_complete = false,
+                _ if status.is_err() || !is_marked => is_complete = false,
                 Some(true) => revoked_hashes.push(hash),
                 None => {}
             }

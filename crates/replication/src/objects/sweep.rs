@@ -1,7 +1,7 @@
 //! Lists this node's copies and grants, for the sweep that compares them with the roots.
 
 use super::{GrantState, ObjectRecord};
-use crate::records::Record;
+use crate::records::{Record, Redundancy};
 use crate::state::{State, log_storage_error};
 use crate::{GrantedObject, LocateError, Replication, Unavailable};
 use hashfold_model::{Handle, Hash};
@@ -25,11 +25,22 @@ impl Replication {
         Ok((ungranted.map(|(copy, _)| copy.handle).collect(), next_hash))
     }
 
-    /// Gives each of `objects` a record with a revoked grant, so that its copies can be collected.
-    /// A writer that records one later sees that grant, and confirms its copies again.
+    /// Gives each of `objects` that has no record one with a revoked grant, so that its copies can be
+    /// collected. A writer that records one later sees that grant, and confirms its copies again.
     pub async fn abandon_objects(&self, objects: &[Handle]) -> Result<(), Unavailable> {
-        let create_record = |handle: &Handle| (handle.hash, ObjectRecord::for_abandonment(*handle));
-        self.state.write_records(objects.iter().map(create_record).collect()).await.map(drop)
+        let hashes = Vec::from_iter(objects.iter().map(|handle| handle.hash));
+        // Nobody has asked to remove these, so the proof must also survive undetected damage.
+        let search = self.state.search_with_redundancy::<ObjectRecord>(
+            &hashes,
+            |_| false,
+            Redundancy::Degraded,
+        );
+        let unrecorded = objects.iter().zip(search.await).filter(|(_, (record, status))| {
+            status.is_ok() && record.as_ref().is_none_or(|record| record.grants.is_empty())
+        });
+        let records =
+            unrecorded.map(|(handle, _)| (handle.hash, ObjectRecord::for_abandonment(*handle)));
+        self.state.write_records(records.collect()).await.map(drop)
     }
 
     /// The grants in the local records from `start` on that are valid, and are no uploads.

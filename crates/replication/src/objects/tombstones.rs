@@ -8,9 +8,6 @@ use crate::{GrantedObject, LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Set, TenantId};
 use std::sync::Arc;
 
-/// A read is repeated while the members change.
-const MAX_VIEW_COUNT: usize = 4;
-
 impl State {
     pub fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
         self.options.tombstones.as_ref().map_or(0, |source| source.get_closed_epoch(tenant))
@@ -67,8 +64,8 @@ impl State {
         hashes: &[Hash],
     ) -> Set<Hash> {
         let results =
-            hashes.iter().zip(self.search_records::<ObjectRecord>(hashes, |_| true).await);
-        let deleted = results.filter(|(hash, (record, _))| {
+            hashes.iter().zip(self.read_all_replicas::<ObjectRecord>(hashes, |_| true).await);
+        let deleted = results.filter(|(hash, record)| {
             match record.as_ref().filter(|record| record.find_grant(tenant).is_some()) {
                 Some(record) => self
                     .get_grant_state(Some(tenant), **hash, record)
@@ -80,27 +77,6 @@ impl State {
     }
 
     pub async fn read_grants(
-        self: &Arc<Self>,
-        tenant: TenantId,
-        hashes: &[Hash],
-        merges_replicas: bool,
-    ) -> Vec<Result<GrantedObject, LocateError>> {
-        for _ in 0..MAX_VIEW_COUNT {
-            let view = self.get_view();
-            let results = self.read_grants_once(tenant, hashes, merges_replicas).await;
-            // A newer grant may be on members that `view` lacks.
-            let relies_on_view = results.iter().any(|result| merges_replicas || result.is_err());
-            if relies_on_view && !self.wait_for_read_barrier().await {
-                break;
-            }
-            if !relies_on_view || self.get_view().version() == view.version() {
-                return results;
-            }
-        }
-        vec![Err(LocateError::Unavailable); hashes.len()]
-    }
-
-    async fn read_grants_once(
         self: &Arc<Self>,
         tenant: TenantId,
         hashes: &[Hash],

@@ -1,20 +1,27 @@
 //! Writes records to three replicas, and queries replicas.
 
 use super::hedging::READ_STALL_TIMEOUT;
-use super::search::{InconclusiveNodes, Search};
+use super::search::{InconclusiveNodes, Redundancy, Search};
 use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record, TableId};
 use crate::Unavailable;
 use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
-use crate::placement::{SegmentCache, may_query_down_nodes};
-use crate::quorum::QuorumWrite;
+use crate::placement::{Router, SegmentCache, may_query_down_nodes};
+use crate::quorum::{Acknowledgements, QuorumWrite};
 use crate::state::State;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use hashfold_model::{Hash, Map, NodeIndex};
+use hashfold_model::{ClusterView, Hash, Map, NodeIndex};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 pub const MAX_KEYS_PER_READ: usize = 8192;
+/// A search or a write is repeated while the members change.
+const MAX_VIEW_COUNT: usize = 4;
+/// How long a write waits for the control log to mark up a node that has acknowledged it.
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the answering nodes have of a record, and whether the others can have nothing more.
+pub type SearchResult<R> = (Option<R>, Result<(), Unavailable>);
 
 /// For each node, the indexes of the keys to read from it.
 pub type Assignments = Map<NodeIndex, Vec<u32>>;
@@ -75,6 +82,35 @@ impl State {
         self: &Arc<Self>,
         records: Vec<(Hash, R)>,
     ) -> Result<Vec<R>, Unavailable> {
+        // A job must continue in a partial partition, and a missed step record costs an execution.
+        if R::TABLE == TableId::Steps || records.is_empty() {
+            return Ok(self.write_to_replicas(records).await?.0);
+        }
+        let (keys, mut records): (Vec<Hash>, Vec<R>) = records.into_iter().unzip();
+        for _ in 0..MAX_VIEW_COUNT {
+            let acknowledgements;
+            (records, acknowledgements) =
+                self.write_to_replicas(keys.iter().copied().zip(records).collect()).await?;
+            self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
+            if acknowledgements.is_complete_in(&self.get_view()) {
+                return Ok(records);
+            }
+            let is_newer =
+                |view: &Arc<ClusterView>| view.version() > acknowledgements.get_view_version();
+            if !matches!(
+                timeout(LIVENESS_TIMEOUT, self.view.clone().wait_for(is_newer)).await,
+                Ok(Ok(_))
+            ) {
+                break;
+            }
+        }
+        Err(Unavailable)
+    }
+
+    async fn write_to_replicas<R: Record>(
+        self: &Arc<Self>,
+        records: Vec<(Hash, R)>,
+    ) -> Result<(Vec<R>, Acknowledgements), Unavailable> {
         let size_bytes = records.len() as u64 * ESTIMATED_RECORD_BYTES;
         let prepare_write = move |state: &Arc<Self>| {
             let mut encoded = EncodedRecords::default();
@@ -90,7 +126,6 @@ impl State {
                 (key.get_prefix(), (size_of::<Hash>() + encoded.get_value(index).len()) as u64)
             });
             let router = match R::TABLE {
-                // An upload is acknowledged without the control log, so also by a minority.
                 TableId::Objects => state.create_router().confine_writes(),
                 TableId::Steps => state.create_router(),
             };
@@ -133,19 +168,72 @@ impl State {
             let now = tokio::time::Instant::now();
             self.placement_history.lock().stray_write_times.insert(kind, now);
         }
-        if acknowledgements.is_complete() { Ok(records) } else { Err(Unavailable) }
+        if acknowledgements.is_complete() {
+            Ok((records, acknowledgements))
+        } else {
+            Err(Unavailable)
+        }
     }
 
-    /// Merges the records of the holders, their substitutes and the previous holders. Unless the
-    /// result `is_sufficient`, it is `Unavailable` if silent nodes may hold the only replicas.
+    /// Merges the records of every candidate. Unless the result `is_sufficient`, it is `Unavailable`
+    /// if silent or unknown nodes may hold the only replicas. No other function proves an absence.
     pub async fn search_records<R: Record>(
         self: &Arc<Self>,
         keys: &[Hash],
         is_sufficient: impl Fn(&R) -> bool,
-    ) -> Vec<(Option<R>, Result<(), Unavailable>)> {
+    ) -> Vec<SearchResult<R>> {
+        self.search_with_redundancy(keys, is_sufficient, Redundancy::Full).await
+    }
+
+    pub async fn search_with_redundancy<R: Record>(
+        self: &Arc<Self>,
+        keys: &[Hash],
+        is_sufficient: impl Fn(&R) -> bool,
+        redundancy: Redundancy,
+    ) -> Vec<SearchResult<R>> {
+        let relies_on_view = |(record, status): &SearchResult<R>| {
+            status.is_ok() && !record.as_ref().is_some_and(&is_sufficient)
+        };
+        let mut results = Vec::new();
+        for _ in 0..MAX_VIEW_COUNT {
+            let router = self.create_router();
+            results = self.search_in_view(&router, keys, &is_sufficient, redundancy).await;
+            if !results.iter().any(relies_on_view) {
+                return results;
+            }
+            if !self.wait_for_read_barrier().await {
+                break;
+            }
+            if self.get_view().version() == router.view().version() {
+                return results;
+            }
+        }
+        for result in results.iter_mut().filter(|result| relies_on_view(result)) {
+            result.1 = Err(Unavailable);
+        }
+        results
+    }
+
+    /// Like [`Self::search_records`] without its read barrier, so a miss proves nothing.
+    pub async fn read_all_replicas<R: Record>(
+        self: &Arc<Self>,
+        keys: &[Hash],
+        is_sufficient: impl Fn(&R) -> bool,
+    ) -> Vec<Option<R>> {
         let router = self.create_router();
+        let results = self.search_in_view(&router, keys, is_sufficient, Redundancy::Full).await;
+        results.into_iter().map(|(record, _)| record).collect()
+    }
+
+    async fn search_in_view<R: Record>(
+        self: &Arc<Self>,
+        router: &Router,
+        keys: &[Hash],
+        is_sufficient: impl Fn(&R) -> bool,
+        redundancy: Redundancy,
+    ) -> Vec<SearchResult<R>> {
         let mut searches =
-            SegmentCache::new(router.view(), |position| Search::new(&router, position));
+            SegmentCache::new(router.view(), |position| Search::new(router, position));
         let mut records: Vec<Option<R>> = vec![None; keys.len()];
         let mut inconclusive = InconclusiveNodes::default();
         // A handoff copies to the holders before it drops, so reading them last cannot miss it.
@@ -163,7 +251,8 @@ impl State {
             inconclusive.incomplete_nodes.extend(incomplete_nodes);
         }
         let is_conclusive = |search: &Search, record: &Option<R>| {
-            record.as_ref().is_some_and(&is_sufficient) || search.proves_absence(&inconclusive)
+            record.as_ref().is_some_and(&is_sufficient)
+                || search.proves_absence(router.view(), &inconclusive, redundancy)
         };
         // Most nodes that are marked down never answer, so they are the last resort.
         let mut assignments = Assignments::default();

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod client;
+mod confirmation;
 mod fast_read;
 mod hedging;
 mod overflow;
@@ -15,6 +16,7 @@ pub use hedging::HedgePolicy;
 pub use packed::{EntryPacker, PackedEntries, PackedKeys};
 pub use ranges::{PopulatedRanges, PositionRange};
 pub use replica::{RecordTable, register_handlers};
+pub use search::Redundancy;
 
 use crate::state::State;
 use hashfold_model::{Hash, StepRecord, wire};
@@ -106,7 +108,8 @@ impl State {
 
     /// Whether `replica` may lack records that this node has acknowledged.
     pub fn is_incomplete(&self, replica: &RecordTable) -> bool {
-        replica.table.has_lost_data() || self.repair.has_unfilled_disk()
+        replica.table.has_lost_data()
+            || self.view.borrow().stability().has_lost_disk(self.local_index)
     }
 
     /// Reports without delaying the caller, which is not the writer and acknowledges nothing.

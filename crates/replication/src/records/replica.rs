@@ -39,6 +39,7 @@ impl RecordTable {
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_write);
     state.serve(handle_read);
+    state.serve(super::confirmation::handle_status_request);
 }
 
 async fn handle_write(
@@ -146,6 +147,8 @@ async fn handle_read(
     let size_bytes = request.keys.key_count() as u64 * ESTIMATED_RECORD_BYTES;
     let read_records = move |state: &Arc<State>| {
         let (replica, keys) = (state.get_table(request.table), request.keys.unpack()?);
+        // First, since repair may complete the replica just after the read.
+        let is_incomplete = state.is_incomplete(replica);
         let (mut reply, mut missed_positions) = (EntryPacker::default(), Vec::new());
         log_storage_error(replica.table.read_batch(&keys, |offset, value| match value {
             Some(value) => reply.push(offset, value),
@@ -153,7 +156,7 @@ async fn handle_read(
         }))?;
         Some(FoundRecords {
             entries: reply.finish(),
-            is_incomplete: state.is_incomplete(replica),
+            is_incomplete: is_incomplete || state.is_incomplete(replica),
             has_backlog: replica.backlog.lock().contains_any(&missed_positions),
         })
     };

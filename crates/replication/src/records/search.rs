@@ -3,10 +3,19 @@
 //! An acknowledged record is on three of the `candidates`. It can be overlooked only if each of
 //! the three is silent or has lost data, and it can return only from a silent one.
 
-use crate::placement::{Router, SEARCH_WIDTH, has_voted, is_development_cluster, is_voting};
-use hashfold_model::{NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use crate::placement::{Router, has_voted, is_development_cluster, is_voting};
+use hashfold_model::{
+    Candidates, ClusterView, NodeIndex, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH, Set,
+};
 use smallvec::SmallVec;
-use std::cell::RefCell;
+
+/// The copies that an acknowledged record is assumed to have, besides those known to be lost.
+#[derive(Clone, Copy)]
+pub enum Redundancy {
+    Full,
+    /// One replica may have lost it without noticing.
+    Degraded,
+}
 
 /// The nodes whose lack of a record says nothing about the past.
 #[derive(Default)]
@@ -26,8 +35,30 @@ pub struct Search {
     /// The holders of recent views of a development cluster, in which fewer than three nodes
     /// acknowledge a write. Absence needs an answer from one node of each set.
     replica_sets: SmallVec<[NodeList; 2]>,
-    /// The members, up or down, of which a writer may have used any three.
-    candidates: NodeList,
+    candidates: Candidates,
+}
+
+/// Whether a record that no answering node has may be on a silent one.
+pub fn may_overlook_record(
+    view: &ClusterView,
+    candidates: &Candidates,
+    is_silent: impl Fn(NodeIndex) -> bool,
+    incomplete_nodes: &Set<NodeIndex>,
+    redundancy: Redundancy,
+) -> bool {
+    let is_doubtful = |node: &&NodeIndex| {
+        is_silent(**node)
+            || view.stability().has_lost_disk(**node)
+            || incomplete_nodes.contains(*node)
+    };
+    let doubtful_count =
+        candidates.nodes.iter().filter(is_doubtful).count() + candidates.removed_count;
+    let copy_count = match redundancy {
+        Redundancy::Full => REPLICA_COUNT,
+        Redundancy::Degraded => REPLICA_COUNT - 1,
+    };
+    candidates.is_truncated
+        || candidates.nodes.iter().any(|node| is_silent(*node)) && doubtful_count >= copy_count
 }
 
 impl Search {
@@ -37,58 +68,57 @@ impl Search {
         if is_development_cluster(view) {
             replica_sets.push(view.select_nodes(position, REPLICA_COUNT, has_voted));
         }
-        let visited_nodes = RefCell::new(NodeList::new());
-        for view in router.iterate_views() {
+        for view in router.iterate_views().filter(|view| is_development_cluster(view)) {
             let holders = view.select_holders(position);
-            if is_development_cluster(view) && !replica_sets.contains(&holders) {
+            if !replica_sets.contains(&holders) {
                 replica_sets.push(holders);
-            }
-            // The members that a write passes over now were its targets in an earlier view.
-            view.select_nodes(position, SEARCH_WIDTH, |member| {
-                visited_nodes.borrow_mut().push(member.index);
-                member.can_hold_replicas()
-            });
-        }
-        let mut candidates = visited_nodes.into_inner();
-        candidates.sort_unstable();
-        candidates.dedup();
-        candidates.retain(|node| view.find_member(*node).is_some_and(has_voted));
-
-        let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {
-            is_voting(member) && router.is_live(member.index)
-        });
-        for node in &candidates {
-            // The failure detector may be stale, and a call to an unreachable node fails quickly.
-            if !nodes.contains(node) && view.is_up(*node) {
-                nodes.push(*node);
             }
         }
         // A node that left handed over its records first, unless the disk ledger lists it as lost.
         replica_sets.retain(|set| {
             !set.is_empty() && set.iter().all(|node| view.find_member(*node).is_some())
         });
+
+        let candidates = view.list_candidates(position);
+        let mut likely_nodes = candidates.nodes.clone();
+        if candidates.is_truncated {
+            let is_stable_holder = |member: &_| view.is_stable_holder(member);
+            likely_nodes.extend(view.select_nodes(position, SEARCH_WIDTH, is_stable_holder));
+        }
+        let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {
+            is_voting(member) && router.is_live(member.index)
+        });
+        for node in likely_nodes {
+            // The failure detector may be stale, and a call to an unreachable node fails quickly.
+            if !nodes.contains(&node) && view.is_up(node) {
+                nodes.push(node);
+            }
+        }
         let mut holders = view.select_holders(position);
         holders.retain(|node| nodes.contains(node));
         nodes.retain(|node| !holders.contains(node));
-        let mut down_nodes = candidates.clone();
+        let mut down_nodes = candidates.nodes.clone();
         down_nodes.retain(|node| !view.is_up(*node) && router.is_reachable(*node));
         Self { holders, other_nodes: nodes, down_nodes, replica_sets, candidates }
     }
 
-    /// Whether a key that none of the answering nodes has is on no other node either.
-    pub fn proves_absence(&self, inconclusive: &InconclusiveNodes) -> bool {
+    /// Whether a key that none of the answering nodes has is on no other node either. It holds only
+    /// if `view` is still current after the answers.
+    pub fn proves_absence(
+        &self,
+        view: &ClusterView,
+        inconclusive: &InconclusiveNodes,
+        redundancy: Redundancy,
+    ) -> bool {
         let has_answered = |node: &NodeIndex| {
             (self.holders.contains(node) || self.other_nodes.contains(node))
                 && !inconclusive.failed_nodes.contains(node)
         };
-        let is_doubtful = |node: &&NodeIndex| {
-            !has_answered(node) || inconclusive.incomplete_nodes.contains(*node)
-        };
-        let may_be_overlooked = !self.candidates.iter().all(has_answered)
-            && self.candidates.iter().filter(is_doubtful).count() >= REPLICA_COUNT;
+        let (is_silent, incomplete_nodes) =
+            (|node| !has_answered(&node), &inconclusive.incomplete_nodes);
         // The view of a starting node has no candidates.
-        !may_be_overlooked
-            && self.candidates.iter().any(has_answered)
+        !may_overlook_record(view, &self.candidates, is_silent, incomplete_nodes, redundancy)
+            && self.candidates.nodes.iter().any(has_answered)
             && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
     }
 }

@@ -1,6 +1,8 @@
 //! The nodes whose changes have not been repaired yet, and the positions that they affect.
 
-use hashfold_model::{ClusterView, Member, MemberRole, NodeIndex, Position, REPLICA_COUNT};
+use hashfold_model::{
+    ClusterView, Member, MemberRole, NodeIndex, Position, REPLICA_COUNT, SEARCH_WIDTH,
+};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 
@@ -132,7 +134,7 @@ impl Changes {
             };
             affects_all
                 || view
-                    .select_nodes(position, 2 * REPLICA_COUNT, is_candidate)
+                    .select_nodes(position, SEARCH_WIDTH, is_candidate)
                     .iter()
                     .any(|node| self.nodes.contains_key(node))
         }

@@ -7,7 +7,6 @@ use super::Pacer;
 use super::changes::Changes;
 use crate::messages::FindCopies;
 use crate::objects::{GrantState, ObjectRecord};
-use crate::placement::{SEARCH_WIDTH, has_voted};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
 use crate::{LocateError, Replication, repair::MAX_RETRY_DELAY};
@@ -40,25 +39,31 @@ pub async fn handle_find_copies(
     Some(state.run_blocking(find).await)
 }
 
-/// The recorded holders, and then the nodes to which a repair may just have moved the object.
-fn list_candidates(view: &ClusterView, record: &ObjectRecord) -> NodeList {
+/// The recorded holders, and then the nodes to which a repair may have moved the object. Also
+/// returns whether there are more.
+fn list_candidates(view: &ClusterView, record: &ObjectRecord) -> (NodeList, bool) {
     let mut nodes = record.placement.holders.clone();
     nodes.retain(|node| view.find_member(*node).is_some());
-    for node in view.select_nodes(record.placement.position, SEARCH_WIDTH, has_voted) {
+    let candidates = view.list_candidates(record.placement.position);
+    for node in candidates.nodes {
         if !nodes.contains(&node) {
             nodes.push(node);
         }
     }
-    nodes
+    (nodes, candidates.is_truncated)
 }
 
 impl State {
     /// Asks one candidate of each object at a time, since the first usually has a copy.
     async fn probe_copies(&self, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
         let view = self.get_view();
-        let list = |(_, record): &(Hash, ObjectRecord)| list_candidates(&view, record).into_iter();
-        let mut candidates: Vec<_> = records.iter().map(list).collect();
-        let mut results = vec![Availability::Lost; records.len()];
+        let start_probe = |(_, record): &(Hash, ObjectRecord)| match list_candidates(&view, record)
+        {
+            (nodes, true) => (nodes.into_iter(), Availability::Unreachable),
+            (nodes, false) => (nodes.into_iter(), Availability::Lost),
+        };
+        let (mut candidates, mut results): (Vec<_>, Vec<_>) =
+            records.iter().map(start_probe).unzip();
         loop {
             let mut queries = BTreeMap::<NodeIndex, Vec<usize>>::new();
             for (index, nodes) in candidates.iter_mut().enumerate() {

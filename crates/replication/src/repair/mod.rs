@@ -47,8 +47,6 @@ const RECORD_HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
 const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// How long after the replacement of its disk a node's lack of a record counts for less than an answer.
-const REPLACEMENT_RETENTION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct RepairState {
@@ -59,7 +57,7 @@ pub struct RepairState {
     changes: Mutex<Changes>,
     /// The last view whose changes are in `changes`.
     watched_view_version: AtomicU64,
-    /// See [`crate::Replication::get_placed_view_version`].
+    /// The last view in which this node has no record that a search would not ask it for.
     placed_view_version: AtomicU64,
     /// Has a further reference for each request for a repair that a neighbour has not received.
     pending_requests: Arc<()>,
@@ -74,8 +72,6 @@ pub struct RepairState {
     is_busy: AtomicBool,
     busy_until: Mutex<Option<Instant>>,
     copied_bytes: TransferMeter,
-    /// When this node last found that it has a replacement disk, until repair has filled that.
-    disk_replaced_at: Mutex<Option<Instant>>,
     /// The counts that passes maintain.
     health: Mutex<Health>,
 }
@@ -106,8 +102,8 @@ impl RepairState {
         self.mark_counts.lock().contains_key(hash)
     }
 
-    pub fn has_unfilled_disk(&self) -> bool {
-        self.disk_replaced_at.lock().is_some_and(|time| time.elapsed() < REPLACEMENT_RETENTION)
+    pub fn get_placed_view_version(&self) -> u64 {
+        self.placed_view_version.load(SeqCst)
     }
 
     fn get_watched_view_version(&self) -> u64 {
@@ -242,17 +238,6 @@ impl crate::Replication {
             self.state.repair.repair_request.notify_one();
         }
     }
-
-    /// Makes a replacement disk's lack of a record conclusive again if `is_filled`, which must mean
-    /// that all nodes have completed their repairs since its promotion.
-    pub fn confirm_filled_disk(&self, is_filled: impl FnOnce() -> bool) {
-        self.state.repair.disk_replaced_at.lock().take_if(|_| is_filled());
-    }
-
-    /// The last view in which this node has no record that a search would not ask it for.
-    pub fn get_placed_view_version(&self) -> u64 {
-        self.state.repair.placed_view_version.load(SeqCst)
-    }
 }
 
 async fn handle_repair_request(
@@ -268,15 +253,7 @@ async fn handle_repair_request(
 async fn watch_view(state: Arc<State>) {
     let mut receiver = state.view.clone();
     let mut view = receiver.borrow_and_update().clone();
-    let mut known_identity = None;
     loop {
-        // A replacement disk counts from its promotion. A restart forgets when that was.
-        let identity = view.find_member(state.local_index).map(|m| (m.incarnation, m.role));
-        if std::mem::replace(&mut known_identity, identity) != identity
-            && identity.is_some_and(|(incarnation, _)| incarnation > 0)
-        {
-            *state.repair.disk_replaced_at.lock() = Some(Instant::now());
-        }
         state.repair.watched_view_version.store(view.version(), SeqCst);
         if state.is_empty() {
             for handoff in [&state.repair.record_handoff, &state.repair.object_handoff] {

@@ -10,7 +10,7 @@ use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, PositionRange, TableId
 use crate::state::{CallFailure, State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_model::{Hash, Member, NodeIndex, NodeList, Position, Set};
+use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Update;
 use std::sync::atomic::Ordering::SeqCst;
 use std::{mem::take, sync::Arc};
@@ -120,8 +120,15 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 match scanner.read_page(range).await {
                     Some(page) if page.is_empty() => break,
                     Some(page) => {
-                        is_empty =
-                            hand_off_page(&state, table, page, &targets, &mut failed_nodes).await
+                        is_empty = hand_off_page(
+                            &state,
+                            router.view(),
+                            table,
+                            page,
+                            &targets,
+                            &mut failed_nodes,
+                        )
+                        .await
                     }
                     None => is_empty = false,
                 }
@@ -150,6 +157,7 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
 /// Returns whether every record of `page` was dropped.
 async fn hand_off_page(
     state: &Arc<State>,
+    view: &ClusterView,
     table: TableId,
     page: Vec<Entry>,
     targets: &Targets<'_>,
@@ -160,7 +168,7 @@ async fn hand_off_page(
     let send = |node| send_records(state, node, table, &page);
     let (is_stored, failures) = targets.send_page(failed_nodes, send).await;
     failed_nodes.extend(failures);
-    if !is_stored {
+    if !is_stored || !state.are_holders_current(view, page[0].0.get_prefix()).await {
         *replica.dropping_keys.lock() = Set::default();
         return false;
     }

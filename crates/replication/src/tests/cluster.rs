@@ -154,7 +154,21 @@ impl TestCluster {
         let view = self.get_view();
         let mut members = view.members().to_vec();
         update(&mut members);
-        self.view.send_replace(Arc::new(ClusterView::new(view.version() + 1, members)));
+        let mut stability = view.stability().clone();
+        stability.record_changes(view.members(), &members);
+        let view = ClusterView::new(view.version() + 1, members).with_stability(stability);
+        self.view.send_replace(Arc::new(view));
+    }
+
+    /// Makes all members stable if the survey of `node` permits that, as the leader does.
+    pub async fn confirm_placement(&self, node: NodeIndex) -> bool {
+        let version = self.get_replication(node).survey_placement().await;
+        let view = self.get_view();
+        if version == Some(view.version()) {
+            self.view
+                .send_replace(Arc::new(ClusterView::new(view.version(), view.members().to_vec())));
+        }
+        self.get_view().stability().is_confirmed()
     }
 
     pub fn update_member(&self, index: NodeIndex, update: impl FnOnce(&mut Member)) {

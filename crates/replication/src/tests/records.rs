@@ -1,3 +1,5 @@
+mod absence;
+
 use super::cluster::*;
 use crate::records::TableId;
 use crate::{Effort, Unavailable};

@@ -369,7 +369,9 @@ async fn records_that_a_search_reaches_count_as_placed_while_their_handoff_is_bl
     cluster.set_up(4, true);
     let is_placed = |cluster: &TestCluster| {
         let version = cluster.get_view().version();
-        (0..4).all(|node| cluster.get_replication(node).get_placed_view_version() == version)
+        (0..4).all(|node| {
+            cluster.get_replication(node).state.repair.get_placed_view_version() == version
+        })
     };
     cluster.wait_until("the records count as placed", is_placed).await;
     let get_health = |node| cluster.get_replication(node).get_health();

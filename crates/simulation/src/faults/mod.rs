@@ -129,7 +129,7 @@ impl FaultInjector {
                 enabled_faults.retain(|fault| !fault.changes_disks());
                 enabled_faults.resize(fault_count * 2, Fault::ReplaceDisk);
             }
-            Scenario::Jobs | Scenario::EmptiedSeeds => {}
+            _ => {}
         }
         Self {
             dataset,

@@ -115,8 +115,6 @@ impl Retention {
     async fn sweep_copies(&self, previous_hashes: &Set<Hash>) -> Result<Set<Hash>, Unavailable> {
         let (mut next_hash, mut remaining_hashes) = (Some(Hash::default()), Set::default());
         while let Some(start) = next_hash {
-            let view = self.get_view();
-            let is_exhaustive = self.maintenance.is_search_exhaustive();
             let mut copies;
             (copies, next_hash) = self.replication.scan_ungranted_copies(start).await?;
             let hashes = Vec::from_iter(copies.iter().map(|copy| copy.hash));
@@ -124,11 +122,7 @@ impl Retention {
             copies.retain(|copy| {
                 previous_hashes.contains(&copy.hash) && self.has_kept_record(&copy.hash)
             });
-            if !copies.is_empty() && !is_exhaustive {
-                self.maintenance.confirm_record_handoff().await;
-            } else if !copies.is_empty() && self.replication.is_view_current(&view).await {
-                self.replication.abandon_objects(&copies).await.log_error("abandon copies");
-            }
+            self.replication.abandon_objects(&copies).await.log_error("abandon copies");
             self.replication.collect_objects(hashes.clone()).await;
             remaining_hashes.extend(hashes.into_iter().filter(|hash| self.store.is_durable(hash)));
             sleep(PAGE_DELAY).await;

@@ -1,0 +1,83 @@
+//! No request takes a record that is out of reach for an absent one.
+
+use crate::deletion::{count_copies, is_readable, wait_until};
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use hashfold_model::{Hash, NodeIndex};
+use hashfold_node::{JobError, extract_ancestry};
+use serde_json::Value;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const LEAF_COUNT: usize = 40;
+
+/// The module, and steps with distinct results.
+async fn create_leaves(cluster: &mut Cluster) -> Vec<Value> {
+    let create_leaf = |index| {
+        create_step(&format!("leaf-{index}"), "toolbox", &format!("generate 3000 {index}"), &[])
+    };
+    [vec![cluster.upload_module("toolbox").await], (0..LEAF_COUNT).map(create_leaf).collect()]
+        .concat()
+}
+
+/// `leaves`, and one output that reads them all.
+fn add_consumer(leaves: &[Value], command: &str) -> Vec<Value> {
+    let names = Vec::from_iter(leaves[1..].iter().map(|line| line["name"].as_str().unwrap()));
+    [leaves, &[create_step("output", "toolbox", command, &names)]].concat()
+}
+
+async fn stop_nodes(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|node| cluster.crash_node(*node));
+    let view = cluster.get_gateway().control().subscribe_view();
+    wait_until("the nodes are marked down", || {
+        nodes.iter().all(|node| !view.borrow().is_up(*node))
+    })
+    .await;
+}
+
+async fn start_nodes(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    for node in nodes {
+        cluster.start_node(*node).await;
+    }
+    cluster.wait_until_ready().await;
+    sleep(Duration::from_secs(100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_stores_a_removed_result_again_while_three_nodes_are_down() {
+    let mut cluster = Cluster::start(7).await;
+    let leaves = create_leaves(&mut cluster).await;
+    let released = cluster.run_checked(&leaves).await;
+    cluster.run_checked(&add_consumer(&leaves, "checksum")).await;
+    let node = cluster.get_gateway().clone();
+    node.retention.release_job(TENANT, released.status.job).await.unwrap();
+    stop_nodes(&mut cluster, &[4, 5, 6]).await;
+
+    let (graph, mut signed_hashes) = (parse_graph(&leaves), Vec::<Hash>::new());
+    for step in 0..10 {
+        let ancestry = extract_ancestry(&graph, step);
+        let hashes = ancestry.compute_hashes();
+        match node.jobs.publish_steps(TENANT, ancestry, &[0], &hashes).await {
+            Ok(answers) => signed_hashes.push(answers[0].get_result().unwrap().hash),
+            Err(error) => assert!(matches!(error, JobError::Unavailable(_)), "{error}"),
+        }
+    }
+    assert!(!signed_hashes.is_empty());
+    start_nodes(&mut cluster, &[4, 5, 6]).await;
+    for hash in signed_hashes {
+        assert!(is_readable(&node, hash).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_are_released_after_three_nodes_have_failed_in_turn() {
+    let mut cluster = Cluster::start(9).await;
+    for node in 6..9 {
+        stop_nodes(&mut cluster, &[node]).await;
+        sleep(Duration::from_secs(100)).await;
+    }
+    let leaves = create_leaves(&mut cluster).await;
+    let report = cluster.run_checked(&leaves).await;
+    cluster.get_gateway().retention.release_job(TENANT, report.status.job).await.unwrap();
+    let hash = report.outputs[0].get_result().unwrap().hash;
+    wait_until("the result is collected", || count_copies(&cluster, &hash) == 0).await;
+}

@@ -1,0 +1,237 @@
+//! A missed search proves an absence only if it has covered every disk that may have the record.
+
+use crate::records::TableId;
+use crate::tests::cluster::*;
+use crate::tests::collection::TombstoneLog;
+use crate::{LocateError, PREVIOUS_VIEW_RETENTION};
+use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Object, Position};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const NOT_FOUND: Result<(), LocateError> = Err(LocateError::NotFound);
+const UNAVAILABLE: Result<(), LocateError> = Err(LocateError::Unavailable);
+
+fn create_view(node_count: u32) -> ClusterView {
+    ClusterView::new(0, (0..node_count).map(Member::new_voter).collect())
+}
+
+fn list_first_nodes(view: &ClusterView, hash: Hash, count: usize) -> NodeList {
+    view.select_nodes(hash.get_prefix(), count, |_| true)
+}
+
+fn find_blob(is_suitable: impl Fn(Hash) -> bool) -> (Object, Hash) {
+    let blob =
+        (0..).map(|seed| create_blob(seed, 100)).find(|b| is_suitable(b.handle().hash)).unwrap();
+    (blob.clone(), blob.handle().hash)
+}
+
+/// A position none of whose holders is among `nodes`.
+fn find_position_without(view: &ClusterView, nodes: &[NodeIndex]) -> Position {
+    let mut positions = (0..).map(|seed| create_key(seed).get_prefix());
+    positions
+        .find(|position| view.select_holders(*position).iter().all(|n| !nodes.contains(n)))
+        .unwrap()
+}
+
+fn find_other_node(nodes: &[NodeIndex]) -> NodeIndex {
+    (0..).find(|node| !nodes.contains(node)).unwrap()
+}
+
+fn stop_nodes(cluster: &TestCluster, nodes: &[NodeIndex]) {
+    for node in nodes {
+        cluster.crash_node(*node);
+        cluster.set_up(*node, false);
+    }
+}
+
+fn start_nodes(cluster: &mut TestCluster, nodes: &[NodeIndex]) {
+    for node in nodes {
+        cluster.restart_node(*node);
+        cluster.set_up(*node, true);
+    }
+}
+
+async fn locate_object(
+    cluster: &TestCluster,
+    node: NodeIndex,
+    hash: Hash,
+) -> Result<(), LocateError> {
+    cluster.get_replication(node).locate_objects(Some(TENANT), &[hash]).await.remove(0).map(drop)
+}
+
+async fn wait_until_confirmed(cluster: &TestCluster, node: NodeIndex) {
+    for _ in 0..600 {
+        if cluster.confirm_placement(node).await {
+            return;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    panic!("timeout while waiting for the confirmation of the placement");
+}
+
+/// The other tenant uploads and deletes `blob`, and every running node tries to collect it.
+async fn upload_and_delete(
+    cluster: &TestCluster,
+    log: &TombstoneLog,
+    node: NodeIndex,
+    blob: (Object, Position),
+) {
+    let hashes = vec![blob.0.handle().hash];
+    cluster.get_replication(node).store_placed_objects(OTHER_TENANT, vec![blob]).await.unwrap();
+    log.add_tombstones(OTHER_TENANT, &hashes);
+    for node in cluster.list_object_holders(&hashes[0]) {
+        cluster.get_replication(node).collect_objects(hashes.clone()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_is_not_handed_off_after_growth_keeps_its_copies() {
+    let (mut cluster, log) = TombstoneLog::start_cluster(7);
+    let final_view = create_view(30);
+    let (blob, hash) =
+        find_blob(|hash| list_first_nodes(&final_view, hash, 9).iter().all(|n| *n >= 7));
+    let old_holders = cluster.list_expected_holders(hash.get_prefix());
+    let (node, position) =
+        (find_other_node(&old_holders), find_position_without(&cluster.get_view(), &old_holders));
+    cluster
+        .get_replication(node)
+        .store_objects(TENANT, position, vec![blob.clone()])
+        .await
+        .unwrap();
+    stop_nodes(&cluster, &old_holders);
+    (7..30).for_each(|_| _ = cluster.add_node());
+    sleep(2 * PREVIOUS_VIEW_RETENTION).await;
+
+    assert_eq!(locate_object(&cluster, 29, hash).await, UNAVAILABLE);
+    upload_and_delete(&cluster, &log, 29, (blob, position)).await;
+    assert!(cluster.list_object_holders(&hash).len() >= 3);
+    assert!(!cluster.confirm_placement(node).await);
+
+    start_nodes(&mut cluster, &old_holders[..1]);
+    wait_until_confirmed(&cluster, node).await;
+    assert!(cluster.is_record_placed(TableId::Objects, &hash));
+    assert_eq!(locate_object(&cluster, 29, hash).await, Ok(()));
+    assert_eq!(locate_object(&cluster, 29, create_key(0)).await, NOT_FOUND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_was_written_in_an_outage_is_not_absent_while_its_substitutes_are_down() {
+    let mut cluster = TestCluster::start(21);
+    let (blob, hash) = find_blob(|_| true);
+    let nodes = list_first_nodes(&cluster.get_view(), hash, 12);
+    let (node, position) =
+        (find_other_node(&nodes), find_position_without(&cluster.get_view(), &nodes));
+    stop_nodes(&cluster, &nodes[..9]);
+    cluster
+        .get_replication(node)
+        .store_objects(TENANT, position, vec![blob.clone()])
+        .await
+        .unwrap();
+    stop_nodes(&cluster, &nodes[9..]);
+    start_nodes(&mut cluster, &nodes[..9]);
+    sleep(2 * PREVIOUS_VIEW_RETENTION).await;
+
+    assert_eq!(locate_object(&cluster, node, hash).await, UNAVAILABLE);
+    cluster.get_replication(node).abandon_objects(&[blob.handle()]).await.unwrap();
+    assert!(cluster.list_record_holders(TableId::Objects, &hash).is_empty());
+    assert!(!cluster.confirm_placement(node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_disk_counts_as_unfilled_until_the_placement_is_confirmed() {
+    let (mut cluster, log) = TombstoneLog::start_cluster(7);
+    let (blob, hash) = find_blob(|_| true);
+    let holders = cluster.list_expected_holders(hash.get_prefix());
+    let (node, position) =
+        (find_other_node(&holders), find_position_without(&cluster.get_view(), &holders));
+    cluster
+        .get_replication(node)
+        .store_objects(TENANT, position, vec![blob.clone()])
+        .await
+        .unwrap();
+    stop_nodes(&cluster, &holders[1..]);
+    cluster.wipe_node(holders[0]);
+    sleep(2 * PREVIOUS_VIEW_RETENTION).await;
+
+    upload_and_delete(&cluster, &log, node, (blob, position)).await;
+    assert_eq!(cluster.list_object_holders(&hash).len(), 3);
+    assert!(!cluster.confirm_placement(node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_removed_without_a_handoff_counts_as_a_lost_copy() {
+    let cluster = TestCluster::start(12);
+    let (blob, hash) = find_blob(|_| true);
+    let holders = cluster.list_expected_holders(hash.get_prefix());
+    let node = find_other_node(&holders);
+    cluster.get_replication(node).store_objects(TENANT, 0, vec![blob]).await.unwrap();
+    stop_nodes(&cluster, &holders);
+    cluster.update_members(|members| members.retain(|member| member.index != holders[0]));
+    assert_eq!(locate_object(&cluster, node, hash).await, UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_are_not_abandoned_while_two_nodes_are_down_and_a_third_may_be_damaged() {
+    let cluster = TestCluster::start(7);
+    let (blob, hash) = find_blob(|_| true);
+    let holders = cluster.list_expected_holders(hash.get_prefix());
+    let replication = cluster.get_replication(holders[0]);
+    replication.store_objects(TENANT, 0, vec![blob.clone()]).await.unwrap();
+    stop_nodes(&cluster, &holders[1..]);
+    replication.state.object_table.table.write_batch(&[(hash, None::<&[u8]>)]).unwrap();
+
+    replication.abandon_objects(&[blob.handle()]).await.unwrap();
+    assert!(cluster.list_record_holders(TableId::Objects, &hash).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_are_down_and_repaired_do_not_prevent_a_proof() {
+    let cluster = TestCluster::start(9);
+    let objects = create_placed_blobs(0..200);
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    for node in 5..9 {
+        stop_nodes(&cluster, &[node]);
+        assert!(!cluster.confirm_placement(0).await);
+        wait_until_confirmed(&cluster, 0).await;
+        assert!(objects.iter().all(|object| cluster.is_object_placed(object)));
+    }
+    assert_eq!(locate_object(&cluster, 0, create_key(1000)).await, NOT_FOUND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_with_an_outdated_view_does_not_count_nodes_that_no_search_asks() {
+    for is_leader_reachable in [false, true] {
+        let mut cluster = TestCluster::start(5);
+        let final_view = create_view(30);
+        let (blob, hash) =
+            find_blob(|hash| list_first_nodes(&final_view, hash, 9).iter().all(|n| *n >= 5));
+        cluster.restart_with_stale_view(0, is_leader_reachable);
+        (5..30).for_each(|_| _ = cluster.add_node());
+        let result = cluster.get_replication(0).store_objects(TENANT, 0, vec![blob]).await;
+        assert_eq!(result.is_ok(), is_leader_reachable);
+        let record_holders = cluster.list_record_holders(TableId::Objects, &hash);
+        let expected_holders = cluster.list_expected_holders(hash.get_prefix());
+        assert!(
+            result.is_err() || expected_holders.iter().all(|node| record_holders.contains(node))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handoff_with_an_outdated_view_drops_no_record() {
+    let mut cluster = TestCluster::start(7);
+    let records = create_step_records(0..1);
+    let (key, holders) = (records[0].0, cluster.list_expected_holders(records[0].0.get_prefix()));
+    cluster.crash_node(holders[0]);
+    cluster.get_replication(holders[1]).write_step_records(records).await.unwrap();
+    let substitute = list_first_nodes(&cluster.get_view(), key, 4)[3];
+    cluster.restart_with_stale_view(substitute, false);
+    cluster.restart_node(holders[0]);
+    cluster
+        .wait_until("the holder has the record", |c| {
+            c.list_record_holders(TableId::Steps, &key).contains(&holders[0])
+        })
+        .await;
+    sleep(GRACE_PERIOD).await;
+    assert!(cluster.list_record_holders(TableId::Steps, &key).contains(&substitute));
+}

@@ -1,0 +1,26 @@
+//! The scenarios with a fixed sequence of faults.
+
+use crate::{assert_no_violation, collect_reports};
+use hashfold_simulation::{Options, Scenario};
+
+fn check_seeds(scenario: Scenario, seed_count: u64) {
+    let reports =
+        collect_reports(0..seed_count, &Options { scenario: Some(scenario), ..Options::default() });
+    assert_no_violation(&reports);
+    assert!(reports.iter().all(|report| report.checked_read_count >= 200));
+}
+
+#[test]
+fn nothing_is_lost_or_reported_absent_while_a_handoff_after_growth_is_blocked() {
+    check_seeds(Scenario::Growth, 6);
+}
+
+#[test]
+fn nothing_is_lost_or_reported_absent_after_two_overlapping_outages() {
+    check_seeds(Scenario::TwoOutages, 4);
+}
+
+#[test]
+fn removals_succeed_in_a_large_cluster_whose_nodes_have_failed_in_turn() {
+    check_seeds(Scenario::SuccessiveFailures, 2);
+}
