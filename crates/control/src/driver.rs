@@ -72,13 +72,16 @@ impl Supervisor {
                 }
             };
             self.shared.transport.set_cluster_id(saved.checkpoint.cluster_id);
+            self.shared.transport.set_incarnation(saved.incarnation);
             // No other node has heard of a new cluster yet, so a crash before this loses nothing.
             self.joiner.revoke_founding_permit().await;
             let termination = self.run_incarnation(saved, random.random()).await;
             self.shared.lease.send_replace(LeaseStatus::default());
             self.shared.table.set_complete(false);
             if termination == Termination::Removed {
-                return tracing::warn!("this node was removed; empty its disk to add it again");
+                return tracing::warn!(
+                    "this node was removed or replaced; empty its disk to add it again"
+                );
             }
             contents = LogContents::Damaged;
         }
@@ -292,6 +295,15 @@ impl Driver {
     fn publish_state(&mut self) {
         let state = self.consensus.get_state();
         if !Arc::ptr_eq(&self.membership, &state.membership) {
+            for (node, member) in &state.membership.members {
+                let address = &member.descriptor.address;
+                let is_known = self.membership.members.get(node).is_some_and(|old| {
+                    old.incarnation == member.incarnation && old.descriptor.address == *address
+                });
+                if !is_known {
+                    self.shared.transport.set_member((*node, member.incarnation), address.clone());
+                }
+            }
             // Only changes are passed on, since a restarted peer may have reported a newer address.
             let changes = state.membership.members.iter().filter_map(|(node, member)| {
                 let address = &member.descriptor.address;

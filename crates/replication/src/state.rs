@@ -51,6 +51,20 @@ pub enum CallFailure {
     Unanswered,
 }
 
+/// A request for a disk with at least this incarnation. The process of a replaced disk keeps its last
+/// view, in which it is still a voter.
+#[derive(Serialize, Deserialize)]
+struct Addressed<R> {
+    incarnation: u32,
+    request: R,
+}
+
+impl<R: Rpc> Rpc for Addressed<R> {
+    const METHOD: u16 = R::METHOD;
+    const LANE: Lane = R::LANE;
+    type Reply = R::Reply;
+}
+
 /// The same request on the bulk lane.
 #[derive(Serialize, Deserialize)]
 struct Bulk<R>(R);
@@ -92,6 +106,10 @@ impl State {
         view.find_member(self.local_index).is_some_and(|member| member.role != MemberRole::Learner)
     }
 
+    fn get_incarnation(&self, node: NodeIndex) -> u32 {
+        self.view.borrow().find_member(node).map_or(0, |member| member.incarnation)
+    }
+
     /// Returns `None` if `node` fails or refuses. `size_bytes` estimates the bytes that the call
     /// moves.
     pub async fn call<T, R: Rpc<Reply = Option<T>>>(
@@ -110,6 +128,7 @@ impl State {
         size_bytes: u64,
     ) -> Result<T, CallFailure> {
         let timeout = CALL_TIMEOUT + compute_transfer_allowance(size_bytes);
+        let request = Addressed { incarnation: self.get_incarnation(node), request };
         let reply = if size_bytes > MAX_SMALL_MESSAGE_BYTES {
             self.transport.call(node, Bulk(request), timeout).await
         } else {
@@ -131,8 +150,11 @@ impl State {
         F: Future<Output = Option<T>> + Send + 'static,
     {
         let state = Arc::downgrade(self);
-        let handle_request = move |sender, request| {
-            let reply = state.upgrade().map(|state| handler(state, sender, request));
+        let handle_request = move |sender, Addressed { incarnation, request }| {
+            let is_addressee =
+                |state: &Arc<Self>| state.get_incarnation(state.local_index) >= incarnation;
+            let reply = state.upgrade().filter(is_addressee);
+            let reply = reply.map(|state| handler(state, sender, request));
             async move { reply?.await }
         };
         self.transport.register(handle_request.clone());

@@ -40,7 +40,7 @@ pub(crate) struct Core {
     pub traffic: Traffic,
     pub disconnections: broadcast::Sender<NodeIndex>,
     cluster_id: ClusterId,
-    network: Arc<dyn Network>,
+    pub network: Arc<dyn Network>,
     tasks: Tasks,
     urgent_tasks: Tasks,
     state: Mutex<State>,

@@ -2,7 +2,7 @@
 
 use crate::{CallError, Lane};
 use bytes::Bytes;
-use hashfold_model::{NodeIndex, NodeList};
+use hashfold_model::{DiskId, NodeIndex, NodeList};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -115,6 +115,9 @@ pub(crate) trait Network: Send + Sync {
         None
     }
     fn set_cluster_id(&self, cluster_id: u64);
+    /// Only a network with addresses can have two processes at one index.
+    fn set_incarnation(&self, _incarnation: u32) {}
+    fn set_member(&self, _disk: DiskId, _address: String) {}
     fn set_address(&self, node: NodeIndex, address: String);
     /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.
     fn close_channels(&self, node: NodeIndex);

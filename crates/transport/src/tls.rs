@@ -3,6 +3,7 @@
 //! A node opens one connection for each peer and lane that it uses, on demand. Urgent connections,
 //! the listener and failure detection run on a dedicated thread.
 
+mod addresses;
 mod connection;
 mod credentials;
 mod framing;
@@ -15,9 +16,10 @@ pub use handshake::PROTOCOL_VERSION;
 use crate::core::Core;
 use crate::packet::{Channel, Network};
 use crate::{CallError, Lane, Tasks, Transport};
+use addresses::Addresses;
 use connection::{Connection, Side};
-use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream};
-use hashfold_model::{Map, NodeIndex};
+use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream, create_refusal};
+use hashfold_model::{DiskId, Map, NodeIndex};
 use parking_lot::RwLock;
 use stalls::StallMonitor;
 use std::io;
@@ -53,7 +55,7 @@ pub fn start_transport(
     let handshaker = Handshaker {
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
-        hello: Hello { index, address, process_nonce: rand::random() },
+        hello: Hello { index, address, process_nonce: rand::random(), incarnation: None }.into(),
         cluster_id: Default::default(),
         protocol_version,
     };
@@ -111,7 +113,9 @@ struct Shared {
 
 #[derive(Default)]
 struct Peer {
-    address: String,
+    addresses: Addresses,
+    /// Where the first of `connections` was opened.
+    connected_address: String,
     /// Client connections, indexed by lane.
     connections: [Option<Arc<Connection>>; 3],
     /// The latest urgent connection that the peer opened.
@@ -120,6 +124,32 @@ struct Peer {
     process_nonce: Option<u64>,
     /// Logged once, although probes keep failing in the same way.
     last_refusal: String,
+}
+
+impl Peer {
+    fn close_connections(&mut self) {
+        self.process_nonce = None;
+        self.accepted_connection = None;
+        self.connections.iter_mut().filter_map(Option::take).for_each(|open| open.close());
+    }
+
+    /// The process of a replaced disk may hang or run on, so its connections never fail.
+    fn close_predecessor_connections(&mut self) {
+        if self.connected_address != self.addresses.get_address() {
+            self.close_connections();
+        }
+    }
+
+    fn log_refusal(&mut self, node: NodeIndex, reason: &str) {
+        if self.last_refusal != reason {
+            tracing::error!(node, reason, "refused a peer");
+            reason.clone_into(&mut self.last_refusal);
+        }
+    }
+}
+
+fn describe_retirement(hello: &Hello) -> String {
+    format!("the peer does not have the current disk of node {}", hello.index)
 }
 
 impl Network for TlsNetwork {
@@ -138,9 +168,12 @@ impl Network for TlsNetwork {
             return Ok(connection);
         }
         let connection = self.create_connection(to, lane, Side::Client);
+        let address = peer.addresses.get_address().to_owned();
+        if peer.connections.iter().all(Option::is_none) {
+            peer.connected_address.clone_from(&address);
+        }
         peer.connections[lane as usize] = Some(connection.clone());
-        let client =
-            self.clone().run_client(core.clone(), connection.clone(), peer.address.clone());
+        let client = self.clone().run_client(core.clone(), connection.clone(), address);
         drop(peers);
         core.get_tasks(lane).spawn(client);
         Ok(connection)
@@ -154,16 +187,31 @@ impl Network for TlsNetwork {
         self.0.handshaker.cluster_id.set(cluster_id);
     }
 
+    fn set_incarnation(&self, incarnation: u32) {
+        self.0.handshaker.hello.lock().incarnation = Some(incarnation);
+    }
+
+    fn set_member(&self, (node, incarnation): DiskId, address: String) {
+        let mut peers = self.0.peers.write();
+        let peer = peers.entry(node).or_default();
+        if peer.addresses.set_member(incarnation, address) {
+            peer.close_predecessor_connections();
+        }
+    }
+
     /// Open connections stay. If the peer has moved, they fail like any other.
     fn set_address(&self, node: NodeIndex, address: String) {
-        self.0.peers.write().entry(node).or_default().address = address;
+        self.0.peers.write().entry(node).or_default().addresses.set_announced(address);
     }
 
     fn close_channels(&self, node: NodeIndex) {
         if let Some(peer) = self.0.peers.write().get_mut(&node) {
-            peer.process_nonce = None;
-            peer.accepted_connection = None;
-            peer.connections.iter_mut().filter_map(Option::take).for_each(|open| open.close());
+            let is_connecting =
+                peer.process_nonce.is_none() && peer.connections.iter().any(Option::is_some);
+            if is_connecting && peer.connected_address == peer.addresses.get_address() {
+                peer.addresses.switch_address();
+            }
+            peer.close_connections();
         }
     }
 }
@@ -209,10 +257,8 @@ impl TlsNetwork {
         };
         if error.kind() == REFUSAL_KIND
             && let Some(peer) = self.0.peers.write().get_mut(&node)
-            && peer.last_refusal != reason
         {
-            tracing::error!(node, reason, "refused a peer");
-            peer.last_refusal.clone_from(&reason);
+            peer.log_refusal(node, &reason);
         }
         core.handle_disconnection(node, &reason);
     }
@@ -232,7 +278,11 @@ impl TlsNetwork {
         // A machine that lost power reset nothing, and its new process would answer pings while
         // calls wait on connections to the old one.
         let mut peers = self.0.peers.write();
-        let previous = peers.entry(node).or_default().process_nonce.replace(hello.process_nonce);
+        let peer = peers.entry(node).or_default();
+        if !peer.addresses.is_current(&hello) {
+            return Err(create_refusal(describe_retirement(&hello)));
+        }
+        let previous = peer.process_nonce.replace(hello.process_nonce);
         if previous.is_some_and(|nonce| nonce != hello.process_nonce) {
             return Err(io::Error::other("the peer has restarted"));
         }
@@ -278,19 +328,33 @@ impl TlsNetwork {
         let descriptor = socket.as_raw_fd();
         let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        self.set_address(hello.index, hello.address);
         let connection = self.create_connection(hello.index, lane, Side::Server);
         connection.retained_packets.lock().socket = Some(descriptor);
-        if lane == Lane::Urgent {
-            let mut peers = self.0.peers.write();
-            peers.entry(hello.index).or_default().accepted_connection = Some(connection.clone());
-        }
+        self.record_client(&hello, &connection);
         let error = connection.exchange_packets(core, stream).await;
         if let Some(peer) = self.0.peers.write().get_mut(&hello.index) {
             peer.accepted_connection.take_if(|latest| Arc::ptr_eq(latest, &connection));
         }
         connection.close();
         Err(error)
+    }
+
+    /// A process without the current disk only gets replies, which an applicant needs.
+    fn record_client(&self, hello: &Hello, connection: &Arc<Connection>) {
+        let mut peers = self.0.peers.write();
+        let peer = peers.entry(hello.index).or_default();
+        if peer.addresses.is_current(hello) {
+            peer.addresses.set_announced(hello.address.clone());
+            if peer.addresses.raise_incarnation(hello.incarnation) {
+                peer.close_predecessor_connections();
+            }
+            if connection.lane == Lane::Urgent {
+                peer.accepted_connection = Some(connection.clone());
+            }
+        } else if hello.incarnation.is_some() {
+            let reason = format!("{}: {}", hello.address, describe_retirement(hello));
+            peer.log_refusal(hello.index, &reason);
+        }
     }
 
     /// Bounds the memory of a node that once contacted thousands of peers.

@@ -4,7 +4,7 @@ use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
 use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
-use hashfold_model::{NodeIndex, wire};
+use hashfold_model::{DiskId, NodeIndex, wire};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -30,6 +30,17 @@ impl Transport {
     /// connections that are already open.
     pub fn set_cluster_id(&self, cluster_id: u64) {
         self.core.set_cluster_id(cluster_id);
+    }
+
+    /// Names the local disk in new connections.
+    pub fn set_incarnation(&self, incarnation: u32) {
+        self.core.network.set_incarnation(incarnation);
+    }
+
+    /// From now on, no earlier disk at that index receives packets at another address. Attempts to
+    /// connect alternate between `address` and the one from [`Self::set_addresses`].
+    pub fn set_member(&self, disk: DiskId, address: String) {
+        self.core.network.set_member(disk, address);
     }
 
     /// Adds or replaces `host:port` addresses. Nodes that are not listed keep theirs.

@@ -256,3 +256,43 @@ async fn call_takes_a_detour_if_its_connection_stalls_or_does_not_open() {
         assert_eq!(client.call(1, create_echo(0), TIMEOUT).await.unwrap().0, 0);
     }
 }
+
+/// Node 0 has a connection to the first disk of node 1, which keeps running beside the second.
+async fn start_replaced_peer() -> [TestNode; 3] {
+    let credentials = Credentials::generate().unwrap();
+    let [client, old, new] = [0, 1, 1].map(|i| start_node(i, &credentials, PROTOCOL_VERSION));
+    old.transport.set_incarnation(0);
+    new.transport.set_incarnation(1);
+    client.transport.set_addresses([(1, old.address.clone())]);
+    client.transport.set_member((1, 0), old.address.clone());
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+    client.transport.set_member((1, 1), new.address.clone());
+    [client, old, new]
+}
+
+fn count_echoes(node: &TestNode) -> u64 {
+    let counts = node.transport.list_method_counts();
+    counts.iter().find(|counts| counts.method == SMALL).map_or(0, |counts| counts.request_count)
+}
+
+#[tokio::test]
+async fn a_replaced_disk_loses_its_connections_and_cannot_take_the_address_back() {
+    let [client, old, new] = start_replaced_peer().await;
+    old.transport.set_addresses([(0, client.address.clone())]);
+    old.transport.call(0, create_echo(0), TIMEOUT).await.unwrap();
+    client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
+    assert_eq!(count_echoes(&new), 1);
+}
+
+#[tokio::test]
+async fn a_seed_that_is_outdated_gives_way_to_the_stored_address() {
+    for is_old_host_up in [true, false] {
+        let [client, old, new] = start_replaced_peer().await;
+        client.transport.set_addresses([(1, old.address.clone())]);
+        let _old = is_old_host_up.then_some(old);
+        let calling =
+            async { while client.transport.call(1, create_echo(0), TIMEOUT).await.is_err() {} };
+        tokio::time::timeout(TIMEOUT, calling).await.unwrap();
+        assert_eq!(count_echoes(&new), 1);
+    }
+}

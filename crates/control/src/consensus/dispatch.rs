@@ -15,10 +15,9 @@ impl Consensus {
         }
         let membership = &self.state.membership;
         // Replies need the address, but a retired disk must not take over its successor's.
-        let is_superseded = membership.is_retired(from) && membership.members.contains_key(&from.0);
-        let is_live = membership.members.get(&from.0).is_some_and(|member| member.is_up);
+        let successor = membership.members.get(&from.0).filter(|_| membership.is_retired(from));
         if let Body::Poll { address, .. } = &body
-            && !(is_superseded && is_live)
+            && successor.is_none()
         {
             self.address_updates.push((from.0, address.clone()));
         }
@@ -26,7 +25,8 @@ impl Consensus {
             // Never answered, so two stale nodes cannot exchange these without end.
             self.handle_body(from, body);
         } else if membership.is_retired(from) {
-            self.send_message(from.0, Body::Retired { disk: from, is_removed: !is_superseded });
+            let successor_address = successor.map(|member| member.descriptor.address.clone());
+            self.send_message(from.0, Body::Retired { disk: from, successor_address });
         } else if let Err(stamp) = self.peer_stamps.record_stamp(from, stamp) {
             self.send_message(from.0, Body::CounterRegression { disk: from, stamp });
         } else {
@@ -51,9 +51,8 @@ impl Consensus {
                     self.termination = Some(Termination::StaleDisk);
                 }
             }
-            Body::Retired { disk, is_removed } if disk == self.disk => {
-                let reason = if is_removed { Termination::Removed } else { Termination::StaleDisk };
-                self.termination = Some(reason);
+            Body::Retired { disk, successor_address } if disk == self.disk => {
+                self.termination = Some(self.classify_retirement(successor_address.as_ref()));
             }
             Body::Retired { .. } => {}
             Body::Commit(position) => self.handle_commit(position),

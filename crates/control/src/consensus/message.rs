@@ -88,7 +88,8 @@ pub enum Body {
     /// `disk` was replaced by a newer incarnation, or removed.
     Retired {
         disk: DiskId,
-        is_removed: bool,
+        /// Where the current disk at its index is, if there is one.
+        successor_address: Option<String>,
     },
     /// From a candidate whose log ends at `after`, to a voter whose log is more up to date.
     FetchEntries {

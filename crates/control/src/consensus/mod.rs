@@ -258,10 +258,19 @@ impl Consensus {
     pub fn get_termination(&self) -> Option<Termination> {
         let membership = &self.state.membership;
         self.termination.or_else(|| {
-            let is_member = membership.members.contains_key(&self.disk.0);
-            let reason = if is_member { Termination::StaleDisk } else { Termination::Removed };
-            membership.is_retired(self.disk).then_some(reason)
+            let member = membership.members.get(&self.disk.0);
+            let address = member.map(|member| &member.descriptor.address);
+            membership.is_retired(self.disk).then(|| self.classify_retirement(address))
         })
+    }
+
+    /// An old disk on the member's own machine is a restored backup. On any other machine, it would
+    /// evict its replacement.
+    fn classify_retirement(&self, successor_address: Option<&String>) -> Termination {
+        match successor_address == Some(&self.address) {
+            true => Termination::StaleDisk,
+            false => Termination::Removed,
+        }
     }
 
     pub fn get_lease_expiry(&self) -> Option<Instant> {

@@ -4,6 +4,7 @@ mod cluster;
 mod collection;
 mod fast_reads;
 mod faults;
+mod incarnations;
 mod intact_copies;
 mod minority_loss;
 mod objects;

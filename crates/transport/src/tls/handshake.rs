@@ -9,6 +9,7 @@ use super::credentials::get_peer_name;
 use crate::Lane;
 use crate::cluster_id::ClusterId;
 use hashfold_model::{NodeIndex, wire};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
@@ -32,12 +33,14 @@ pub(crate) struct Hello {
     pub address: String,
     /// Random, so that peers notice a restart.
     pub process_nonce: u64,
+    /// `None` until the cluster has admitted the sender's disk.
+    pub incarnation: Option<u32>,
 }
 
 pub(crate) struct Handshaker {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
-    pub hello: Hello,
+    pub hello: Mutex<Hello>,
     pub cluster_id: ClusterId,
     pub protocol_version: u8,
 }
@@ -45,7 +48,7 @@ pub(crate) struct Handshaker {
 /// An error of this kind is a misconfiguration, which the operator must see.
 pub(crate) const REFUSAL_KIND: io::ErrorKind = io::ErrorKind::Unsupported;
 
-fn create_refusal(message: String) -> io::Error {
+pub(crate) fn create_refusal(message: String) -> io::Error {
     io::Error::new(REFUSAL_KIND, message)
 }
 
@@ -111,8 +114,8 @@ impl Handshaker {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
         }
-        let hello =
-            wire::encode_versioned(self.protocol_version, &(&self.hello, self.cluster_id.get()));
+        let hello = (self.hello.lock().clone(), self.cluster_id.get());
+        let hello = wire::encode_versioned(self.protocol_version, &hello);
         let length = u16::try_from(hello.len()).map_err(io::Error::other)?;
         stream.write_all(&[&length.to_le_bytes()[..], &hello].concat()).await?;
         stream.flush().await?;

@@ -1,0 +1,141 @@
+//! Machines that are replaced, drained or removed, on real processes.
+
+mod common;
+
+use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
+use hashfold_client::ClusterDirectory;
+use serde_json::Value;
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+
+/// Within the workspace's ports, and beyond those of the cluster's own nodes.
+const PORT_OFFSET: u16 = 64;
+
+/// A node on an address that the cluster's seeds do not have.
+struct OtherMachine {
+    process: Child,
+    api_port: u16,
+}
+
+impl OtherMachine {
+    fn start(cluster: &Cluster, index: u32) -> Self {
+        let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+        let peer_port = directory.nodes[0].peer_port + PORT_OFFSET + 2 * index as u16;
+        let others = directory.nodes.iter().filter(|node| node.index != index);
+        let seeds = others.map(|node| (node.index, node.peer_port)).chain([(index, peer_port)]);
+        let seeds = Vec::from_iter(seeds.map(|(index, port)| format!("{index}=127.0.0.1:{port}")));
+        let (api_port, data_directory) = (peer_port + 1, format!("other-machine-{index}"));
+        let mut command = cluster.workspace.create_command(&["node", "--slots", "1"]);
+        command.args(["--index", &index.to_string(), "--api-port", &api_port.to_string()]);
+        command.args(["--seeds", &seeds.join(","), "--data-directory", &data_directory]);
+        command.arg("--credentials").arg(directory.get_credentials().0);
+        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        Self { process, api_port }
+    }
+
+    fn get_endpoint(&self) -> String {
+        format!("http://127.0.0.1:{}", self.api_port)
+    }
+
+    fn wait_until_ready(&self) {
+        wait_until("the other machine to serve", || {
+            TcpStream::connect(("127.0.0.1", self.api_port)).is_ok()
+                && send_request(&self.get_endpoint(), None, "GET /v1/ready", b"").status == 200
+        });
+    }
+}
+
+impl Drop for OtherMachine {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+fn put_blobs(cluster: &Cluster, node: usize, seeds: std::ops::Range<u64>) -> Vec<String> {
+    let paths = Vec::from_iter(seeds.clone().map(|seed| format!("input-{seed}")));
+    for (seed, path) in seeds.zip(&paths) {
+        cluster.workspace.write_file(path, generate_bytes(2000, seed));
+    }
+    let arguments = Vec::from_iter(["put"].into_iter().chain(paths.iter().map(|path| &**path)));
+    let records = cluster.run_on_node(node, &arguments).expect_status(0).parse_records();
+    records.iter().map(|record| get_text(record, "hash").into()).collect()
+}
+
+fn assert_readable(cluster: &Cluster, node: usize, hashes: &[String]) {
+    for hash in hashes {
+        assert_eq!(
+            hash_blob(cluster.run_on_node(node, &["get", hash]).expect_status(0).stdout),
+            *hash
+        );
+    }
+}
+
+fn find_member(cluster: &Cluster, index: u64) -> Option<Value> {
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let mut status = Value::Null;
+    wait_until("node 0 to list the members", || {
+        let response = send_request(&endpoint, Some(&token), "GET /v1/cluster", b"");
+        status = response.parse_json();
+        response.status == 200
+    });
+    status["members"].as_array().unwrap().iter().find(|member| member["index"] == index).cloned()
+}
+
+fn wait_until_ok_to_stop(cluster: &Cluster) {
+    cluster.run_on_node(0, &["cluster", "ok-to-stop", "--wait", "180"]).expect_status(0);
+}
+
+#[test]
+fn a_hung_machine_is_replaced_and_stays_out_when_it_resumes() {
+    let cluster = Cluster::start(5);
+    let mut hashes = put_blobs(&cluster, 0, 0..30);
+    wait_until_ok_to_stop(&cluster);
+    cluster.pause_node(3);
+    let replacement = OtherMachine::start(&cluster, 3);
+    replacement.wait_until_ready();
+    wait_until_ok_to_stop(&cluster);
+    cluster.resume_node(3);
+
+    // Their seeds still name the old machine, which answers.
+    for (node, first_seed) in [(1, 100), (2, 200)] {
+        cluster.kill_nodes(&[node]);
+        cluster.start_node(node, &[]);
+        hashes.extend(put_blobs(&cluster, node, first_seed..first_seed + 30));
+        wait_until_ok_to_stop(&cluster);
+    }
+    let member = find_member(&cluster, 3).unwrap();
+    assert_eq!(get_count(&member, "incarnation"), 1);
+    assert_eq!(get_text(&member, "endpoint"), replacement.get_endpoint());
+    cluster.kill_nodes(&[1, 2, 3]);
+    assert_readable(&cluster, 0, &hashes);
+}
+
+#[test]
+fn a_replaced_machine_does_not_take_its_index_back_while_the_replacement_is_down() {
+    let cluster = Cluster::start(5);
+    cluster.kill_nodes(&[3]);
+    let replacement = OtherMachine::start(&cluster, 3);
+    replacement.wait_until_ready();
+    wait_until_ok_to_stop(&cluster);
+    drop(replacement);
+    wait_until("node 3 to be down", || find_member(&cluster, 3).unwrap()["is_up"] == false);
+
+    let mut command = cluster.create_command(&["cluster", "start-node", "3"]);
+    let mut launcher = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    let is_refused = |node: u32| {
+        let log = std::fs::read_to_string(directory.get_log_path(node)).unwrap();
+        log.contains("does not have the current disk of node 3")
+    };
+    let get_incarnation = || get_count(&find_member(&cluster, 3).unwrap(), "incarnation");
+    wait_until("the cluster to react", || (0..5).any(is_refused) || get_incarnation() > 1);
+    let replacement = OtherMachine::start(&cluster, 3);
+    let incarnation_before = get_incarnation();
+    if incarnation_before == 1 {
+        replacement.wait_until_ready();
+    }
+    let incarnations = [incarnation_before, get_incarnation()];
+    launcher.kill().and_then(|()| launcher.wait()).unwrap();
+    cluster.expect_success(&["cluster", "down"]);
+    assert_eq!(incarnations, [1, 1]);
+}
