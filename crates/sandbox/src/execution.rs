@@ -172,8 +172,9 @@ impl Command {
             Ok(()) => Err(termination),
         };
         let meter = &process.resources.meter;
+        // The limiter also counts the heap for exception objects, which may be the larger memory.
         let instance_bytes =
-            linear_memory_bytes.unwrap_or(limiter.linear_memory_bytes) + limiter.table_bytes;
+            linear_memory_bytes.unwrap_or(0).max(limiter.linear_memory_bytes) + limiter.table_bytes;
         let usage = Usage {
             fuel: meter.fuel,
             input_bytes: meter.input_bytes,

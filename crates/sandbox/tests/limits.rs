@@ -194,3 +194,22 @@ fn retained_exceptions_exceed_the_memory_limit() {
     step.limits.memory_bytes = 1 << 20;
     check_exceeds(&mut step, Limit::MemoryBytes(1 << 20));
 }
+
+#[test]
+fn recorded_memory_covers_retained_exceptions() {
+    let body = "(local $count i32) (local $previous exnref)
+        (loop $repeat
+          (local.set $previous
+            (block $caught (result exnref)
+              (try_table (catch_all_ref $caught) (throw $link (local.get $previous)))
+              (unreachable)))
+          (local.set $count (i32.add (local.get $count) (i32.const 1)))
+          (br_if $repeat (i32.lt_u (local.get $count) (i32.const 100000))))";
+    let mut step = Step::from_text(&format_command("(tag $link (param exnref))", body, 0));
+    let expected = step.execute();
+    step.limits.memory_bytes = expected.usage.memory_bytes;
+    let found = step.execute();
+    assert_eq!((expect_value(&found), found.usage), (expect_value(&expected), expected.usage));
+    step.limits.memory_bytes -= 1;
+    check_exceeds(&mut step, Limit::MemoryBytes(expected.usage.memory_bytes - 1));
+}
