@@ -140,6 +140,10 @@ impl Dispatcher {
         self.assigned_count as usize
     }
 
+    pub fn capacities(&self) -> &[WorkerCapacity] {
+        &self.capacities
+    }
+
     pub fn worker_count(&self) -> usize {
         self.capacities.len()
     }

@@ -308,6 +308,10 @@ pub struct FinishedStep {
     pub was_executed: bool,
     /// `None` after a memo hit of the step itself.
     pub witness: Option<Witness>,
+    /// After such a hit, a node that executed the step's first reduction.
+    pub hit_witness: Option<NodeIndex>,
+    /// The step had [`ExecutionMode::Check`], and so used the code that the check asked for.
+    pub is_check: bool,
     /// Three nodes have synced the value.
     pub is_durable: bool,
     /// The step's executions, and the answers of its thunks unless they were reported already.

@@ -6,7 +6,7 @@ use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::worker::{Hold, Release};
-use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
+use hashfold_model::{Hash, Location, Map, Member, MemberRole, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
 use hashfold_store::PinGuard;
 use std::{
@@ -39,6 +39,8 @@ const MAX_CHECKED_STEP_COUNT: usize = 2000;
 /// instead, and then shares its messages and syncs with the others.
 const MAX_PROVISIONAL_RUN_COUNT: usize = 4;
 const MAX_BATCHED_RUN_STEP_COUNT: usize = 64;
+/// A check of `verify` waits this long for another node than the step's executor.
+const BLOCKED_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
@@ -81,6 +83,8 @@ pub(crate) struct RunDriver {
     next_replanning: Instant,
     next_state_log: Instant,
     last_report: Instant,
+    /// The last tick at which every check had a worker that may execute it.
+    last_unblocked_tick: Instant,
     /// The number of faults that `progress` reflects.
     fault_count: u64,
     pub(super) records: RecordQueue,
@@ -119,6 +123,7 @@ impl RunDriver {
             next_replanning: now,
             next_state_log: now + STATE_LOG_INTERVAL,
             last_report: now,
+            last_unblocked_tick: now,
             fault_count: 0,
             records: RecordQueue::new(now),
             baseline_log_index: 0,
@@ -297,6 +302,7 @@ impl RunDriver {
         if is_dedicated {
             workers.retain(|worker| worker.node != self.coordinator.index);
         }
+        self.progress.set_single_node(view.members().len() == 1);
         let is_changed = self.progress.set_workers(workers);
         if is_changed {
             self.progress
@@ -308,9 +314,27 @@ impl RunDriver {
         }
     }
 
+    /// A job's check waits for as long as a member could execute it by returning.
+    fn abort_blocked_checks(&mut self, now: Instant) {
+        if !self.progress.has_blocked_checks() {
+            self.last_unblocked_tick = now;
+            return;
+        }
+        let is_overdue = self.progress.context().is_check
+            && self.progress.context().executes_twice
+            && now >= self.last_unblocked_tick + BLOCKED_CHECK_TIMEOUT;
+        let view = self.coordinator.get_view();
+        let may_execute = |member: &&Member| {
+            member.slot_count > 0 && !member.is_suspect && member.role != MemberRole::Draining
+        };
+        let candidates = view.members().iter().filter(may_execute).filter(|_| !is_overdue);
+        self.progress.abort_blocked_checks(&Vec::from_iter(candidates.map(|member| member.index)));
+    }
+
     fn tick(&mut self, now: Instant) {
         let has_failed_call = std::mem::take(&mut self.has_failed_call);
         self.update_workers(has_failed_call);
+        self.abort_blocked_checks(now);
         self.apply_faults();
         if self.reports.is_empty() {
             self.progress.probe_workers();

@@ -133,6 +133,8 @@ fn describe_wait(progress: &Progress) -> Option<String> {
         Some(format!("a reachable copy of {} inputs, such as {hash}", unlocated.len()))
     } else if !progress.has_workers() {
         Some("a node that can execute steps".into())
+    } else if progress.has_blocked_checks() {
+        Some("another node than their executor to execute its steps again".into())
     } else if progress.count_assigned_steps() == 0 {
         Some("three replicas of its results".into())
     } else {

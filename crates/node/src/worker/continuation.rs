@@ -50,6 +50,11 @@ enum Resumption {
     FailedArgument(Failure),
 }
 
+/// A client waits for the task as a check, which covers the thunks that it evaluates.
+pub(super) fn requires_other_executor(task: &Task) -> bool {
+    task.run.context.executes_twice && matches!(task.mode, ExecutionMode::Check { .. })
+}
+
 impl Continuation {
     pub(super) fn add_evaluation(
         &mut self,
@@ -216,7 +221,7 @@ impl Worker {
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        let Some(Hit { evidence, cost, hold }) =
+        let Some(Hit { evidence, cost, hold, .. }) =
             self.find_usable_hit(task, records.pop().flatten()).await
         else {
             return Resumption::Execute;
@@ -271,6 +276,19 @@ impl Worker {
         self.place_reduction(task, continuation).await
     }
 
+    /// Whether this node must not execute the tail-called `key` for a check, because no other node has
+    /// given its outcome. The coordinator knows only the executor of a step's first reduction.
+    async fn would_check_own_reduction(&self, task: &Task, key: Hash) -> bool {
+        if !requires_other_executor(task) || self.get_view().members().len() == 1 {
+            return false;
+        }
+        let records = self.replication.read_step_records(&[key], Effort::Thorough).await;
+        records.iter().flatten().any(|record| match &record.witnesses[..] {
+            [] => record.evidence.iter().any(|evidence| evidence.node == self.index),
+            witnesses => witnesses.iter().all(|witness| witness.executor == self.index),
+        })
+    }
+
     /// Brings small inputs here. With large remote inputs, the reduction goes to them instead.
     async fn place_reduction(
         &self,
@@ -290,7 +308,9 @@ impl Worker {
             Some(Selector::Range { length, .. }) => length,
             _ => remote.iter().fold(0u64, |total, handle| total.saturating_add(handle.size)),
         };
-        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_PLACEMENT_DEPTH {
+        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_PLACEMENT_DEPTH
+            || self.would_check_own_reduction(task, continuation.key).await
+        {
             return self.delegate_reduction(task, continuation, None).await;
         }
         let locations = remote.iter().map(|h| continuation.locate_object(task, *h));

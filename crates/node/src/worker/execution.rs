@@ -1,7 +1,7 @@
 //! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
 
 use super::Worker;
-use super::continuation::Suspension;
+use super::continuation::{Suspension, requires_other_executor};
 use super::holds::Hold;
 use super::host::NodeHost;
 use super::recording::CompletedStep;
@@ -298,7 +298,9 @@ impl Worker {
                     let message = Limit::ThunkCount(thunk_limit).to_string();
                     return Some(Ending::Stopped(Stop::Aborted(message)));
                 }
-                let Some((operation, values)) = self.resolve_locally(&thunk, continuation) else {
+                let is_local = !requires_other_executor(task);
+                let reduction = is_local.then(|| self.resolve_locally(&thunk, continuation));
+                let Some((operation, values)) = reduction.flatten() else {
                     return Some(Ending::Suspended(Suspension::TailCall(thunk)));
                 };
                 continuation.begin_reduction(operation, values);

@@ -16,6 +16,8 @@ const MAX_LOOKUP_WAIT: Duration = Duration::from_millis(200);
 
 pub(super) struct Hit {
     pub evidence: Evidence,
+    /// The executor of the first reduction. After a tail call, `evidence` may name another node.
+    pub witness: Option<NodeIndex>,
     pub cost: Option<Cost>,
     /// Set if the bytes were fetched to prove that they exist.
     pub hold: Option<Hold>,
@@ -32,7 +34,7 @@ impl State {
         let Evidence { outcome, node } = hit.evidence;
         let source = (node, [node][..].into());
         let completed = CompletedStep::from_known_outcome(origin, continuation, outcome, source);
-        self.complete_step(completed, (false, hit.hold), None);
+        self.complete_step(completed.with_hit_witness(hit.witness), (false, hit.hold), None);
     }
 }
 
@@ -48,9 +50,10 @@ impl Worker {
             context.is_check || self.billing.is_usable_hit(context, record, task.limits)
         };
         let record = record.filter(is_usable)?;
+        let witness = record.find_trusted_witness(&context.suspects).map(|found| found.executor);
         let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);
         let Outcome::Value(handle) = evidence.outcome else {
-            return Some(Hit { evidence, cost, hold: None });
+            return Some(Hit { evidence, witness, cost, hold: None });
         };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         let mut hold = None;
@@ -58,7 +61,7 @@ impl Worker {
             let location = Location { handle, holders: [evidence.node][..].into() };
             hold = Some(self.fetch_and_hold(vec![location], &task.run.meter).await.pop()?.ok()?);
         }
-        Some(Hit { evidence, cost, hold })
+        Some(Hit { evidence, witness, cost, hold })
     }
 
     /// A step that reached a limit or its job's budget is looked up first, so that whether it has

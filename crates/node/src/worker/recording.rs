@@ -136,12 +136,19 @@ impl CompletedStep {
                 witness: (!continuation.tail_calls.is_empty()).then(|| {
                     context.create_witness(Evidence { outcome, node: local_node }, false, None)
                 }),
+                hit_witness: None,
+                is_check: matches!(task.mode, ExecutionMode::Check { .. }),
                 is_durable: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },
             tail_calls: continuation.tail_calls,
         }
+    }
+
+    pub fn with_hit_witness(mut self, node: Option<NodeIndex>) -> Self {
+        self.finished.hit_witness = node;
+        self
     }
 
     pub fn with_diagnostic(mut self, diagnostic: String) -> Self {

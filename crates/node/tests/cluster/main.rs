@@ -2,6 +2,7 @@
 
 mod absence;
 mod billing;
+mod check_placement;
 mod compilation;
 mod compiler_failures;
 mod delayed_deletion;

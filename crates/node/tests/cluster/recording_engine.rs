@@ -12,6 +12,8 @@ use tempfile::TempDir;
 pub struct RecordingEngine {
     sandbox: Sandbox,
     pub has_compiled: AtomicBool,
+    /// Every execution is aborted, and then retried on another node.
+    pub is_refusing: AtomicBool,
     pub alternate_backend_count: AtomicUsize,
     /// The `args` of every execution, joined by spaces.
     pub commands: Mutex<Vec<String>>,
@@ -29,6 +31,7 @@ impl RecordingEngine {
         Arc::new(Self {
             sandbox,
             has_compiled,
+            is_refusing: AtomicBool::new(false),
             alternate_backend_count,
             commands,
             _directory: directory,
@@ -48,6 +51,10 @@ impl Engine for RecordingEngine {
     }
 
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
+        if self.is_refusing.load(Relaxed) {
+            let result = Err(Abort::Transient("the test refuses the step".into()));
+            return Execution { result, usage: Default::default(), diagnostic: String::new() };
+        }
         let module = request.arguments[0].to_argument().get_target();
         assert!(self.sandbox.is_variant_prepared(&module, request.code));
         self.commands.lock().unwrap().push(request.application.args.join(" "));

@@ -1,8 +1,9 @@
 //! Executes settled steps again on other nodes.
 
-use super::Progress;
 use super::steps::StepTable;
-use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, Outcome, StepIndex, Witness};
+use super::{Progress, StepError};
+use crate::WorkerCapacity;
+use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, NodeList, Outcome, StepIndex, Witness};
 use std::collections::BTreeMap;
 
 /// One in this many sampled checks uses the second compiler back end.
@@ -30,9 +31,19 @@ impl CheckPurpose {
     }
 }
 
+struct PendingCheck {
+    purpose: CheckPurpose,
+    /// An execution on one of these nodes confirms nothing.
+    forbidden_nodes: NodeList,
+}
+
 #[derive(Default)]
 pub(super) struct Checks {
-    pending: BTreeMap<StepIndex, CheckPurpose>,
+    pending: BTreeMap<StepIndex, PendingCheck>,
+    /// The pending checks that no worker was allowed to execute at the last plan.
+    pub blocked_steps: Vec<StepIndex>,
+    /// The cluster has one member, which can only repeat its own executions.
+    is_single_node: bool,
     /// Of each step's latest check. One that another run made has no witness.
     pub outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
     /// A step is sampled if its draw is below this.
@@ -47,12 +58,19 @@ impl Checks {
 
     #[inline]
     pub fn find_purpose(&self, step: StepIndex) -> Option<CheckPurpose> {
-        self.pending.get(&step).copied()
+        self.pending.get(&step).map(|check| check.purpose)
     }
 
     #[inline]
     pub fn is_pending(&self, step: StepIndex) -> bool {
         self.pending.contains_key(&step)
+    }
+
+    /// Whether an execution of `step` on `node` could count as its check, if one is pending.
+    #[inline]
+    pub fn allows_node(&self, step: StepIndex, node: NodeIndex) -> bool {
+        let check = self.pending.get(&step).filter(|_| !self.is_single_node);
+        check.is_none_or(|check| !check.forbidden_nodes.contains(&node))
     }
 
     /// # Panics
@@ -65,7 +83,7 @@ impl Checks {
 }
 
 impl Progress {
-    /// Executes `step` again on a node other than its executor and `excluded`, if one exists.
+    /// Executes `step` again on a node other than its executor and `excluded`, once one is a worker.
     /// Returns false for a step that is not settled, or whose arguments are unknown.
     pub fn request_check(
         &mut self,
@@ -80,9 +98,13 @@ impl Progress {
         // A check never uses shared code, so the compiler is avoided only if other nodes remain.
         let compiler = (state.witness.and_then(|witness| witness.find_remote_compiler()))
             .filter(|_| self.dispatcher.worker_count() > excluded.len() + 2);
-        let nodes = excluded.iter().copied().chain(state.executor).chain(compiler);
+        // After a tail call, `executor` gave only the last reduction. If it must execute the check,
+        // it has another node check that reduction.
+        let first_executor = state.witness.map(|witness| witness.executor).or(state.executor);
+        let forbidden_nodes: NodeList = excluded.iter().copied().chain(first_executor).collect();
+        let nodes = forbidden_nodes.iter().copied().chain(state.executor).chain(compiler);
         self.attempts.open_attempt(step).excluded_nodes = nodes.collect();
-        self.checks.pending.insert(step, purpose);
+        self.checks.pending.insert(step, PendingCheck { purpose, forbidden_nodes });
         self.dispatcher.unassign_step(step, None);
         self.needs_replanning = true;
         true
@@ -131,6 +153,49 @@ impl Progress {
     pub fn has_lost_run_time_input(&self) -> bool {
         self.context.depth > 0
             && (self.find_irreplaceable_object().is_some() || !self.objects.unlocated.is_empty())
+    }
+
+    pub fn set_single_node(&mut self, is_single_node: bool) {
+        self.checks.is_single_node = is_single_node;
+    }
+
+    /// Whether a check waits for a node other than the step's executor.
+    pub fn has_blocked_checks(&self) -> bool {
+        self.checks.blocked_steps.iter().any(|step| self.checks.is_pending(*step))
+    }
+
+    /// Aborts each blocked check that none of `candidates` is allowed to execute either.
+    pub fn abort_blocked_checks(&mut self, candidates: &[NodeIndex]) {
+        for step in self.checks.blocked_steps.clone() {
+            if !candidates.iter().any(|node| self.checks.allows_node(step, *node))
+                && self.is_check_blocked(step)
+            {
+                let message = "only the step's own executor is available to execute it again";
+                self.fail_step(step, StepError::Aborted(message.into()));
+            }
+        }
+    }
+
+    pub(super) fn is_check_blocked(&self, step: StepIndex) -> bool {
+        let mut workers = self.dispatcher.capacities().iter();
+        self.checks.is_pending(step) && !workers.any(|w| self.checks.allows_node(step, w.node))
+    }
+
+    /// `planned_node`, or another of `workers` if that may not check `step`. The planner prefers an
+    /// excluded node to none.
+    pub(super) fn select_allowed_worker(
+        &self,
+        step: StepIndex,
+        planned_node: NodeIndex,
+        workers: &[WorkerCapacity],
+    ) -> Option<NodeIndex> {
+        // The recomputation of a lost value precedes its check.
+        if self.checks.allows_node(step, planned_node) || self.steps[step].is_lost() {
+            return Some(planned_node);
+        }
+        let (earlier, later) = workers.split_at(step as usize % workers.len());
+        let mut nodes = later.iter().chain(earlier).map(|worker| worker.node);
+        nodes.find(|node| self.checks.allows_node(step, *node))
     }
 
     pub(super) fn end_check(&mut self, step: StepIndex) {

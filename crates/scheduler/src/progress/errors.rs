@@ -35,8 +35,12 @@ impl Progress {
                 Some(known) => {
                     !is_fault || self.steps.errors[&known] == StepError::DeterminismFault
                 }
+                // A result must not count as executed twice if one of its ancestors was not.
                 None => {
-                    !is_fault && state.is_settled() && self.dispatcher.find_worker(step).is_none()
+                    !is_fault
+                        && !self.context.executes_twice
+                        && state.is_settled()
+                        && self.dispatcher.find_worker(step).is_none()
                 }
             };
             if !is_unaffected {

@@ -141,7 +141,11 @@ impl Progress {
                 self.steps[step].rank = rank;
             }
             let node = self.take_preferred_worker(step, &workers).unwrap_or(node);
-            choices.push((self.steps[step].rank, step, node));
+            match self.select_allowed_worker(step, node, &workers) {
+                Some(node) => choices.push((self.steps[step].rank, step, node)),
+                // The allowed workers have failed a call a moment ago.
+                None => self.needs_replanning = true,
+            }
         }
         choices.sort_by_key(|(rank, ..)| *rank);
         for (_, step, node) in choices {
@@ -225,8 +229,12 @@ impl Progress {
         let mut demands = vec![Demand::None; self.steps.len()];
         let (mut work, mut impossible) = (RemainingWork::default(), Vec::new());
         self.objects.unlocated.clear();
+        self.checks.blocked_steps.clear();
         for step in self.topology.clone().order().iter().rev().copied() {
-            let (state, is_checked) = (&self.steps[step], self.checks.is_pending(step));
+            let is_blocked_check = self.is_check_blocked(step);
+            self.checks.blocked_steps.extend(is_blocked_check.then_some(step));
+            let is_checked = self.checks.is_pending(step) && !is_blocked_check;
+            let state = &self.steps[step];
             let own_demand = match state.is_output {
                 true if !state.is_persisted => Demand::Bytes,
                 // Its worker made it durable, but it is not returned until its ancestors settle.

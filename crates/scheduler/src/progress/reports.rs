@@ -32,10 +32,7 @@ impl Progress {
             StepResult::TimedOut => {
                 let attempt = self.attempts.open_attempt(step);
                 attempt.timeout_count = attempt.timeout_count.saturating_add(1);
-                // With every node excluded, a check could run on the step's own executor.
-                if !self.checks.is_pending(step) {
-                    attempt.excluded_nodes.push(node);
-                }
+                attempt.excluded_nodes.push(node);
                 self.dispatcher.unassign_step(step, Some(node));
                 self.needs_replanning = true;
             }
@@ -76,7 +73,11 @@ impl Progress {
         if self.checks.is_pending(step) && is_assignee {
             self.dispatcher.unassign_step(step, Some(node));
             let expected_prefix = self.compute_resolved_key(step).map(|key| key.get_prefix());
-            if finished.was_executed && expected_prefix == Some(key_prefix) {
+            if finished.is_check
+                && finished.was_executed
+                && self.checks.allows_node(step, node)
+                && expected_prefix == Some(key_prefix)
+            {
                 self.checks.outcomes.insert(step, (finished.witness, outcome));
                 self.end_check(step);
                 // The record under the resolved key may have been lost since the first execution.
@@ -109,8 +110,8 @@ impl Progress {
                 (state.key_prefix, state.executor) = (key_prefix, Some(executor));
                 state.is_persisted = finished.is_durable;
                 state.is_sampling_candidate = finished.witness.is_some() || self.context.is_resumed;
-                let hit_witness =
-                    self.context.create_witness(Evidence { outcome, node: executor }, false, None);
+                let evidence = Evidence { outcome, node: finished.hit_witness.unwrap_or(executor) };
+                let hit_witness = self.context.create_witness(evidence, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
                 self.steps.set_diagnostic(step, &finished.diagnostic);

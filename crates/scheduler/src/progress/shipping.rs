@@ -147,7 +147,8 @@ impl Progress {
                 && state.is_output
                 && !state.is_settled(),
             is_transient: mode == ExecutionMode::First && self.is_transient(step),
-            is_movable: attempt.is_none_or(|a| !a.is_immovable && a.excluded_nodes.is_empty()),
+            is_movable: !self.checks.is_pending(step)
+                && attempt.is_none_or(|a| !a.is_immovable && a.excluded_nodes.is_empty()),
             requires_bytes: attempt.is_some_and(|attempt| attempt.requires_bytes),
             timeout_count: attempt.map_or(0, |attempt| attempt.timeout_count),
             mode,

@@ -97,6 +97,8 @@ impl Progress {
             executor: node,
             was_executed: true,
             witness: None,
+            hit_witness: None,
+            is_check: false,
             is_durable: false,
             charges: Default::default(),
             diagnostic: String::new(),

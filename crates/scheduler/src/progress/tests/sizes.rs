@@ -78,6 +78,8 @@ fn coordinator_keeps_a_bounded_total_of_the_logs_of_failed_and_aborted_steps() {
             executor: 0,
             was_executed: true,
             witness: None,
+            hit_witness: None,
+            is_check: false,
             is_durable: false,
             charges: Default::default(),
             diagnostic: log.clone(),

@@ -1,0 +1,137 @@
+//! A check never runs on the node that executed any part of its step, or with that node's code.
+
+use crate::faulty_engine::{set_corruption, start_faulty_cluster};
+use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use crate::recording_engine::RecordingEngine;
+use hashfold_control::{Command, ReviewCommand};
+use hashfold_model::{CodeVariant, NodeIndex};
+use hashfold_node::{AnswerStatus, JobOptions};
+use hashfold_sandbox::NanCanonicalization;
+use serde_json::json;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{collections::BTreeMap, time::Duration};
+
+const REFUSAL: &str = "only the step's own executor is available";
+
+async fn start_cluster(node_count: usize) -> (Cluster, Vec<Arc<RecordingEngine>>) {
+    let create_engine = |_| RecordingEngine::new(NanCanonicalization::Deferred);
+    let engines: Vec<_> = (0..node_count).map(create_engine).collect();
+    let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
+    (Cluster::start_nodes(node_engines, |options| options.check_rate = 0.0).await, engines)
+}
+
+/// The node of each execution of each command since the last call.
+fn take_executors(engines: &[Arc<RecordingEngine>]) -> BTreeMap<String, Vec<usize>> {
+    let mut executors: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+    for (node, engine) in engines.iter().enumerate() {
+        for command in engine.commands.lock().unwrap().drain(..) {
+            executors.entry(command).or_default().push(node);
+        }
+    }
+    executors
+}
+
+async fn add_suspect(cluster: &Cluster, node: NodeIndex) {
+    let command = Command::Review(ReviewCommand::AddSuspect((node, 0)));
+    cluster.get_gateway().control().propose(command).await.unwrap();
+}
+
+fn execute_twice() -> JobOptions {
+    JobOptions { execute_twice: true, ..JobOptions::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_waits_for_another_worker_than_the_executor() {
+    let (mut cluster, engines) = start_cluster(5).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    for node in [1, 2] {
+        add_suspect(&cluster, node + 2).await;
+        cluster.crash_node(node);
+    }
+    let lines = [toolbox.clone(), create_step("once", "toolbox", "sum 1", &[])];
+    let key = cluster.run_checked(&lines).await.outputs[0].computation;
+    let answer = cluster.get_gateway().jobs.verify_step(TENANT, key, false).await.unwrap();
+    assert!(matches!(&answer.status, AnswerStatus::Failed(e) if e.contains(REFUSAL)), "{answer:?}");
+
+    let lines = [toolbox, create_step("twice", "toolbox", "sum 2", &[])];
+    let job = cluster.submit_graph(&parse_graph(&lines), execute_twice()).await;
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await.unwrap();
+    assert!(status.waiting_for.is_some_and(|reason| reason.starts_with("another node")));
+    cluster.start_node(1).await;
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    assert_eq!(take_executors(&engines)["sum 2"], [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_that_no_other_member_can_execute_fails_the_outputs_that_need_it() {
+    let (mut cluster, _) = start_cluster(3).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    let source = create_step("source", "toolbox", "sum 1", &[]);
+    add_suspect(&cluster, 2).await;
+    cluster.get_gateway().control().propose(Command::Drain { node: 1 }).await.unwrap();
+    let lines = [toolbox, source, create_step("output", "toolbox", "increment", &["source"])];
+    let job = cluster.submit_graph(&parse_graph(&lines), execute_twice()).await;
+    assert!(get_error(&cluster.wait_for_report(job).await, 0).contains(REFUSAL));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_reduction_of_a_chain_of_tail_calls_is_checked_on_another_node() {
+    for (node_count, first_nodes) in
+        [(2, [0, 1, 0]), (2, [0, 0, 1]), (5, [0, 1, 2]), (5, [2, 1, 0])]
+    {
+        let (mut cluster, engines) = start_cluster(node_count).await;
+        let mut lines = vec![
+            cluster.upload_module("toolbox").await,
+            cluster.upload_module("branch").await,
+            create_step("yes", "toolbox", "sum 1", &[]),
+        ];
+        let create_caller = |name: &str, callee: &str| {
+            json!({"name": name, "procedure": "branch", "args": [name],
+                "inputs": {"condition": "yes"}, "thunks": {"then": callee}})
+        };
+        let steps = [
+            create_step("work", "toolbox", "increment", &["yes"]),
+            create_caller("inner", "work"),
+            create_caller("outer", "inner"),
+        ];
+        // Each step ends with a memo hit of the previous one.
+        let mut keys = Vec::new();
+        for (step, node) in steps.into_iter().zip(first_nodes) {
+            lines.push(step);
+            (0..).zip(&engines).for_each(|(index, e)| e.is_refusing.store(index != node, Relaxed));
+            keys.push(cluster.run_checked(&lines).await.outputs[0].computation);
+            engines.iter().for_each(|engine| engine.is_refusing.store(false, Relaxed));
+        }
+        let executors = take_executors(&engines);
+        let answer = cluster.get_gateway().jobs.verify_step(TENANT, keys[2], false).await.unwrap();
+        assert!(answer.get_result().is_some(), "{answer:?}");
+        let checkers = take_executors(&engines);
+        for (command, node) in ["increment", "inner", "outer"].into_iter().zip(first_nodes) {
+            assert_eq!(executors[command], [node as usize], "{executors:?}");
+            assert!(!checkers[command].contains(&(node as usize)), "{executors:?} {checkers:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recomputation_with_shared_code_does_not_count_as_a_check() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| {
+        (options.check_rate, options.disk_cache_bytes) = (0.0, 0);
+    })
+    .await;
+    set_corruption(&engines, |r| r.code == CodeVariant::Shared && r.application.args[0] == "sum");
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("source", "toolbox", "sum 1", &[]),
+        create_step("output", "toolbox", "increment", &["source"]),
+    ];
+    let key = cluster.run_lines(&lines).await.outputs[0].computation;
+    for node in 0..5 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    let answer = cluster.get_gateway().jobs.verify_step(TENANT, key, true).await.unwrap();
+    assert!(matches!(answer.status, AnswerStatus::DeterminismFault(_)), "{answer:?}");
+}
