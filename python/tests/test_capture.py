@@ -1,11 +1,13 @@
 """A captured function is identified by exactly what it uses, and behaves like the original."""
 
+import contextlib
 import functools
 import os
 import runpy
 import subprocess
 import sys
 import threading
+import types
 from pathlib import Path
 from typing import Any
 
@@ -153,3 +155,100 @@ def import_helpers() -> Any:
 def test_what_cannot_be_captured_is_refused(function: Any, message: str) -> None:
     with pytest.raises(hashfold.UnsupportedOperationError, match=message):
         write_script(function, "function")
+
+
+SETTINGS: Any = types.ModuleType("audit_settings")
+SETTINGS.threshold = 300.0
+EXTENDED = np.longdouble(273.15)
+
+
+def run_script(function: Any) -> Any:
+    scope: dict[str, Any] = {}
+    exec(f"{write_script(function, 'function')}result = root()\nraise_capture_error()", scope)
+    return scope["result"]
+
+
+def assign_threshold() -> None:
+    SETTINGS.threshold = 1
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [
+        (lambda: vars(SETTINGS).get("threshold"), "module 'SETTINGS'"),
+        (lambda: SETTINGS.__dict__, "module 'SETTINGS'"),
+        (lambda: "threshold" in dir(SETTINGS), "module 'SETTINGS'"),
+        (assign_threshold, "module 'SETTINGS'"),
+        (lambda: EXTENDED, "EXTENDED: arrays of dtype float128"),
+    ],
+)
+def test_value_that_would_change_is_refused(function: Any, message: str) -> None:
+    with pytest.raises(hashfold.UnsupportedOperationError, match=message):
+        write_script(function, "function")
+
+
+@pytest.mark.parametrize(
+    "use_module",
+    [
+        lambda module: module.threshold,
+        lambda module: vars(module),
+        lambda module: dir(module),
+        lambda module: setattr(module, "threshold", 1),
+    ],
+)
+def test_uncaptured_use_of_a_module_fails_even_if_it_is_caught(use_module: Any) -> None:
+    def call_helper() -> None:
+        with contextlib.suppress(BaseException):
+            use_module(SETTINGS)
+
+    with pytest.raises(RuntimeError, match="module"):
+        run_script(call_helper)
+
+
+def test_module_has_exactly_the_named_attributes_of_the_original() -> None:
+    def read_settings() -> Any:
+        alias = SETTINGS
+        try:
+            return alias.offset
+        except AttributeError:
+            return alias.threshold
+
+    assert run_script(read_settings) == 300
+
+
+def test_write_to_a_captured_view_fails_and_a_read_succeeds() -> None:
+    weights, unshared = np.arange(4.0), np.zeros(1)
+    first_weight = weights[:1]
+
+    def sum_weights(is_writing: bool) -> Any:
+        (first_weight if is_writing else unshared)[0] = 1
+        return weights.sum()
+
+    assert run_script(functools.partial(sum_weights, False)) == 6
+    with pytest.raises(ValueError, match="read-only"):
+        run_script(functools.partial(sum_weights, True))
+
+
+def test_names_and_memory_order_are_captured() -> None:
+    table = np.asfortranarray([[1, 2], [3, 4]])
+    wrapper = functools.wraps(assign_threshold)(lambda: 0)
+    del wrapper.__wrapped__
+    found = run_script(lambda: (wrapper.__name__, table.ravel("K").tolist()))
+    assert found == ("assign_threshold", [1, 3, 2, 4])
+
+
+def test_value_that_its_own_function_names_is_one_variable() -> None:
+    summer: dict[str, Any] = {"limit": 1, "get_limit": lambda: summer["limit"]}
+    winter = {"limit": 2}
+
+    def get_limits() -> Any:
+        summer["limit"] += 10
+        return summer["get_limit"](), winter["limit"]
+
+    assert run_script(get_limits) == (11, 2)
+
+
+def test_function_of_an_edited_file_is_captured_after_a_reload(tmp_path: Path) -> None:
+    for text in ["1", "20"]:
+        (tmp_path / "reloaded.py").write_text(f"def compute(): return {text}")
+        assert run_script(runpy.run_path(str(tmp_path / "reloaded.py"))["compute"]) == int(text)

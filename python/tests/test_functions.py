@@ -4,6 +4,7 @@ The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is ab
 """
 
 import functools
+import json
 import os
 import subprocess
 import sys
@@ -16,8 +17,11 @@ import numpy as np
 import pytest
 import scipy.signal
 import xarray as xr
-from hashfold.arrays import rechunking
+from hashfold import _native
+from hashfold.arrays import kernels, rechunking
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.calls import CallResult
+from hashfold.arrays.planner import iterate_expressions
 from scipy.stats import linregress
 from support import REPOSITORY, count_executions, create_dataset
 
@@ -136,6 +140,27 @@ def test_function_gives_its_local_result(arrays: Arrays, name: str) -> None:
     xr.testing.assert_allclose(result.compute(), expected, rtol=1e-6, atol=1e-9)
 
 
+def hash_scripts(array: xr.DataArray) -> dict[str, list[str]]:
+    hashes = {}
+    for name, operation in OPERATIONS.items():
+        expressions = iterate_expressions([operation(array).data.expression])
+        procedures: Any = [
+            item.call.procedure for item in expressions if isinstance(item, CallResult)
+        ]
+        hashes[name] = sorted(_native.hash_blob(item._script) for item in procedures)
+    return hashes
+
+
+def test_pinned_kernels_keep_the_scripts_of_their_release(
+    arrays: Arrays, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The fixture is from the package of commit 437c4ec. Never regenerate it with a later one."""
+    expected = json.loads((Path(__file__).parent / "fixtures/scripts-4.json").read_text())
+    assert hash_scripts(arrays[0]) != expected
+    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
+    assert hash_scripts(arrays[0]) == expected
+
+
 @needs_runtime
 def test_core_dimension_is_rechunked_in_stages(
     arrays: Arrays, monkeypatch: pytest.MonkeyPatch
@@ -194,6 +219,108 @@ def test_blocks_have_the_dates_of_a_model_calendar(tmp_path: Path) -> None:
 def test_block_with_other_labels_than_the_template_fails(arrays: Arrays) -> None:
     with pytest.raises(hashfold.StepFailedError, match="coordinate 'lon' differs"):
         arrays[0].map_blocks(lambda block: block.isel(lon=slice(None, None, -1))).compute()
+
+
+def open_values(directory: Path, **variables: Any) -> xr.Dataset:
+    """Each of the two time steps is a block."""
+    xr.Dataset(variables).to_netcdf(directory / "values.nc")
+    return hashfold.open_dataset(directory / "values.nc").chunk(time=1)
+
+
+@needs_runtime
+@pytest.mark.parametrize("vectorize", [False, True])
+def test_masked_result_is_missing_or_fails(tmp_path: Path, vectorize: bool) -> None:
+    tas = open_values(tmp_path, tas=(("time", "cell"), [[np.nan, 310], [280, np.nan]])).tas
+
+    def flag_hot_days(dtype: Any) -> Any:
+        return apply_function(
+            lambda x: np.ma.masked_invalid(x) > 300, tas, output_dtypes=[dtype], vectorize=vectorize
+        ).values
+
+    np.testing.assert_equal(flag_hot_days(float), [[np.nan, 1], [0, np.nan]])
+    with pytest.raises(hashfold.StepFailedError, match="masked elements"):
+        flag_hot_days(bool)
+
+
+@pytest.mark.parametrize("argument", [np.ma.masked_equal([1, 9], 9), np.ones(2, np.longdouble)])
+def test_argument_that_would_change_is_refused(tmp_path: Path, argument: Any) -> None:
+    tas = open_values(tmp_path, tas=("time", [1.0, 2.0])).tas
+    with pytest.raises(hashfold.UnsupportedOperationError, match=r"masked|float128"):
+        apply_function(lambda x, y: x * y, tas, argument, output_dtypes=[float])
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    ("function", "dtype", "vectorize", "message"),
+    [
+        (lambda x: x.astype("i8") * 20_000, "i2", False, "40000, which is no int16"),
+        (lambda x: x * 1e60, "f4", False, "which is no float32"),
+        (lambda x: x * np.nan, "i4", True, "nan, which is no int32"),
+        (lambda x: x / 2, "i4", True, "0.5, which is no int32"),
+        (lambda x: 0 if x == 1 else 0.75, None, True, "0.75, which is no int64"),
+    ],
+)
+def test_cast_that_changes_a_result_fails(
+    tmp_path: Path, function: Any, dtype: str | None, vectorize: bool, message: str
+) -> None:
+    tas = open_values(tmp_path, tas=("time", [1.0, 2.0])).tas
+    with pytest.raises(hashfold.StepFailedError, match=message):
+        apply_function(function, tas, output_dtypes=dtype and [dtype], vectorize=vectorize).load()
+
+
+@needs_runtime
+def test_block_that_wraps_in_the_dtype_of_its_template_fails(tmp_path: Path) -> None:
+    rain = open_values(tmp_path, rain=(("time", "cell"), np.full((2, 2), 20_000, "i2"))).rain
+    with pytest.raises(hashfold.StepFailedError, match="40000, which is no int16"):
+        rain.map_blocks(lambda block: block.cumsum("cell"), template=rain).compute()
+
+
+@needs_runtime
+def test_vectorized_results_have_the_declared_dtype_in_every_block(tmp_path: Path) -> None:
+    rain = open_values(tmp_path, rain=(("time", "cell"), [[0, 0.75], [1.5, 2]])).rain
+    means = apply_function(lambda x: x if x else 0, rain, vectorize=True)
+    np.testing.assert_equal(means.values, [[0, 0.75], [1.5, 2]])
+    floors, limits = apply_function(
+        lambda x: (np.floor(x), np.inf if x else None),
+        rain,
+        vectorize=True,
+        output_core_dims=[[], []],
+        output_dtypes=["i4", "f4"],
+    )
+    np.testing.assert_equal(floors.values, [[0, 0], [1, 2]])
+    np.testing.assert_equal(limits.values, [[np.nan, np.inf], [np.inf, np.inf]])
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    ("function", "name"),
+    [
+        (lambda block: block.sortby("elevation"), "elevation"),
+        (lambda block: block.assign_coords(year=block.year + 1), "year"),
+        (lambda block: block.assign_coords(height=10), "height"),
+    ],
+)
+def test_block_with_other_auxiliary_coordinates_than_the_template_fails(
+    tmp_path: Path, function: Any, name: str
+) -> None:
+    tas = open_values(tmp_path, tas=(("time", "station"), [[1.0, 2], [3, 4]])).tas
+    tas = tas.assign_coords(elevation=("station", [9, 0]), year=("time", [2000, 2001]), height=2)
+    xr.testing.assert_identical(tas.map_blocks(lambda block: block * 1).compute(), tas.compute())
+    with pytest.raises(hashfold.StepFailedError, match=f"coordinate '{name}' differs"):
+        tas.map_blocks(function, template=tas).compute()
+
+
+@needs_runtime
+def test_variable_without_the_chunked_dimension_must_be_equal_in_all_blocks(tmp_path: Path) -> None:
+    dataset = open_values(
+        tmp_path, rain=(("time", "cell"), [[1.0, 2], [3, 4]]), area=("cell", [5.0, 6]), scale=7
+    ).chunk(cell=1)
+    result = dataset.map_blocks(lambda block: block.assign(total=block.rain.sum("time")))
+    xr.testing.assert_equal(result.drop_vars("total").compute(), dataset.compute())
+    with pytest.raises(hashfold.StepFailedError, match=r"'total' lacks the dimensions \['time'\]"):
+        result.total.compute()
+    with pytest.raises(hashfold.InvalidInputError, match="'area' lacks the dimensions"):
+        dataset.map_blocks(hashfold.WasmFunction(TOOLBOX, ["concatenate"]))
 
 
 def test_reducing_a_dimension_of_several_blocks_is_refused(arrays: Arrays) -> None:

@@ -5,5 +5,6 @@
 - `capture` writes a Python function, with everything that it uses, as a script, from the
   `sources` of functions;
 - `guest` holds the functions of this package that such a script includes;
+- `checks` runs there too, and fails a step whose results would change on their way out;
 - `runtime` installs the interpreter that runs the scripts, which `snapshot` pre-initializes.
 """

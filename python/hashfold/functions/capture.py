@@ -17,8 +17,10 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from numpy.lib.array_utils import byte_bounds
 
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import UnsupportedOperationError
 from hashfold.functions.runtime import LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
@@ -34,6 +36,34 @@ def define_function(text, file_name):
     return names.popitem()[1]
 def decode_array(text, dtype, shape):
     return numpy.ndarray(shape, dtype, bytearray(base64.b64decode(text)))
+"""
+# A step fails after an access that the stand-in cannot answer, even if the error is caught.
+MODULE_PRELUDE = """\
+capture_errors = []
+def raise_capture_error(message=None):
+    if message:
+        capture_errors.append(RuntimeError(message))
+    if capture_errors:
+        raise capture_errors[-1]
+def create_module(members, absent_names):
+    class Module:
+        def __getattribute__(self, name):
+            if name in members:
+                return members[name]
+            if name in absent_names:
+                raise AttributeError(f"the module has no attribute {name!r}")
+            if name == "__class__":
+                return types.ModuleType
+            raise_capture_error(f"{name!r} was not captured: write module.NAME for each attribute")
+        def __dir__(self):
+            raise_capture_error("a module cannot be listed: write module.NAME for each attribute")
+        def __setattr__(self, name, value=None):
+            raise_capture_error(f"the module's attribute {name!r} cannot be changed")
+        __delattr__ = __setattr__
+    return Module()
+"""
+# That of the releases whose kernels can be pinned.
+EARLIER_MODULE_PRELUDE = """\
 class Module:
     def __getattr__(self, name):
         raise RuntimeError(f"{name!r} was not captured: write it as module.{name} in the function")
@@ -51,6 +81,15 @@ def is_library(module_name: str) -> bool:
     # A user's file may have the name of a standard module.
     path = getattr(sys.modules.get(package), "__file__", None)
     return path is None or path.startswith(sysconfig.get_path("stdlib"))
+
+
+def is_own_module(value: Any) -> bool:
+    return isinstance(value, ModuleType) and not is_library(value.__name__)
+
+
+def is_extended_precision(dtype: np.dtype[Any]) -> bool:
+    """The runtime's `longdouble` has another format than this machine's."""
+    return dtype.char in "gG"
 
 
 def find_library_name(value: Any) -> str | None:
@@ -72,6 +111,7 @@ class ScriptWriter:
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
         self.path: list[str] = []
+        self.is_exact = has_fifth_revision_rules()
 
     def _declare_variable(self, key: object, value: Any, expression: str) -> str:
         name = f"value_{len(self._variables)}"
@@ -83,10 +123,9 @@ class ScriptWriter:
         items = []
         for name, value in members.items():
             self.path.append(name)
-            is_own_module = isinstance(value, ModuleType) and not is_library(value.__name__)
             expression = (
                 self._encode_module(value, attribute_names)
-                if is_own_module
+                if is_own_module(value)
                 else self.encode_value(value)
             )
             items.append(f"{name!r}: {expression}")
@@ -97,10 +136,15 @@ class ScriptWriter:
         """Only the attributes that the function names."""
         key = (id(module), tuple(attribute_names))
         if key not in self._variables:
-            variable = self._declare_variable(key, module, "Module()")
             members = {name: vars(module)[name] for name in attribute_names if name in vars(module)}
+            if self.is_exact:
+                absent_names = tuple(name for name in attribute_names if not hasattr(module, name))
+                target = self._declare_variable((key, "members"), module, "{}")
+                self._declare_variable(key, module, f"create_module({target}, {absent_names!r})")
+            else:
+                target = f"vars({self._declare_variable(key, module, 'Module()')})"
             encoded_members = self._encode_members(members, attribute_names)
-            self.statements.append(f"vars({variable}).update({encoded_members})")
+            self.statements.append(f"{target}.update({encoded_members})")
         return self._variables[key][0]
 
     def _encode_function(self, function: FunctionType) -> str:
@@ -119,9 +163,17 @@ class ScriptWriter:
                 members[name] = function.__globals__[name]
             elif name in DYNAMIC_BUILTINS:
                 raise CaptureError(f"it calls {name}, so its source does not show what it uses")
+        for name, value in members.items():
+            if self.is_exact and name in source.reflected_names and is_own_module(value):
+                raise CaptureError(
+                    f"it lists or assigns the attributes of the module {name!r}; "
+                    f"read each as {name}.NAME, and pass other values as arguments"
+                )
         file_name = f"{function.__code__.co_name.strip('<>')}:{len(self._variables)}"
         definition = f"define_function({source.text!r}, {file_name!r})"
         variable = self._declare_variable(id(function), function, definition)
+        if self.is_exact and function.__name__ != function.__code__.co_name:
+            self.statements.append(f"{variable}.__name__ = {function.__name__!a}")
         for field, values in [("__globals__", members), ("__dict__", vars(function))]:
             if values:
                 encoded_values = self._encode_members(values, source.attribute_names)
@@ -138,8 +190,11 @@ class ScriptWriter:
         if array.dtype.kind == "O":
             items = self.encode_value(array.ravel().tolist())
             return f"numpy.fromiter({items}, object).reshape({array.shape})"
-        if array.dtype.kind not in "biufcmMSU":
+        is_changed = self.is_exact and is_extended_precision(array.dtype)
+        if array.dtype.kind not in "biufcmMSU" or is_changed:
             raise CaptureError(f"arrays of dtype {array.dtype} are not supported")
+        if self.is_exact and np.isfortran(array):
+            return f"{self._encode_array(array.T)}.T"
         text = base64.b64encode(array.tobytes())
         return self._encode_call("decode_array", text, array.dtype.str, array.shape)
 
@@ -177,6 +232,18 @@ class ScriptWriter:
             return self._encode_call("xarray.DataArray", *fields)
         return None
 
+    def protect_shared_arrays(self) -> None:
+        """Makes views of one buffer read-only, since a write would not reach the other copies."""
+        arrays = {name: item for name, item in self._variables.values() if type(item) is np.ndarray}
+        spans = sorted((*byte_bounds(array), name) for name, array in arrays.items() if array.size)
+        shared_names: set[str] = set()
+        last_end, last_name = 0, ""
+        for start, end, name in spans:
+            if start < last_end:
+                shared_names.update((name, last_name))
+            last_end, last_name = max((last_end, last_name), (end, name))
+        self.statements += [f"{name}.flags.writeable = False" for name in sorted(shared_names)]
+
     def encode_value(self, value: Any) -> str:
         """Returns an expression, and adds the statements that it needs."""
         kind = type(value)
@@ -207,6 +274,9 @@ class ScriptWriter:
         if isinstance(value, LazyArray):
             raise CaptureError("it is a lazy array; pass it as an argument, or compute it first")
         if (expression := self._encode_mutable(value)) is not None:
+            # A function in the value may have named the value, which then has a variable already.
+            if self.is_exact and id(value) in self._variables:
+                return self._variables[id(value)][0]
             return self._declare_variable(id(value), value, expression)
         if callable(value) and (expression := find_library_name(value)):
             return expression
@@ -227,4 +297,7 @@ def write_script(value: Any, name: str) -> str:
         reason = "it contains itself" if isinstance(error, RecursionError) else str(error)
         subject = " -> ".join([name, *writer.path[:20]])
         raise UnsupportedOperationError(f"cannot capture {subject}: {reason}") from None
-    return "\n".join([PRELUDE, *writer.statements, f"root = {expression}\n"])
+    if writer.is_exact:
+        writer.protect_shared_arrays()
+    prelude = PRELUDE + (MODULE_PRELUDE if writer.is_exact else EARLIER_MODULE_PRELUDE)
+    return "\n".join([prelude, *writer.statements, f"root = {expression}\n"])

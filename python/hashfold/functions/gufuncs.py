@@ -18,10 +18,11 @@ from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
 from hashfold.arrays.expressions import Expression
 from hashfold.arrays.functions import is_lazy_ufunc
-from hashfold.arrays.kernels import has_line_functions
+from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.substitutes import find_substitute
 from hashfold.errors import InvalidInputError
-from hashfold.functions import guest
+from hashfold.functions import checks, guest
+from hashfold.functions.capture import is_extended_precision
 from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
 
 
@@ -36,6 +37,11 @@ def parse_signature(signature: str) -> list[list[list[str]]]:
 def copy_operand(value: Any) -> NDArray[Any]:
     """An array in memory, in a dtype whose bytes are its values."""
     array = np.array(value)
+    if has_fifth_revision_rules():
+        if np.ma.is_masked(np.ma.asanyarray(value)):
+            refuse_operation("A masked argument of a function", "Call its filled(numpy.nan). ")
+        if is_extended_precision(array.dtype):
+            refuse_operation(f"A function of an array of dtype {array.dtype}", "Use float64. ")
     if array.dtype.kind == "O" and all(isinstance(item, str) for item in array.flat):
         return array.astype(str)
     if array.dtype.kind not in "biufcmMSU":
@@ -65,6 +71,28 @@ def infer_dtypes(
         raise InvalidInputError(
             f"cannot infer output_dtypes, because the function raised {error!r}; pass them"
         ) from error
+
+
+def adapt_function(
+    function: Callable[..., Any],
+    signature: str,
+    scalars: dict[int, Any],
+    vectorize: bool,
+    output_dtypes: Sequence[Any] | None,
+) -> Callable[..., Any]:
+    """A function from the blocks of the arrays to a sequence of results."""
+    input_dims, output_dims = parse_signature(signature)
+    dtypes = None if output_dtypes is None else [np.dtype(item) for item in output_dtypes]
+    checked_dtypes = dtypes if has_fifth_revision_rules() else None
+    if vectorize:
+        if checked_dtypes:
+            function = functools.partial(checks.convert_elements, function, checked_dtypes)
+        has_core_dims = any(input_dims + output_dims)
+        function = np.vectorize(function, dtypes, signature=signature if has_core_dims else None)
+    function = functools.partial(guest.call_gufunc, function, scalars, len(output_dims))
+    if checked_dtypes:
+        function = functools.partial(checks.convert_results, function, checked_dtypes)
+    return function
 
 
 def create_call(
@@ -156,14 +184,13 @@ def apply_gufunc(
         procedure = function
     else:
         name = get_function_name(function)
-        if vectorize:
-            types = None if output_dtypes is None else [np.dtype(item) for item in output_dtypes]
-            has_core_dims = any(input_dims + output_dims)
-            function = np.vectorize(function, types, signature=signature if has_core_dims else None)
-        function = functools.partial(guest.call_gufunc, function, scalars, len(output_dims))
-        procedure = PythonFunction(function, name)
+        adapt = functools.partial(adapt_function, function, signature, scalars, bool(vectorize))
+        # What cannot be captured is refused before the function runs on this machine.
+        procedure = PythonFunction(adapt(output_dtypes), name)
         if output_dtypes is None:
-            output_dtypes = infer_dtypes(function, arrays, array_dims)
+            output_dtypes = infer_dtypes(adapt(None), arrays, array_dims)
+            if has_fifth_revision_rules():
+                procedure = PythonFunction(adapt(output_dtypes), name)
     if len(output_dtypes) != len(output_dims):
         raise InvalidInputError(
             f"output_dtypes={output_dtypes} is not for {len(output_dims)} outputs"

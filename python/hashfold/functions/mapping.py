@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError
-from hashfold.functions import guest
+from hashfold.functions import checks, guest
 from hashfold.functions.gufuncs import copy_operand
 from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
 
@@ -120,6 +121,24 @@ def match_grid(grid: Grid, template: Any) -> Grid:
     return result
 
 
+def create_digest_layout(block_counts: Sequence[int]) -> Layout:
+    """One digest for each position of the grid."""
+    boundaries = (*(np.arange(n + 1) for n in block_counts), np.array([0, checks.DIGEST_BYTES]))
+    return Layout(np.dtype("u1"), boundaries, (*range(len(block_counts)), None))
+
+
+def require_equal_blocks(values: CallResult, digests: CallResult, message: str) -> CallResult:
+    """`values`, whose step fails unless `digests` are equal along the grid's axes that it lacks."""
+    layout, digest_layout = values.call.outputs[values.index], digests.call.outputs[digests.index]
+    axes = tuple(axis if axis in layout.grid_axes else None for axis in digest_layout.grid_axes)
+    pairs = zip(axes, digest_layout.boundaries, strict=True)
+    boundaries = tuple(cuts[[0, -1]] if axis is None else cuts for axis, cuts in pairs)
+    inputs = [(values, layout), (digests, Layout(digest_layout.dtype, boundaries, axes))]
+    function = functools.partial(checks.require_equal_blocks, message)
+    procedure = PythonFunction(function, "comparison of blocks")
+    return CallResult(Call(procedure, values.call.grid_ndim, inputs, [layout]), 0)
+
+
 def map_blocks(
     func: Callable[..., Any],
     obj: xr.DataArray | xr.Dataset,
@@ -173,23 +192,50 @@ def map_blocks(
 
     encoded_arguments = list(map(add_argument, arguments))
     variables = get_data_variables(template)
+    layouts = [create_layout(item.dims, item, result_grid) for item in variables.values()]
+    is_checked = has_fifth_revision_rules()
+    # Every block along the grid's other dimensions gives a value for such a variable.
+    messages = {
+        index: f"variable {key!r} lacks the dimensions {missing_dims}, which have several blocks"
+        for index, (key, item) in enumerate(variables.items())
+        if is_checked and (missing_dims := [dim for dim in grid_dims if dim not in item.dims])
+    }
+    remedy = "call .chunk with -1 for those dimensions first"
     procedure: Procedure
     if isinstance(func, WasmFunction):
+        if messages:
+            raise InvalidInputError(f"{next(iter(messages.values()))}; drop it, or {remedy}")
         procedure = func
     else:
-        labeled_dims = [dim for dim in template.dims if dim in template.coords]
-        for dim in labeled_dims:
-            add_input(template[dim].variable, result_grid)
         outputs = [(key, variable.dims) for key, variable in variables.items()]
-        adapter = functools.partial(
-            guest.call_with_objects, function, encoded_arguments, outputs, labeled_dims
-        )
+        labeled_dims = [dim for dim in template.dims if dim in template.coords]
+        for key in template.coords.variables if is_checked else labeled_dims:
+            add_input(template[key].variable, result_grid)
+        fields = (function, encoded_arguments, outputs)
+        if is_checked:
+            coordinates = [(key, item.dims) for key, item in template.coords.variables.items()]
+            adapter = functools.partial(checks.call_with_coordinates, *fields, coordinates)
+        else:
+            adapter = functools.partial(guest.call_with_objects, *fields, labeled_dims)
         if calendars:
             adapter = functools.partial(guest.call_with_dates, adapter, calendars)
+        if is_checked:
+            dtypes = [layout.dtype for layout in layouts]
+            adapter = functools.partial(checks.convert_results, adapter, dtypes)
+        if messages:
+            adapter = functools.partial(
+                checks.append_digests, adapter, list(messages), len(grid_dims)
+            )
+            layouts += [create_digest_layout([len(grid[dim]) - 1 for dim in grid_dims])] * len(
+                messages
+            )
         procedure = PythonFunction(adapter, get_function_name(func))
-    layouts = [create_layout(item.dims, item, result_grid) for item in variables.values()]
     call = Call(procedure, len(grid_dims), inputs, layouts)
-    arrays: Any = {key: LazyArray(CallResult(call, index)) for index, key in enumerate(variables)}
+    results = [CallResult(call, index) for index in range(len(layouts))]
+    for digests, (index, message) in zip(results[len(variables) :], messages.items(), strict=True):
+        message += f", and differs between them; {remedy}"
+        results[index] = require_equal_blocks(results[index], digests, message)
+    arrays: Any = dict(zip(variables, map(LazyArray, results), strict=False))
     return template.copy(
         deep=False, data=arrays[None] if isinstance(template, xr.DataArray) else arrays
     )

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from hashfold.arrays.calls import Invocation
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError
 from hashfold.functions import guest, runtime
 from hashfold.functions.capture import write_script
@@ -27,7 +28,8 @@ class PythonFunction:
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.name = name
         script = write_script(functools.partial(guest.run_invocation, function), name)
-        self._script = f"{script}root()\n".encode()
+        epilogue = "raise_capture_error()\n" if has_fifth_revision_rules() else ""
+        self._script = f"{script}root()\n{epilogue}".encode()
         self._add_script = functools.lru_cache(maxsize=1)(Graph.add_bytes)
 
     def add_step(self, graph: Graph, invocation: Invocation) -> Node:

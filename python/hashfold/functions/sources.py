@@ -27,6 +27,8 @@ class Source(NamedTuple):
     outer_names: list[str]
     attribute_names: list[str]
     imported_modules: list[str]
+    # The variables whose attributes it assigns, or lists as with `vars`.
+    reflected_names: set[str]
 
 
 def read_file(function: FunctionType) -> str:
@@ -102,14 +104,27 @@ def list_outer_names(table: symtable.SymbolTable) -> Iterator[str]:
 
 
 def read_source(function: FunctionType) -> Source:
-    definition = copy.deepcopy(find_definition(function))
+    try:
+        definition = copy.deepcopy(find_definition(function))
+    except CaptureError:
+        # The cached text is older than the function if its module was edited and reloaded.
+        linecache.checkcache(function.__code__.co_filename)
+        definition = copy.deepcopy(find_definition(function))
     definition.args.defaults = []
     definition.args.kw_defaults = [None] * len(definition.args.kwonlyargs)
     if isinstance(definition, ast.FunctionDef):
         definition.decorator_list = []
     attribute_names: set[str] = set()
     modules: set[str] = set()
+    reflected_names: set[str] = set()
     for node in ast.walk(definition):
+        match node:
+            case (
+                ast.Attribute(ast.Name(name), ctx=ast.Store() | ast.Del())
+                | ast.Attribute(ast.Name(name), "__dict__")
+                | ast.Call(ast.Name("vars" | "dir" | "setattr" | "delattr"), [ast.Name(name), *_])
+            ):
+                reflected_names.add(name)
         match node:
             case ast.arg():
                 node.annotation = None
@@ -126,4 +141,6 @@ def read_source(function: FunctionType) -> Source:
         outer_names = set(list_outer_names(symtable.symtable(text, "", "exec")))
     except SyntaxError as error:
         raise CaptureError(f"it assigns to a variable of its closure: {error.msg}") from error
-    return Source(text, sorted(outer_names), sorted(attribute_names), sorted(modules))
+    return Source(
+        text, sorted(outer_names), sorted(attribute_names), sorted(modules), reflected_names
+    )
