@@ -6,6 +6,7 @@ use crate::packer::{Input, Receipt};
 use crate::requirement::Requirement;
 use crate::{ArchiveError, Priority, Result, state::State};
 use futures::{StreamExt, stream};
+use hashfold_control::{Command, Protection, RetentionCommand};
 use hashfold_model::{
     Coverage, DiskId, Handle, Hash, Kind, Location, MAX_VOTERS_WITHOUT_PACKS, MemberRole,
     NodeIndex, NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
@@ -133,22 +134,34 @@ impl State {
         .await
     }
 
-    /// Makes the objects survive any minority, without the manifest that a job's coverage needs.
+    /// Makes the objects survive any minority. A restoration finds their packs in the control log.
     pub async fn protect_objects(&self, tenant: TenantId, roots: Vec<Location>) -> Result<()> {
         if roots.is_empty() {
             return Ok(());
         }
-        let roots = &roots;
-        self.run_for_voters(|voters, pending_voters| async move {
-            match self.find_pack_requirement(&voters, &pending_voters) {
-                Some(requirement) => self
-                    .pack_closures(&requirement, roots.clone(), Priority::Awaited)
-                    .await
-                    .map(drop),
-                None => self.cover_with_replicas(tenant, roots.clone(), &voters).await.map(drop),
-            }
-        })
-        .await
+        let removal_epoch = self.control.get_retention_status(tenant).get_closed_epoch();
+        // A removal may have ended since the caller located `roots`.
+        let mut hashes = Vec::from_iter(roots.iter().map(|root| root.handle.hash));
+        hashes.retain(|hash| self.control.read_tombstone(tenant, *hash) != Ok(0));
+        if !hashes.is_empty()
+            && self
+                .replication
+                .locate_objects(Some(tenant), &hashes)
+                .await
+                .iter()
+                .any(|r| r.is_err())
+        {
+            return Err(ArchiveError::Unavailable);
+        }
+        let covering = self.run_for_voters(|voters, pending_voters| {
+            self.cover_objects(tenant, roots.clone(), voters, pending_voters, Priority::Awaited)
+        });
+        if let coverage @ Coverage::Packs { .. } = covering.await? {
+            let command = RetentionCommand::AddProtection(Protection { coverage, removal_epoch });
+            let result = self.control.propose(Command::Retention(tenant, command)).await;
+            result.map_err(|_| ArchiveError::Unavailable)?;
+        }
+        Ok(())
     }
 
     /// Calls `protect` with the voters and the pending ones or, if too few of those are available,

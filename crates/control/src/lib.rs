@@ -44,7 +44,9 @@ pub use record::Publication;
 pub use retention::RetentionStatus;
 pub use root_set::{Root, RootSet};
 pub use shared::ControlStatus;
-pub use state::retention::{CLOCK_STEP_MS, RetentionCommand, TenantRetention, TreeRoot};
+pub use state::retention::{
+    CLOCK_STEP_MS, Protection, RetentionCommand, TenantRetention, TreeRoot,
+};
 pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, ReviewCommand};
 pub use state::{Payment, Settlement, StatementState, Verification};

@@ -55,6 +55,8 @@ pub enum Value {
     Confirmation(Doubts),
     /// The n-th payment in a tenant's queue.
     Provisional(crate::ProvisionalPayment),
+    /// A tenant's n-th protection.
+    Protection(Box<crate::Protection>),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -65,6 +67,7 @@ pub enum RetentionKey {
     Release(JobId),
     TreeRoot(u64),
     Pin(u64),
+    Protection(u64),
 }
 
 impl RetentionKey {

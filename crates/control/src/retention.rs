@@ -2,9 +2,13 @@
 
 use crate::record::{Records, RetentionKey, Value, derive_tenant_job_key};
 use crate::state::State;
-use crate::{Control, ControlError, JobEntry, RootSet, TenantRetention, TreeRoot};
+use crate::{Control, ControlError, JobEntry, Protection, RootSet, TenantRetention, TreeRoot};
 use hashfold_model::{Hash, JobId, TenantId};
 use std::sync::Arc;
+
+/// A listing ends after this many expired protections in a row. They do not expire in order, since
+/// each has the time of its oldest pack.
+const MAX_EXPIRED_PROTECTION_COUNT: usize = 10_000;
 
 /// A tenant's roots and removals at one log index.
 #[derive(Clone, Debug)]
@@ -76,6 +80,12 @@ impl Control {
         })
     }
 
+    /// Whether the tenant's first removal was a deletion of store format 1, which announced nothing.
+    pub fn has_version_1_deletions(&self, tenant: TenantId) -> Result<bool, ControlError> {
+        let key = RetentionKey::Removal(1).derive_key(tenant);
+        Ok(self.has_removals(tenant) && self.read_row(key)?.is_none())
+    }
+
     pub fn is_job_released(&self, tenant: TenantId, job: JobId) -> Result<bool, ControlError> {
         let key = RetentionKey::Release(job).derive_key(tenant);
         Ok(self.has_removals(tenant) && self.read_row(key)?.is_some())
@@ -102,6 +112,28 @@ impl Control {
             Some(Value::TreeRoot(root)) => Ok(root),
             _ => Err(ControlError::Unavailable),
         }
+    }
+
+    /// The tenant's protections whose packs have not expired, newest first.
+    pub fn list_protections(&self, tenant: TenantId) -> Result<Vec<Protection>, ControlError> {
+        let count = self.shared.state.borrow().protection_counts.get(&tenant).copied();
+        let (horizon_ms, mut protections) = (self.get_pack_horizon_ms(), Vec::new());
+        let mut expired_count = 0;
+        for ordinal in (0..count.unwrap_or(0)).rev() {
+            let key = RetentionKey::Protection(ordinal).derive_key(tenant);
+            let Some(Value::Protection(protection)) = self.read_row(key)? else {
+                return Err(ControlError::Unavailable);
+            };
+            if protection.coverage.get_max_pack_horizon_ms() >= horizon_ms {
+                protections.push(*protection);
+                expired_count = 0;
+            } else if expired_count == MAX_EXPIRED_PROTECTION_COUNT {
+                break;
+            } else {
+                expired_count += 1;
+            }
+        }
+        Ok(protections)
     }
 
     pub fn read_job_root(&self, tenant: TenantId, ordinal: u64) -> Result<JobEntry, ControlError> {

@@ -62,6 +62,7 @@ pub struct State {
     pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
     /// `None` in an upgraded cluster until its first confirmation, so earlier entries never change it.
     pub stability: Option<Arc<Stability>>,
+    pub protection_counts: Arc<BTreeMap<TenantId, u64>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.

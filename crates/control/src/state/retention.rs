@@ -6,7 +6,7 @@
 use super::{CommandError, State, Transaction};
 use crate::record::{Record, Records, RetentionKey, Value};
 use crate::{Rejection, RootSet};
-use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_model::{Coverage, Hash, JobId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ pub enum RetentionCommand {
     EndRemoval { id: u64, hashes: Vec<Hash>, jobs: Vec<JobId> },
     /// Forgets a deadline of jobs that were released.
     RemoveDeadline { deadline_ms: u64 },
+    /// Records packs that no job names. It is no root, and does not keep them from expiring.
+    AddProtection(Protection),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,14 @@ pub struct TreeRoot {
     /// The trees were sent as a job's inputs, so a release can remove them too.
     pub is_input: bool,
     pub trees: Vec<Hash>,
+}
+
+/// The packs of objects that a tenant has protected ahead of any job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection {
+    pub coverage: Coverage,
+    /// The tenant had the objects after the removal of this epoch.
+    pub removal_epoch: u64,
 }
 
 /// The clock may be one step behind when the time starts to count.
@@ -145,6 +155,13 @@ impl<R: Records> Transaction<'_, R> {
             }
             RetentionCommand::BeginRemoval { .. } | RetentionCommand::EndRemoval { .. } => {
                 Err(Rejection::StaleDeletionState(tenant).into())
+            }
+            RetentionCommand::AddProtection(protection) => {
+                let count =
+                    Arc::make_mut(&mut self.state.protection_counts).entry(tenant).or_default();
+                let key = RetentionKey::Protection(*count);
+                *count += 1;
+                self.merge_rows(tenant, [(key, Value::Protection(Box::new(protection)))])
             }
             RetentionCommand::RemoveDeadline { deadline_ms } => {
                 Arc::make_mut(&mut retention.deadlines).remove(&deadline_ms);

@@ -148,20 +148,29 @@ impl Storage {
         entry: &JobEntry,
         hashes: &[Hash],
     ) -> Set<Hash> {
-        let mut restored_hashes = Set::default();
-        let Some(coverage) = &entry.coverage else { return restored_hashes };
         let is_description = |hash: &Hash| matches!(entry.spec.description, Attachment::Stored(d) if d.hash == *hash);
         let (descriptions, inputs): (Vec<Hash>, Vec<Hash>) =
             hashes.iter().copied().partition(is_description);
-        for (hashes, is_description) in [(descriptions, true), (inputs, false)] {
-            let grant =
-                self.replication.create_restoration_grant(entry.spec.tenant, is_description);
-            match self.archive.restore_covered_objects(coverage, grant, &hashes).await {
-                Ok(hashes) => restored_hashes.extend(hashes),
-                Err(error) => tracing::debug!(job = %entry.id, %error, "cannot restore from packs"),
-            }
-        }
+        let mut restored_hashes = self.restore_with_grant(entry, &descriptions, true).await;
+        let inputs = self.omit_version_1_deletions(entry, inputs).await;
+        restored_hashes.extend(self.restore_with_grant(entry, &inputs, false).await);
         restored_hashes
+    }
+
+    /// Restores `hashes` from the job's packs as descriptions or as inputs, without any check.
+    pub(super) async fn restore_with_grant(
+        &self,
+        entry: &JobEntry,
+        hashes: &[Hash],
+        is_description: bool,
+    ) -> Set<Hash> {
+        let Some(coverage) = &entry.coverage else { return Set::default() };
+        let grant = self.replication.create_restoration_grant(entry.spec.tenant, is_description);
+        let restoring = self.archive.restore_covered_objects(coverage, grant, hashes);
+        restoring.await.unwrap_or_else(|error| {
+            tracing::debug!(job = %entry.id, %error, "cannot restore from packs");
+            Set::default()
+        })
     }
 
     /// Like [`Self::restore_job_objects`], but only if one of `hashes` is still lost, and then also
@@ -183,7 +192,10 @@ impl Storage {
             }
             tracing::info!(%job, lost_count = roots.len(), "restoring the job's inputs");
             roots.extend(list_stored_objects(graph).map(|(_, hash)| hash));
-            let roots = self.omit_removed_objects(job, roots).await;
+            let mut roots = self.omit_removed_objects(job, roots).await;
+            if let Ok(Some(entry)) = self.control.get_job(job) {
+                roots = self.omit_version_1_deletions(&entry, roots).await;
+            }
             self.archive.restore_lost_objects(&coverage, tenant, roots).await
         };
         if let Err(error) = restoring.await {

@@ -27,6 +27,7 @@ mod supervisor;
 mod timeline;
 mod types;
 mod usage;
+mod version_1_deletions;
 
 pub(crate) use attachments::Description;
 pub use bases::GraphChanges;

@@ -94,6 +94,11 @@ impl JobSettings {
         wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
     }
 
+    /// Whether the job started in store format 1, whose deletions left no tombstones.
+    pub fn precedes_tombstones(entry: &JobEntry) -> bool {
+        entry.spec.options.first() == Some(&2)
+    }
+
     pub fn from_entry(entry: &JobEntry) -> Self {
         let convert_version_2 =
             |(execute_twice, budget, is_evaluation, requires_acceptance, step_count)| {

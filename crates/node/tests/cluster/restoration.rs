@@ -1,7 +1,15 @@
-//! The cost of restoring an accepted job's inputs after the loss of a minority.
+//! What packs restore after the loss of a minority, and at what cost.
 
+use crate::deletion::{count_copies, is_readable};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use futures::future::join_all;
+use hashfold_control::{Attachment, Command, JobSpec};
+use hashfold_model::{Hash, JobId, Object, wire};
 use hashfold_node::JobOptions;
+use hashfold_replication::Grant;
+use serde_json::json;
+use std::time::Duration;
+use tokio::time::sleep;
 
 const CLUSTER_SIZE: u32 = 9;
 const INPUT_COUNT: u32 = 1800;
@@ -42,4 +50,70 @@ async fn lost_inputs_are_restored_once_and_before_workers_search_for_them() {
         let searched_count = sum_method_bytes(&cluster, FIND_OBJECTS) / (2 * 32 * 4);
         assert!(searched_count < lost_count / 2, "{searched_count} of {lost_count} were searched");
     }
+}
+
+async fn upload_blobs(cluster: &Cluster, grant: &Grant) -> Vec<Hash> {
+    let blobs = (0..300).map(|index| Object::from_blob(format!("blob {index}")));
+    let blobs = Vec::from_iter(blobs.map(|blob| (blob.clone(), blob.handle().hash.get_prefix())));
+    let hashes = blobs.iter().map(|(blob, _)| blob.handle().hash).collect();
+    cluster.get_gateway().replication().store_granted_objects(grant, blobs).await.unwrap();
+    hashes
+}
+
+/// Destroys the three holders of `hash`, which must have had every copy of one of `other_hashes`.
+async fn destroy_holders(cluster: &mut Cluster, hash: Hash, other_hashes: &[Hash]) {
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    view.select_holders(hash.get_prefix()).into_iter().for_each(|node| cluster.destroy_node(node));
+    sleep(Duration::from_secs(10)).await;
+    assert!(other_hashes.iter().any(|hash| count_copies(cluster, hash) == 0));
+}
+
+async fn count_readable_objects(cluster: &Cluster, hashes: &[Hash]) -> usize {
+    let reads = hashes.iter().map(|hash| is_readable(cluster.get_gateway(), *hash));
+    join_all(reads).await.into_iter().filter(|is_readable| *is_readable).count()
+}
+
+/// The grant of an upload of store format 1. An odd `counter` deletes it.
+fn create_version_1_grant(counter: u32) -> Grant {
+    serde_json::from_value(json!({"tenant": TENANT, "version_1_counter": counter, "pins": []}))
+        .unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_restore_only_those_inputs_that_no_deletion_of_format_1_can_have_taken() {
+    let mut cluster = Cluster::start(7).await;
+    let node = cluster.get_gateway().clone();
+    let hashes = upload_blobs(&cluster, &create_version_1_grant(0)).await;
+    let (deleted, kept) = hashes.split_at(hashes.len() / 2);
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for hash in &hashes {
+        let mut step =
+            create_step(&format!("length-{hash}"), "toolbox", "length", &[&hash.to_string()]);
+        step["output"] = kept.contains(hash).into();
+        lines.extend([json!({"name": hash, "hash": hash}), step]);
+    }
+    // Settings of version 2, with `requires_acceptance`.
+    let options = wire::encode_versioned(2, &(false, None::<u64>, false, true, 300u64)).into();
+    let description = Object::from_blob(parse_graph(&lines).encode());
+    let (handle, grant) = (description.handle(), Grant::for_root(TENANT, 0));
+    let objects = vec![(description, handle.hash.get_prefix())];
+    node.replication().store_granted_objects(&grant, objects).await.unwrap();
+    let (job, description) = (JobId([9; 16]), Attachment::Stored(handle));
+    let spec = JobSpec { tenant: TENANT, description, options, submitted_at_ms: 0 };
+    node.control()
+        .propose(Command::Start { job, spec, coordinator: 0, coverage: None })
+        .await
+        .unwrap();
+    cluster.wait_for_report(job).await;
+
+    let deletion = Command::BeginDeletion { tenant: TENANT, job_count: 1, items: "".into() };
+    node.control().propose(deletion).await.unwrap();
+    let objects = node.replication().read_grants(TENANT, deleted, true).await;
+    let objects = objects.into_iter().map(Result::unwrap).collect();
+    node.replication().extend_grants(objects, &create_version_1_grant(1)).await.unwrap();
+    assert_eq!(count_readable_objects(&cluster, deleted).await, 0);
+
+    destroy_holders(&mut cluster, deleted[0], kept).await;
+    assert_eq!(count_readable_objects(&cluster, deleted).await, 0);
+    assert_eq!(count_readable_objects(&cluster, kept).await, kept.len());
 }
