@@ -102,7 +102,7 @@ class Graph:
 
         With `version`, from `get_file_version`, the submission fails if the file has changed.
         """
-        return self._add_absolute_file(os.path.abspath(path), name, version, None)
+        return self._add_absolute_file(str(Path(path).absolute()), name, version, None)
 
     def _add_absolute_file(
         self, path: str, name: str | None, version: str | None, expected_hash: str | None
@@ -184,7 +184,7 @@ class Graph:
         **options: Unpack[StepOptions],
     ) -> list[Node]:
         """Adds one step for each of `nodes`, whose inputs are that node, then `shared_inputs`."""
-        application = self._encode_application(procedure, options)
+        application, shared_inputs = self._encode_application(procedure, options), [*shared_inputs]
         return [self._add_step(application, [node, *shared_inputs], None) for node in nodes]
 
     def reduce_nodes(

@@ -230,3 +230,15 @@ def test_scalar_time_must_not_repeat_an_indexed_one(tmp_path: Path) -> None:
         open_parts(tmp_path, archive, create_part([1]).isel(time=0), concat_dim="time")
     combined = open_parts(tmp_path, archive, create_part([2]).isel(time=0), concat_dim="time")
     assert combined.tas[:, 0].values.tolist() == [0, 1, 2]
+
+
+def test_repeated_years_are_an_error_under_any_name(tmp_path: Path) -> None:
+    part = xr.Dataset({"emissions": ("year", [10.0, 20.0])}, {"year": [2000, 2001]})
+    with pytest.raises(hashfold.InvalidInputError, match="overlap along 'year'"):
+        open_parts(tmp_path, part, part + 1, concat_dim="year")
+
+
+def test_override_drops_no_file_with_a_scalar_time(tmp_path: Path) -> None:
+    parts = create_part([0, 1]), create_part([2]).isel(time=0)
+    with pytest.raises(hashfold.InvalidInputError, match=r"is a scalar in .*1\.nc"):
+        open_parts(tmp_path, *parts, compat="override")

@@ -9,6 +9,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+from hashfold.arrays import xarray_hooks
 from support import PLAIN_OPTIONS, write_and_open
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -127,3 +128,24 @@ def test_objects_of_a_built_graph_are_not_executed_again(
         result.compute()
         assert cluster.last_job is not None
         assert cluster.last_job.get_status().execution_count == 0
+
+
+@pytest.mark.parametrize("block_length", [-1, 12])
+@pytest.mark.parametrize(
+    "operation",
+    [
+        lambda array: array.mean("x1").mean("x2"),
+        lambda array: (array - array.mean("x0")).max("x2").T.min("x1"),
+        lambda array: array.sum("x2").rolling(x0=5).mean().sum("x1"),
+        lambda array: array.sum("x2").shift(x0=1).sum("x1"),
+    ],
+)
+def test_map_blocks_gets_the_requested_blocks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, operation: Any, block_length: int
+) -> None:
+    monkeypatch.setattr("hashfold.arrays.blocks.MAX_BLOCK_RESULTS", 60)
+    monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
+    array = write_and_open(tmp_path / "data.nc", np.zeros((36, 4, 2))).chunk(x0=block_length)
+    [lengths] = operation(array).map_blocks(abs)
+    # A shift moves the boundaries, as it does with Dask.
+    assert lengths in ([(36,)] if block_length == -1 else [(12, 12, 12), (13, 12, 11)])

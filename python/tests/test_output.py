@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import shutil
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -202,7 +204,6 @@ def test_failure_of_any_change_mixes_no_outputs(
 
 def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
     lazy.to_zarr(store, encoding=CHUNK_ENCODING)
-    files = read_files(store)
     for index in itertools.count():
         with (
             fail_changes(index, False) as failed_indexes,
@@ -211,7 +212,7 @@ def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
             (lazy.isel(time=slice(1, 5)) * 0).drop_vars("x").to_zarr(store, region="auto")
         if not failed_indexes:
             break
-        assert read_files(store) == files
+        xr.testing.assert_equal(load_store(store), SERIES)
     written = load_store(store)
     assert written.pr[:, 0].values.tolist() == [100, 0, 0, 0, 0, 110]
     assert not written.pr.attrs["hashfold_computation"]
@@ -277,3 +278,60 @@ def test_changed_values_name_no_computation(lazy: xr.Dataset, tmp_path: Path, me
         assert not write_attribute(lazy / 7, name, mode="a")
     assert write_attribute(lazy, "exact") != write_attribute(lazy / 7, "exact", mode="a") != ""
     assert not write_attribute(SERIES - 1, "exact", mode="a")
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_region_write_keeps_a_concurrent_append(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, zarr_format: int
+) -> None:
+    lazy.isel(time=slice(4)).to_zarr(store, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    finish_writes = zarr_output.ZarrWriter.finish_writes
+
+    def append_and_finish(writer: zarr_output.ZarrWriter) -> None:
+        SERIES.isel(time=[4, 5]).to_zarr(store, append_dim="time", consolidated=False)
+        finish_writes(writer)
+
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", append_and_finish)
+    (lazy.isel(time=[0, 1]) * 0).drop_vars("x").to_zarr(store, region="auto")
+    (SERIES.isel(time=[2, 3]) * np.nan).drop_vars("x").to_zarr(store, region="auto")
+    for written in (load_store(store, consolidated=False), hashfold.open_dataset(store)):
+        np.testing.assert_array_equal(written.pr[:, 0].values, [0, 0, np.nan, np.nan, 108, 110])
+
+
+def test_concurrent_regions_keep_their_chunks_and_manifests(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    SERIES.chunk(time=2).to_zarr(tmp_path / "output", compute=False)
+    barrier, finish_writes = threading.Barrier(3), zarr_output.ZarrWriter.finish_writes
+
+    def wait_and_finish(writer: zarr_output.ZarrWriter) -> None:
+        barrier.wait(timeout=300)
+        finish_writes(writer)
+
+    def write_region(start: int) -> None:
+        region = {"time": slice(start, start + 2)}
+        lazy.isel(region).drop_vars("x").to_zarr(tmp_path / "output", region=region)
+
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", wait_and_finish)
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(write_region, [0, 2, 4]))
+    xr.testing.assert_equal(load_store(tmp_path / "output"), SERIES)
+    for index in range(3):
+        path = tmp_path / f"output/tas/c/{index}/0"
+        path.rename(tmp_path / "lost")
+        with pytest.raises(hashfold.UnsupportedFormatError, match="as written"):
+            hashfold.open_dataset(tmp_path / "output")
+        (tmp_path / "lost").rename(path)
+
+
+def test_opened_store_is_replaced_by_its_own_result(store: str) -> None:
+    SERIES.to_zarr(store, encoding=CHUNK_ENCODING)
+    (hashfold.open_dataset(store) + 1).to_zarr(store, mode="w")
+    xr.testing.assert_equal(load_store(store), SERIES + 1)
+
+
+def test_file_url_is_a_local_store(lazy: xr.Dataset, tmp_path: Path) -> None:
+    for offset in (0, 1):
+        (lazy + offset).to_zarr(f"file://{tmp_path}/output", mode="w")
+    xr.testing.assert_equal(load_store(tmp_path / "output"), SERIES + 1)
+    assert (tmp_path / "output/tas/c/0/0").is_file()

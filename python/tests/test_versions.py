@@ -4,6 +4,7 @@ import datetime
 import errno
 import os
 import subprocess
+import tarfile
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -15,6 +16,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from fsspec.implementations.memory import MemoryFileSystem
+from hashfold import _native
 from hashfold.arrays import listing, versions, zarr_store
 from hashfold.arrays.storage import StoredFile
 from hashfold.cluster import find_executable
@@ -218,3 +220,59 @@ def test_big_endian_bytes_are_read(tmp_path: Path, stored_type: Any) -> None:
         h5py.h5d.create(file.id, b"flag", stored_type, h5py.h5s.create_simple((3,)))
         file["flag"][:] = np.arange(3)
     assert hashfold.open_dataset(tmp_path / "a.nc").flag.values.tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("pattern", ["*/tas.nc", "**/tas.nc"])
+def test_pattern_follows_links_to_directories(tmp_path: Path, pattern: str) -> None:
+    write_step(tmp_path / "archive/0/tas.nc", 0)
+    write_step(tmp_path / "disk/tas.nc", 1)
+    (tmp_path / "archive/1").symlink_to("../disk")
+    (tmp_path / "disk/cycle").symlink_to("../archive")
+    assert hashfold.open_dataset(tmp_path / "archive" / pattern).time.values.tolist() == [0, 1]
+
+
+def test_stored_dataset_has_the_paths_and_order_of_its_pattern(tmp_path: Path) -> None:
+    for time, name in enumerate(["A-B", "A", "C"]):
+        write_step(tmp_path / f"v1.0/{name}/tas.nc", time)
+    roots = [f"{tmp_path}{separator}v1.0" for separator in ("/", "//", "/./")]
+    [hash] = {hashfold.store_dataset(f"{root}/*/tas.nc") for root in roots}
+    for paths in (hash, f"{roots[0]}/*/tas.nc"):
+        assert hashfold.open_dataset(paths, concat_dim="time").time.values.tolist() == [0, 1, 2]
+
+
+def test_stored_dataset_makes_inputs_uploads(
+    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(versions, "is_version_final", lambda _: True)
+    write_step(tmp_path / "tas.nc", 1307)
+    hashfold.open_dataset(tmp_path / "tas.nc").compute()
+    hashfold.store_dataset(tmp_path / "tas.nc")
+    assert not cluster.find_missing_objects([_native.hash_file(str(tmp_path / "tas.nc"))])
+
+
+def test_store_at_the_root_of_an_archive_is_read(tmp_path: Path) -> None:
+    xr.Dataset({"days": ("x", [10, 12])}).to_zarr(tmp_path / "store")
+    with tarfile.open(tmp_path / "store.tar", "w") as archive:
+        for path in (tmp_path / "store").iterdir():
+            archive.add(path, path.name)
+    assert hashfold.open_dataset(f"tar::{tmp_path}/store.tar").days.values.tolist() == [10, 12]
+
+
+def test_chunk_that_was_written_after_opening_is_an_error(tmp_path: Path) -> None:
+    xr.Dataset({"days": ("x", [3, 0])}).to_zarr(tmp_path, encoding={"days": {"chunks": (1,)}})
+    days = hashfold.open_dataset(tmp_path).days
+    assert int(days.sum()) == 3
+    xr.Dataset({"days": ("x", [7])}).to_zarr(tmp_path, region={"x": slice(1, 2)})
+    assert int(days[0]) == 3
+    with pytest.raises(hashfold.InvalidInputError, match="c/1 changed after it was opened"):
+        days.sum().compute()
+
+
+def test_parent_of_a_link_is_that_of_its_target(cluster: hashfold.Client, tmp_path: Path) -> None:
+    (tmp_path / "release/scripts").mkdir(parents=True)
+    (tmp_path / "scripts").symlink_to("release/scripts")
+    (tmp_path / "input").write_text("other")
+    (tmp_path / "release/input").write_text("named")
+    graph = hashfold.Graph()
+    graph.select_range(graph.add_file(tmp_path / "scripts/../input"), 0, 5)
+    assert cluster.run_graph(graph).get_result().read_bytes() == b"named"

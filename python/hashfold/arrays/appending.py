@@ -1,19 +1,22 @@
 """Checks a write to existing Zarr arrays, which xarray makes even if it corrupts the store."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from xarray import conventions
 
-from hashfold.arrays.combining import normalize_attribute
+from hashfold.arrays.combining import is_numbering, normalize_attribute
 from hashfold.errors import InvalidInputError
 
 
-def read_variables(store: Any) -> dict[Hashable, xr.Variable]:
-    """The decoded variables of an `xarray.backends.ZarrStore`, not loaded."""
-    return dict(conventions.decode_cf_variables(store.get_variables(), {})[0])
+def read_variables(store: Any, names: Collection[Hashable]) -> dict[Hashable, xr.Variable]:
+    """Those of `names` that an `xarray.backends.ZarrStore` has, decoded but not loaded."""
+    variables = {
+        name: store.open_store_variable(name) for name in store.array_keys() if name in names
+    }
+    return dict(conventions.decode_cf_variables(variables, {})[0])
 
 
 def remove_incomplete_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
@@ -55,9 +58,7 @@ def check_appended_variable(
         return
     labels, new_labels = stored.to_index(), new.to_index()
     if name == dim:
-        is_time = "time" in str(dim).lower() or get_calendar(new) is not None
-        # The members of an ensemble may all be numbered alike.
-        is_constant = not is_time and set(labels) == set(new_labels)
+        is_constant = is_numbering(new_labels, dim) and set(labels) == set(new_labels)
         if len(new_labels) and new_labels.isin(labels).all() and not is_constant:
             raise InvalidInputError(
                 f"the store already has {dim!r} from {new_labels[0]} to {new_labels[-1]}, so this "
@@ -84,9 +85,8 @@ def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> Non
             f"has {sorted(map(str, new_names))}, so their lengths would differ"
         )
     remove_incomplete_append(store, variables)
-    for name, stored in read_variables(store).items():
-        if name in variables:
-            check_appended_variable(name, stored, variables[name], dim)
+    for name, stored in read_variables(store, variables).items():
+        check_appended_variable(name, stored, variables[name], dim)
 
 
 def get_time_unit(units: Any) -> str:
@@ -95,8 +95,8 @@ def get_time_unit(units: Any) -> str:
 
 def check_time_units(store: Any, encoded_variables: Mapping[Hashable, xr.Variable]) -> None:
     """xarray encodes times in a finer unit if it must, but an existing array keeps its own."""
-    for name, stored in read_variables(store).items():
-        if name in encoded_variables and (units := stored.encoding.get("units")):
+    for name, stored in read_variables(store, encoded_variables).items():
+        if units := stored.encoding.get("units"):
             new_units = encoded_variables[name].attrs.get("units") or units
             if get_time_unit(new_units) != get_time_unit(units):
                 raise InvalidInputError(

@@ -34,6 +34,7 @@ INTERPRETING_ATTRIBUTES = {
 }
 CALENDAR_ALIASES = {"365_day": "noleap", "366_day": "all_leap", "gregorian": "standard"}
 FIRST_GREGORIAN_YEAR = 1583
+MEMBER_DIM_PATTERN = re.compile("^(ens|number|run)|member|reali[sz]ation")
 # For a time coordinate of one label, which has no step to compare with.
 MAX_TIME_ROUNDING = pd.Timedelta(100, "us")
 # Of the coordinates whose first labels are next to a given one's, on each side.
@@ -222,6 +223,17 @@ def sort_tiles(parts: Sequence[Part], dim: Hashable) -> list[list[Part]]:
     return tiles
 
 
+def is_numbering(labels: Any, dim: Hashable) -> bool:
+    """Whether `labels` only count a file's members, so that other files may have them too."""
+    name = str(dim).lower()
+    if "time" in name:
+        return False
+    return bool(MEMBER_DIM_PATTERN.search(name)) or any(
+        labels.dtype.kind in "iuf" and list(labels) == list(range(start, start + len(labels)))
+        for start in (0, 1)
+    )
+
+
 def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
     """For `concat_dim`. Files may all number their members alike, but must not repeat a time."""
     check_value_types(parts, dim)
@@ -229,12 +241,7 @@ def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
     if not labeled:
         return
     first = labeled[0][1]
-    is_time = (
-        "time" in str(dim).lower()
-        or first.dtype.kind == "M"
-        or any(hasattr(label, "calendar") for label in first[:1])
-    )
-    if not is_time and all(index.equals(first) for _, index in labeled):
+    if is_numbering(first, dim) and all(index.equals(first) for _, index in labeled):
         return
     owners: dict[Any, Part] = {}
     for part, index in labeled:
@@ -373,7 +380,18 @@ class Combiner:
             return parts[0]
         self._check_alignment(parts)
         parts = self._align_parts(parts, [])
-        for name, copies in list_variables(parts).items():
+        variables = list_variables(parts)
+        for name, copies in variables.items():
+            # With `compat="override"`, the file of a single label would be dropped.
+            for dim in {dim for _, variable in copies for dim in variable.dims} & variables.keys():
+                if (
+                    paths := {path for path, item in variables[dim] if not item.dims}
+                    & dict(copies).keys()
+                ):
+                    raise InvalidInputError(
+                        f"{dim!r} of variable {name!r} is a scalar in {min(paths)}, but a "
+                        "dimension in another file; pass concat_dim"
+                    )
             if path := self._find_conflict(copies):
                 raise InvalidInputError(
                     f"variable {name!r} has conflicting values at the same coordinates in "

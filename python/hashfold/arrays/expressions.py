@@ -35,6 +35,9 @@ class Expression:
     share their steps, so a weighted mean's two sums decode each chunk once.
     """
 
+    # The axes whose boundaries the user has set in this expression.
+    requested_axes: tuple[int, ...] = ()
+
     def __init__(
         self,
         boundaries: Boundaries,

@@ -10,6 +10,7 @@ import stat
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from glob import has_magic
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import fsspec
@@ -174,6 +175,11 @@ def match_names(
     ]
 
 
+def is_cycle(path: str) -> bool:
+    """Whether `path` is a link to a directory on the way to it."""
+    return os.path.islink(path) and any(parent.samefile(path) for parent in Path(path).parents)
+
+
 def match_components(
     file_system: AbstractFileSystem, directory: str, patterns: list[str]
 ) -> Iterator[Match]:
@@ -182,8 +188,7 @@ def match_components(
     if pattern == "**":
         yield from match_components(file_system, directory, rest or ["*"])
         for _, path, file in match_names(file_system, directory, "*", is_last=False):
-            is_link = isinstance(file_system, LocalFileSystem) and os.path.islink(path)
-            if file is None and not is_link:
+            if file is None and not (isinstance(file_system, LocalFileSystem) and is_cycle(path)):
                 yield from match_components(file_system, path, patterns)
         return
     for match in match_names(file_system, directory, pattern, is_last=not rest):
@@ -244,7 +249,8 @@ class Matcher:
         matches: list[Match] = []
         for match in match_pattern(self._trees, path.rstrip("/")):
             matches += [match] if match.file else match_datasets(self._trees, match.path)
-        return matches
+        # The order of the pattern that was stored.
+        return sorted(matches, key=lambda match: match.path)
 
     def find_matches(self, pattern: str) -> list[Match]:
         if HASH_PATTERN.fullmatch(pattern) and not os.path.exists(pattern):

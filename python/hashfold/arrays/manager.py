@@ -66,7 +66,11 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             parse_chunks(data.shape[axis], chunks.get(axis), current)
             for axis, current in enumerate(data.expression.boundaries)
         )
-        return LazyArray(set_boundaries(data.expression, boundaries))
+        expression = set_boundaries(data.expression, boundaries)
+        expression.requested_axes = tuple(
+            axis for axis in range(data.ndim) if not isinstance(chunks.get(axis), str | None)
+        )
+        return LazyArray(expression)
 
     def compute(
         self, *data: Any, client: Client | None = None, descriptions: Sequence[Description] = ()

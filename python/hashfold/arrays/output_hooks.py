@@ -27,6 +27,7 @@ from hashfold.arrays.manager import describe_object
 from hashfold.arrays.planner import Plan
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE, find_computation
 from hashfold.arrays.staging import stage_files
+from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy, list_variables
 from hashfold.client import get_default_client
 
@@ -140,15 +141,6 @@ def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]
 
 # Set while a hook runs xarray's writer, which may call another hooked one.
 _is_staged: ContextVar[bool] = ContextVar("is_staged", default=False)
-
-
-@contextlib.contextmanager
-def set_variable(variable: ContextVar[Any], value: Any) -> Iterator[None]:
-    token = variable.set(value)
-    try:
-        yield
-    finally:
-        variable.reset(token)
 
 
 @install_hook("to_netcdf", *WRITABLE_TYPES)
@@ -273,27 +265,32 @@ def write_zarr_variables(
     original: Original, store: Any, variables: Any, *args: Any, **options: Any
 ) -> None:
     """xarray keeps the attributes of an existing array, whose computation this write outdates."""
-    is_update = store._mode not in ("w", "w-")
-    if (writer := zarr_output.current_writer.get()) is not None:
-        if is_update:
+    group, writer = store.zarr_group, zarr_output.current_writer.get()
+    existing = dict(store.arrays()) if store._mode not in ("w", "w-") else {}
+    labeled_names = [
+        name
+        for name, variable in variables.items()
+        if name in existing and COMPUTATION_ATTRIBUTE in {*existing[name].attrs, *variable.attrs}
+    ]
+    if writer is not None:
+        writer.writes_region = store._write_region is not None
+        if existing:
             appending.check_time_units(store, variables)
         choose_encodings(writer, store, variables)
+    elif labeled_names and store._write_region is not None and store._write_empty is None:
+        # A chunk that the array's manifest lists would count as lost if Zarr omitted it.
+        store._write_empty = True
     original(store, variables, *args, **options)
-    group, is_outdated = store.zarr_group, False
-    for name, variable in variables.items() if is_update else ():
-        # The group's consolidated metadata may be older than the array's own.
-        array = zarr.open_array(
-            group.store_path / str(name), zarr_format=group.metadata.zarr_format
-        )
-        is_whole = array.shape == variable.shape
-        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE) if is_whole else None
-        if (array.attrs.get(COMPUTATION_ATTRIBUTE) or None) != (hash or None):
-            array.attrs[COMPUTATION_ATTRIBUTE] = hash or ""
-            is_outdated = True
-    if is_outdated and not store._consolidate_on_close:
-        root = zarr.open_group(group.store, mode="r+", zarr_format=group.metadata.zarr_format)
-        if root.metadata.consolidated_metadata is not None:
-            zarr.consolidate_metadata(group.store, zarr_format=group.metadata.zarr_format)
+    for name in labeled_names:
+        variable = variables[name]
+        is_whole = existing[name].shape == variable.shape and store._append_dim not in variable.dims
+        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE, "") if is_whole else ""
+        change = (existing[name].path, group.metadata.zarr_format, hash)
+        if writer is not None and writer.writes_region:
+            # An append may change the metadata while the chunks are written.
+            writer.attribute_changes.append(change)
+        else:
+            zarr_output.set_computation(group.store, *change)
 
 
 @install_hook("add", ArrayWriter)

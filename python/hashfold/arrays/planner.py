@@ -27,7 +27,15 @@ from hashfold.arrays.remote import (
     save_hashes,
     upload_remote_files,
 )
-from hashfold.arrays.storage import Blob, Chunk, Coordinates, StepResult, StoredFile
+from hashfold.arrays.storage import (
+    Blob,
+    Chunk,
+    Coordinates,
+    StepResult,
+    StoredFile,
+    plan_listings,
+    set_variable,
+)
 from hashfold.arrays.versions import get_content_hash, select_final_files
 from hashfold.arrays.views import orient_key
 from hashfold.client import Client, Job
@@ -139,7 +147,11 @@ class Plan:
         for start, end in itertools.pairwise([*section_starts, len(self.roots)]):
             self._groups = group_reductions(self.roots[start:end])
             self._tiles, self._call_tiles, self._call_inputs = {}, {}, {}
-            with pause_collector(), contextlib.closing(RecipeBook()) as self._recipes:
+            with (
+                pause_collector(),
+                set_variable(plan_listings, {}),
+                contextlib.closing(RecipeBook()) as self._recipes,
+            ):
                 self._add_outputs(range(start, end), descriptions)
             has_calls |= bool(self._call_tiles)
         if has_calls:

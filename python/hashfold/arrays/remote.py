@@ -5,6 +5,7 @@ import posixpath
 import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import fsspec
@@ -89,14 +90,21 @@ def transfer_files(
 
 
 @pause_collector()
-def find_stored_hashes(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
-    """The hashes of those of `files` that were hashed in this version, and that the tenant has."""
+def find_stored_hashes(
+    files: Sequence[StoredFile], client: Client, is_input: bool = True
+) -> dict[StoredFile, str]:
+    """The hashes of those of `files` that were hashed in this version, and that the tenant has.
+
+    Without `is_input`, it must have them as uploads, which the release of no job removes.
+    """
     if not files:
         return {}
     with open_cache("hash") as cache:
         values = cache.find_version_values(files)
     pairs = [(file, value.decode()) for file, value in zip(files, values, strict=True) if value]
-    missing_hashes = client.find_missing_objects([hash for _, hash in pairs], counts_inputs=True)
+    missing_hashes = client.find_missing_objects(
+        [hash for _, hash in pairs], counts_inputs=is_input
+    )
     return {file: hash for file, hash in pairs if hash not in missing_hashes}
 
 
@@ -118,7 +126,7 @@ def upload_remote_files(
     if not files:
         return hashes
     client = client or get_default_client()
-    hashes |= find_stored_hashes(files, client)
+    hashes |= find_stored_hashes(files, client, is_input)
     groups: dict[object, list[StoredFile]] = {}
     for file in files:
         if file not in hashes:
@@ -131,7 +139,7 @@ def upload_remote_files(
 
 
 def upload_local_files(files: Sequence[StoredFile], client: Client) -> dict[StoredFile, str]:
-    hashes = find_stored_hashes(files, client)
+    hashes = find_stored_hashes(files, client, is_input=False)
     new_files = [file for file in files if file not in hashes]
     final_files = select_final_files(new_files)
     hashes.update(zip(new_files, client.put_paths(file.path for file in new_files), strict=True))
@@ -140,6 +148,10 @@ def upload_local_files(files: Sequence[StoredFile], client: Client) -> dict[Stor
             raise create_change_error(file)
     save_hashes({file: hashes[file] for file in final_files})
     return hashes
+
+
+def normalize_path(path: str) -> str:
+    return posixpath.normpath("/" + path.lstrip("/"))
 
 
 def store_dataset(
@@ -151,13 +163,12 @@ def store_dataset(
     stores below their common directory, so its hash does not depend on where they were.
     """
     matches, client = expand_paths(paths, storage_options), get_default_client()
-    directories = {posixpath.dirname("/" + match.path.lstrip("/")) for match in matches}
-    root = posixpath.commonpath(list(directories))
+    root = posixpath.commonpath([posixpath.dirname(normalize_path(item.path)) for item in matches])
     files: dict[str, StoredFile] = {}
     for file_system, path, match in matches:
         for file in [match] if match else list_files(file_system, path):
-            name = file.path.lstrip("/")[len(root) - 1 :].lstrip("/")
-            if files.setdefault(name, file) != file:
+            name = posixpath.relpath(normalize_path(file.path), root)
+            if replace(files.setdefault(name, file), path=file.path) != file:
                 raise InvalidInputError(f"two different files have the path {file.path}")
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)
     remote_files = [file for file in files.values() if file.file_system]

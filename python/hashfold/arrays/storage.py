@@ -1,8 +1,10 @@
 """Where an array's chunks are stored, and how they are encoded."""
 
+import contextlib
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
@@ -20,6 +22,18 @@ Coordinates: TypeAlias = tuple[int, ...]
 MAX_RAW_CHUNK_ELEMENTS = 1 << 18
 # In the version of an object whose server gives only a modification time, before its seconds.
 TIME_VERSION_MARK = ":time:"
+
+# While a plan is built, the directories that it has listed again.
+plan_listings: ContextVar[dict[Any, Any] | None] = ContextVar("plan_listings", default=None)
+
+
+@contextlib.contextmanager
+def set_variable(variable: ContextVar[Any], value: Any) -> Iterator[None]:
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
 
 
 @dataclass(frozen=True)

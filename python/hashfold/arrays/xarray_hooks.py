@@ -25,9 +25,10 @@ from hashfold.arrays.array import (
     refuse_operation,
 )
 from hashfold.arrays.expressions import is_supported_dtype
-from hashfold.arrays.kernels import has_line_functions
+from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
 from hashfold.arrays.polynomials import check_rank, fit_coefficients
+from hashfold.arrays.requested_blocks import restore_requested_blocks
 from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
@@ -243,6 +244,18 @@ def apply_block_function(
     original: Original, func: Any, obj: Any, *args: Any, **options: Any
 ) -> Any:
     is_remote = isinstance(obj, xr.DataArray | xr.Dataset) and is_lazy(obj) and has_line_functions()
+    if is_remote and has_fifth_revision_rules():
+
+        def restore_blocks(value: Any) -> Any:
+            is_list = isinstance(value, list | tuple)
+            return (
+                [*map(restore_requested_blocks, value)]
+                if is_list
+                else restore_requested_blocks(value)
+            )
+
+        obj, *args = map(restore_blocks, (obj, *args))  # type: ignore[assignment]
+        options = {name: restore_blocks(value) for name, value in options.items()}
     return (map_blocks if is_remote else original)(func, obj, *args, **options)
 
 

@@ -16,18 +16,21 @@ import numcodecs
 import numpy as np
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
+from zarr.abc.store import Store
 from zarr.codecs import GzipCodec
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import sync
-from zarr.storage import FsspecStore, LocalStore
+from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
 
+from hashfold import _native
 from hashfold.arrays import blocks, views
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
 from hashfold.arrays.file_systems import create_bucket_file_system
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
+from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
 from hashfold.arrays.zarr_staging import StagedDirectory, StagedObjectStore, StagedStore
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
@@ -47,15 +50,51 @@ class Write(NamedTuple):
     start: list[int]
 
 
-def record_region(target: Any, start: list[int], shape: tuple[int, ...]) -> None:
-    """Notes that each chunk of a region is about to be written, so that none may be absent."""
-    path = target.store_path / MANIFEST_NAME
+def write_json(path: StorePath, value: Any) -> None:
+    sync(path.set(default_buffer_prototype().buffer.from_bytes(json.dumps(value).encode())))
+
+
+def read_json(path: StorePath) -> Any:
     stored = sync(path.get())
-    regions = json.loads(stored.to_bytes())["written_regions"] if stored else []
+    return None if stored is None else json.loads(stored.to_bytes())
+
+
+def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shared: bool) -> None:
+    """Notes that each chunk of a region is about to be written, so that none may be absent.
+
+    With `is_shared`, other writers may be writing other regions of `target`.
+    """
+    path = target.store_path / MANIFEST_NAME
+    regions = (read_json(path) or {}).get("written_regions", [])
     region = [[index, index + length] for index, length in zip(start, shape, strict=True)]
-    if region not in regions:
-        contents = json.dumps({"written_regions": [*regions, region]}).encode()
-        sync(path.set(default_buffer_prototype().buffer.from_bytes(contents)))
+    for other in regions:
+        if all(
+            low <= own[0] and own[1] <= high for (low, high), own in zip(other, region, strict=True)
+        ):
+            return
+    if is_shared:
+        digest = _native.hash_blob(json.dumps(region).encode())[:16]
+        path, regions = target.store_path / f"hashfold.{digest}.json", []
+    write_json(path, {"written_regions": [*regions, region]})
+
+
+def set_computation(store: Store, path: str, zarr_format: int, hash: str) -> None:
+    """Sets the attribute of the array `path`, also in the consolidated metadata.
+
+    Zarr would save all the metadata that it has read earlier, and so undo an append.
+    """
+    if zarr_format == 2:
+        edits = {f"{path}/.zattrs": [], ".zmetadata": ["metadata", f"{path}/.zattrs"]}
+    else:
+        consolidated_keys = ["consolidated_metadata", "metadata", path, "attributes"]
+        edits = {f"{path}/zarr.json": ["attributes"], "zarr.json": consolidated_keys}
+    for name, keys in edits.items():
+        attributes = document = read_json(StorePath(store, name))
+        for key in keys:
+            attributes = (attributes or {}).get(key)
+        if attributes is not None and attributes.get(COMPUTATION_ATTRIBUTE, "") != hash:
+            attributes[COMPUTATION_ATTRIBUTE] = hash
+            write_json(StorePath(store, name), document)
 
 
 def find_gzip_levels(target: Any) -> list[int] | None:
@@ -137,6 +176,8 @@ def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[
     location.store._check_writable()
     if type(location.store) is LocalStore:
         return StagedDirectory(location.store.root), location.path
+    if isinstance(location.store, FsspecStore) and location.store.fs.protocol == ("file", "local"):
+        return StagedDirectory(Path(location.store.path)), location.path
     sync(location.store._ensure_open())
     return StagedObjectStore(location.store), location.path
 
@@ -156,6 +197,9 @@ class ZarrWriter:
         has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
         self._records_regions = records_regions and has_files
         self._writes: list[Write] = []
+        self.writes_region = False
+        # The last arguments of the `set_computation` calls that bypass the staging.
+        self.attribute_changes: list[tuple[str, int, str]] = []
         self._bucket, _, self._prefix = (url or "").removeprefix("s3://").partition("/")
         self._file_system = create_bucket_file_system(storage_options) if url else None
         try:
@@ -185,7 +229,7 @@ class ZarrWriter:
         start = [key.indices(length)[0] for key, length in keys]
         self.store.prepare_array(target.path)
         if self._records_regions:
-            record_region(target, start, source.shape)
+            record_region(target, start, source.shape, self.writes_region)
         if isinstance(source, LazyArray) and source.size > 0:
             self._writes.append(Write(source.expression, target, start))
         return isinstance(source, LazyArray)
@@ -209,7 +253,11 @@ class ZarrWriter:
                 objects = [(prefix + key, *chunk_writes[key]) for key in sorted(keys)]
                 self._connect_bucket().write_objects(objects)
 
+        for path, zarr_format, _ in self.attribute_changes:
+            set_computation(self.store.target, path, zarr_format, "")
         self.store.commit_changes(chunk_writes, write_keys)
+        for change in self.attribute_changes:
+            set_computation(self.store.target, *change)
 
     def _write_tiles(self, client: Client) -> dict[str, Any]:
         """Returns the chunks that are left for the nodes to write, by key."""

@@ -1,6 +1,7 @@
 """Reads a Zarr store so that its metadata, coordinates and chunk listings are of one version."""
 
 import asyncio
+import posixpath
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -10,8 +11,8 @@ from zarr.core.buffer import Buffer
 
 from hashfold.arrays.listing import find_entry, list_files, match_names
 from hashfold.arrays.staging import STAGING_PREFIX
-from hashfold.arrays.storage import StoredFile
-from hashfold.arrays.versions import check_version, read_version
+from hashfold.arrays.storage import StoredFile, plan_listings
+from hashfold.arrays.versions import check_version, create_change_error, read_version
 from hashfold.errors import InvalidInputError
 
 METADATA_NAMES = (".zarray", ".zattrs", ".zgroup", "zarr.json")
@@ -26,6 +27,7 @@ class SnapshotStore(Store):
     def __init__(self, file_system: AbstractFileSystem, path: str) -> None:
         super().__init__(read_only=True)
         self._file_system, self.path = file_system, path
+        self._token = object()
         # `None` for a key that is absent.
         self._files: dict[str, StoredFile | None] = {}
         self._listings: dict[str, dict[str, StoredFile]] = {}
@@ -38,13 +40,30 @@ class SnapshotStore(Store):
     def __repr__(self) -> str:
         return self.path
 
+    def _get_path(self, key: str) -> str:
+        """The store's path is empty at the root of an archive."""
+        return "/".join(filter(None, [self.path, key]))
+
+    def _list_files(self, prefix: str) -> dict[str, StoredFile]:
+        path = self._get_path(prefix)
+        return {
+            file.path.lstrip("/").removeprefix(path.lstrip("/")).lstrip("/"): file
+            for file in list_files(self._file_system, path)
+        }
+
+    def check_absence(self, name: str, inner_key: str) -> None:
+        """Fails if a chunk of the array `name` was written since. Each plan lists it once."""
+        if (listings := plan_listings.get()) is not None:
+            if (self._token, name) not in listings:
+                self._file_system.invalidate_cache()
+                listings[self._token, name] = self._list_files(name)
+            if file := listings[self._token, name].get(inner_key):
+                raise create_change_error(file)
+
     def list_array_files(self, name: str) -> dict[str, StoredFile]:
         """By their paths in the directory of the array `name`."""
         if name not in self._listings:
-            path = f"{self.path}/{name}"
-            files = {
-                item.path[len(path) + 1 :]: item for item in list_files(self._file_system, path)
-            }
+            files = self._list_files(name)
             for key, file in [*self._files.items()]:
                 array_name, _, inner_key = key.partition("/")
                 if array_name == name and files.get(inner_key) != file:
@@ -60,7 +79,7 @@ class SnapshotStore(Store):
             return self._listings[name].get(inner_key)
         if key not in self._files:
             try:
-                file = find_entry(self._file_system, f"{self.path}/{key}")
+                file = find_entry(self._file_system, self._get_path(key))
             except (FileNotFoundError, NotADirectoryError):
                 file = None
             self._files.setdefault(key, file)
@@ -106,7 +125,7 @@ class SnapshotStore(Store):
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         """Only the directories, since nothing else can be a member of a group."""
-        path = f"{self.path}/{prefix}".rstrip("/")
+        path = self._get_path(prefix.strip("/"))
         for pattern in ("*", ".*"):
             for match in await asyncio.to_thread(match_names, self._file_system, path, pattern):
                 name = match.path.rpartition("/")[2]
@@ -114,9 +133,8 @@ class SnapshotStore(Store):
                     yield name
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
-        path = f"{self.path}/{prefix}".rstrip("/")
-        for file in await asyncio.to_thread(lambda: [*list_files(self._file_system, path)]):
-            yield file.path[len(self.path) + 1 :]
+        for key in await asyncio.to_thread(self._list_files, prefix.strip("/")):
+            yield posixpath.join(prefix, key)
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")

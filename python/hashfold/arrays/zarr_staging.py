@@ -12,7 +12,7 @@ import shutil
 import tempfile
 from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import Any
 
 import zarr
@@ -22,11 +22,11 @@ from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, MemoryStore
 
 from hashfold.arrays.staging import Mover, create_staging_directory, get_staging_prefix
-from hashfold.arrays.zarr_store import MANIFEST_NAME
+from hashfold.arrays.zarr_store import MANIFEST_PATTERN
 from hashfold.errors import HashfoldError
 
 # In the order of publication. A reader finds a node by the later ones.
-METADATA_NAMES = (MANIFEST_NAME, ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
+METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
 CHUNK_KEY_PATTERN = re.compile(r".+/(c|\d+)([./]\d+)*")
 REQUEST_THREAD_COUNT = 16
 
@@ -39,14 +39,20 @@ def is_under(key: str, prefixes: Collection[str]) -> bool:
     return any("/".join(parts[:length]) in prefixes for length in range(len(parts) + 1))
 
 
+def is_manifest(key: str) -> bool:
+    return bool(MANIFEST_PATTERN.fullmatch(key.rpartition("/")[2]))
+
+
 def is_metadata(key: str) -> bool:
-    return key.rpartition("/")[2] in METADATA_NAMES
+    return key.rpartition("/")[2] in METADATA_NAMES or is_manifest(key)
 
 
 def rank_key(key: str) -> tuple[int, int, int]:
-    """Chunks come first, and then the metadata, from the arrays up to the root."""
+    """Chunks come first, then manifests, and then the metadata, from the arrays up to the root."""
     name = key.rpartition("/")[2]
-    return (1, -key.count("/"), METADATA_NAMES.index(name)) if is_metadata(key) else (0, 0, 0)
+    if name in METADATA_NAMES:
+        return 2, -key.count("/"), METADATA_NAMES.index(name)
+    return int(is_manifest(key)), 0, 0
 
 
 def read_value(store: Store, key: str) -> Buffer | None:
@@ -190,9 +196,10 @@ class StagedDirectory(StagedStore):
         return str(self._root)
 
     def _find_moved_key(self, key: str) -> str:
-        """The first directory on the way to `key` that is new, which one rename publishes."""
-        parents = reversed(PurePosixPath(key).parents)
-        return next((str(item) for item in parents if not (self._root / item).is_dir()), key)
+        """`key`, or its directory that one rename publishes, since no other writer uses it."""
+        if "" in self._cleared_prefixes:
+            return key.partition("/")[0]
+        return min((item for item in self._cleared_prefixes if is_under(key, [item])), default=key)
 
     def _list_cleared_keys(self) -> list[str]:
         """The root stays, since it may be a mount point."""
@@ -200,19 +207,26 @@ class StagedDirectory(StagedStore):
             return [*self._cleared_prefixes - {""}]
         return [path.name for path in self._root.iterdir() if path != self._directory]
 
+    def _rename_new_store(self) -> bool:
+        """Fails if the store exists, or another writer has just created it."""
+        with contextlib.suppress(OSError):
+            if not self._root.exists():
+                self._staged.root.rename(self._root)
+                return True
+        return False
+
     def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
         self._root.parent.mkdir(parents=True, exist_ok=True)
-        deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
-        removed_keys = [*self._list_cleared_keys(), *deleted_keys]
-        # Computed first, so that the store is without its metadata only briefly.
-        new_keys = {
-            key.partition("/")[0] if "" in self._cleared_prefixes and self._root.exists() else key
-            for key in self._staged_keys
-        }
-        for key in sorted(removed_keys, key=rank_key, reverse=True):
-            self._mover.remove_path(self._root / key, self._directory)
-        for key in sorted(set(map(self._find_moved_key, new_keys)), key=rank_key):
-            self._mover.replace_path(self._staged.root / key, self._root / key, self._directory)
+        if not self._rename_new_store():
+            deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
+            removed_keys = sorted([*self._list_cleared_keys(), *deleted_keys], key=rank_key)
+            # Computed first, so that the store is without its metadata only briefly.
+            moved_keys = sorted(set(map(self._find_moved_key, self._staged_keys)), key=rank_key)
+            for key in reversed(removed_keys):
+                self._mover.remove_path(self._root / key, self._directory)
+            for key in moved_keys:
+                (self._root / key).parent.mkdir(parents=True, exist_ok=True)
+                self._mover.replace_path(self._staged.root / key, self._root / key, self._directory)
         self._mover = Mover()
         self.target = LocalStore(self._root)
         if "" in self._cleared_prefixes:
@@ -266,7 +280,7 @@ class StagedObjectStore(StagedStore):
     async def is_empty(self, prefix: str) -> bool:
         """Chunks without any metadata are what an interrupted first write leaves."""
         async for key in self.list_prefix(f"{prefix.strip('/')}/".lstrip("/")):
-            if not (CHUNK_KEY_PATTERN.fullmatch(key) or key.endswith(f"/{MANIFEST_NAME}")):
+            if not (CHUNK_KEY_PATTERN.fullmatch(key) or is_manifest(key)):
                 return False
         return True
 
@@ -320,7 +334,7 @@ class StagedObjectStore(StagedStore):
 
     def publish_manifests(self) -> None:
         """Those of existing arrays, so that an interrupted write of a region is no fill value."""
-        keys = [key for key in self._staged_keys if key.endswith(f"/{MANIFEST_NAME}")]
+        keys = [key for key in self._staged_keys if is_manifest(key)]
         keys = [key for key in keys if not self._is_hidden(key)]
         apply_to_keys(self._save_backup, keys)
         self._publish_keys(keys)

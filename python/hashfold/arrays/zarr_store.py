@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import math
+import re
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
@@ -36,6 +37,8 @@ ROUNDING_CODECS = ("bitround", "numcodecs.bitround")
 PARTIAL_SUFFIXES = (".part", ".partial", ".tmp")
 # In an array's directory. It lists the regions of which this package wrote every chunk.
 MANIFEST_NAME = "hashfold.json"
+# Writers of regions may run at once, so each has a manifest of its own.
+MANIFEST_PATTERN = re.compile(r"hashfold(\.[0-9a-f]+)?\.json")
 ABSENT_SHARD_ENTRY = (1 << 64) - 1
 
 
@@ -116,6 +119,9 @@ class ChunkListing:
     def __init__(self, store: SnapshotStore, array: Any) -> None:
         path = f"{store.path}/{array.path}"
         self.files = store.list_array_files(array.path)
+        self.manifests = [
+            file for name, file in self.files.items() if MANIFEST_PATTERN.fullmatch(name)
+        ]
         self.chunk_shape = array.shards or array.chunks
         pairs = zip(array.shape, self.chunk_shape, strict=True)
         grid = [math.ceil(length / step) for length, step in pairs]
@@ -128,11 +134,9 @@ class ChunkListing:
         self.ambiguity = reason and f"{self.summary}, and {reason}"
 
     def _find_lost_chunk(self) -> Coordinates | None:
-        if MANIFEST_NAME not in self.files:
-            return None
-        manifest = json.loads(read_version(self.files[MANIFEST_NAME]))
+        manifests = (json.loads(read_version(file)) for file in self.manifests)
         starts = np.array(self.absent, int).reshape(len(self.absent), -1) * self.chunk_shape
-        for region in manifest["written_regions"]:
+        for region in (item for manifest in manifests for item in manifest["written_regions"]):
             low, high = np.reshape(region, (-1, 2)).T
             is_lost = ((starts < high) & (starts + self.chunk_shape > low) & (low < high)).all(1)
             if is_lost.any():
@@ -142,9 +146,10 @@ class ChunkListing:
     def _find_evidence_of_loss(self, array: Any) -> str | None:
         if (lost := self._find_lost_chunk()) is not None:
             return (
-                f"{MANIFEST_NAME} lists chunk {array.metadata.encode_chunk_key(lost)} as written, "
-                "so it is lost or its write was interrupted; write it again, or delete that file "
-                "if another program has since filled the chunk with the fill value"
+                f"a manifest lists chunk {array.metadata.encode_chunk_key(lost)} as written, "
+                "so it is lost or its write was interrupted; write it again, or delete the array's "
+                "hashfold*.json files if another program has since filled the chunk with the fill "
+                "value"
             )
         # xarray gives integers no fill value, and zarr-python then omits their chunks of zeros.
         if array.fill_value is None and array.dtype.kind == "f":
@@ -182,7 +187,9 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
         warnings.warn(f"{listing.summary}, and read as {meaning}", stacklevel=2)
 
     def find_file(coordinates: Coordinates) -> StoredFile | None:
-        return files.get(array.metadata.encode_chunk_key(coordinates))
+        if (key := array.metadata.encode_chunk_key(coordinates)) not in files:
+            store.check_absence(array.path, key)
+        return files.get(key)
 
     def find_whole_file(coordinates: Coordinates) -> Chunk | None:
         file = find_file(coordinates)
@@ -262,7 +269,7 @@ class ZarrContainer:
             if len(np.unique(values)) < raw.size:
                 raise UnsupportedFormatError(f"{listing.summary}, so the coordinate repeats values")
         # A coordinate in order confirms that its absent chunk held the fill value.
-        if listing.ambiguity and (not is_dimension or MANIFEST_NAME in listing.files):
+        if listing.ambiguity and (not is_dimension or listing.manifests):
             raise UnsupportedFormatError(listing.ambiguity)
         if not listing.has_missing_chunks:
             return None
