@@ -48,9 +48,13 @@ pub(crate) fn describe_tree<'a>(
 
 impl Client {
     /// Stores the tree that has each of the stored blobs `files` at its relative path.
+    /// Those blobs, and the trees that were stored before, get three live copies too.
     pub async fn put_tree(&self, files: &[(String, Handle)]) -> Result<Handle> {
         let tree = describe_tree(files.iter().map(|(path, blob)| (&**path, *blob)));
         let HashedPath { handle, objects } = tree.map_err(ClientError::InvalidInput)?;
-        self.upload_objects(objects).await.map(|()| handle)
+        let hashes: Vec<_> = files.iter().map(|(_, blob)| blob.hash).collect();
+        // The node refuses a new tree whose entry is missing.
+        self.query_missing_objects(&hashes, true).await?;
+        self.store_objects(objects, true, None).await.map(|()| handle)
     }
 }
