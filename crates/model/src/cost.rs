@@ -47,7 +47,7 @@ impl Cost {
     }
 
     pub fn is_within(&self, limits: Limits) -> bool {
-        limits.combine_maximum(self.required_limits) == limits
+        self.required_limits.is_within(limits)
     }
 
     /// Replaces a long list of children with the keys of groups, and appends each group to

@@ -3,6 +3,7 @@
 mod borrowing;
 mod driver;
 mod inputs;
+mod lazy_limits;
 mod nested;
 mod persistence;
 mod records;
