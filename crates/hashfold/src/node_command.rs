@@ -174,6 +174,7 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
     let defaults = SandboxOptions::default();
     let file_system_bytes =
         find_file_system_bytes(&configuration.data_directory).unwrap_or(u64::MAX);
+    let reserve_bytes = hashfold_store::compute_reserve_bytes(file_system_bytes);
     let sandbox = Sandbox::new(SandboxOptions {
         instance_count,
         backend,
@@ -182,10 +183,12 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         compiler_thread_count: configuration.slot_count.max(4).min(get_core_count()) as usize,
         resident_memory_bytes: configuration.memory.cache_bytes / 4,
         disk_cache_bytes: defaults.disk_cache_bytes.min(file_system_bytes / 16),
+        disk_reserve_bytes: reserve_bytes,
         module_cache_bytes: configuration.memory.code_cache_bytes,
         spill: (!is_in_memory(&configuration.data_directory)).then(|| SpillOptions {
             directory: configuration.data_directory.clone(),
             threshold_bytes: configuration.memory.cache_bytes.max(MIN_SPILLED_RESULT_BYTES),
+            reserve_bytes,
         }),
         ..defaults
     })?;

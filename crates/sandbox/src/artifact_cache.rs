@@ -4,6 +4,7 @@
 //! trusts an artifact, so only verified bytes leave this module. Files are renamed into place and
 //! never synced: a torn or corrupt file is a miss. Disk errors cost a compilation and nothing else.
 
+use crate::free_space::check_free_space;
 use hashfold_model::Hash;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
@@ -16,12 +17,13 @@ const FILE_PREFIX: &str = "artifact-";
 pub struct ArtifactCache {
     directory: PathBuf,
     capacity_bytes: u64,
+    reserve_bytes: u64,
 }
 
 impl ArtifactCache {
-    pub fn open(directory: PathBuf, capacity_bytes: u64) -> io::Result<Self> {
+    pub fn open(directory: PathBuf, capacity_bytes: u64, reserve_bytes: u64) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        Ok(Self { directory, capacity_bytes })
+        Ok(Self { directory, capacity_bytes, reserve_bytes })
     }
 
     fn get_path(&self, key: &Hash) -> PathBuf {
@@ -69,6 +71,7 @@ impl ArtifactCache {
         self.evict_files(remaining_bytes)?;
         // With this prefix, a temporary file that a crash left is evicted like an artifact.
         let mut file = tempfile::NamedTempFile::with_prefix_in(FILE_PREFIX, &self.directory)?;
+        check_free_space(file.as_file(), file_bytes, self.reserve_bytes)?;
         file.write_all(blake3::keyed_hash(&key.0, artifact).as_bytes())?;
         file.write_all(artifact)?;
         file.persist(self.get_path(key))?;

@@ -14,6 +14,7 @@ mod compiler_process;
 mod execution;
 mod file_system;
 mod float_mode;
+mod free_space;
 mod golden;
 mod guest_memory;
 mod handles;

@@ -54,6 +54,8 @@ pub struct SandboxOptions {
     pub module_cache_bytes: u64,
     /// The compiled code to keep in `cache_directory`.
     pub disk_cache_bytes: u64,
+    /// The free space that compiled code leaves on the file system of `cache_directory`.
+    pub disk_reserve_bytes: u64,
     /// The pages beyond their first 8 MiB that all aliased memories together keep for reuse.
     pub resident_memory_bytes: u64,
     /// `CodeVariant::Alternate` selects Winch, or Cranelift if this is Winch.
@@ -72,6 +74,7 @@ impl Default for SandboxOptions {
             compiler_thread_count: 4,
             module_cache_bytes: 1 << 30,
             disk_cache_bytes: 4 << 30,
+            disk_reserve_bytes: 0,
             resident_memory_bytes: 256 << 20,
             backend: Backend::default(),
             nan_canonicalization: NanCanonicalization::default(),

@@ -55,8 +55,12 @@ impl Sandbox {
             return Err(SandboxError::InstanceCount(options.instance_count));
         }
         let artifacts = options.cache_directory.as_ref().map(|directory| {
-            ArtifactCache::open(directory.clone(), options.disk_cache_bytes)
-                .map_err(|error| SandboxError::CacheDirectory(directory.clone(), error))
+            ArtifactCache::open(
+                directory.clone(),
+                options.disk_cache_bytes,
+                options.disk_reserve_bytes,
+            )
+            .map_err(|error| SandboxError::CacheDirectory(directory.clone(), error))
         });
         let sandbox = Self {
             runtimes: Default::default(),

@@ -1,6 +1,7 @@
 //! Collects a result that is written to standard output: in memory, or in a file once it is too large
 //! for the node's memory cache, which would have to write it to the disk anyway.
 
+use crate::free_space::check_free_space;
 use crate::meter::reserve_buffer;
 use bytes::Bytes;
 use hashfold_model::{Abort, Hash, Object};
@@ -16,12 +17,32 @@ pub struct SpillOptions {
     pub directory: PathBuf,
     /// A larger result moves to an unnamed file in `directory`.
     pub threshold_bytes: u64,
+    /// The free space that such files leave on their file system.
+    pub reserve_bytes: u64,
 }
 
 /// The hash of what was written detects a disk that returns other bytes (I9).
 struct SpilledOutput {
-    writer: BufWriter<File>,
+    writer: BufWriter<SpillFile>,
     hasher: blake3::Hasher,
+}
+
+struct SpillFile {
+    file: File,
+    reserve_bytes: u64,
+}
+
+impl Write for SpillFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // Concurrent steps can exceed the reserve by one write each.
+        let bytes = &bytes[..bytes.len().min(WRITE_BUFFER_BYTES)];
+        check_free_space(&self.file, bytes.len() as u64, self.reserve_bytes)?;
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
 }
 
 pub struct StandardOutput<'a> {
@@ -44,6 +65,7 @@ impl<'a> StandardOutput<'a> {
         let total_bytes = self.buffer.len() as u64 + length;
         if let Some(options) = self.spill_options.take_if(|o| total_bytes > o.threshold_bytes) {
             let file = tempfile::tempfile_in(&options.directory).map_err(convert_error)?;
+            let file = SpillFile { file, reserve_bytes: options.reserve_bytes };
             let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
             self.spilled = Some(Box::new(SpilledOutput { writer, hasher: blake3::Hasher::new() }));
             let buffer = std::mem::take(&mut self.buffer);
@@ -74,7 +96,8 @@ impl<'a> StandardOutput<'a> {
 
 impl SpilledOutput {
     fn into_object(self) -> io::Result<Object> {
-        let mapping = FileMapping::new(&self.writer.into_inner()?, self.hasher.count() as usize)?;
+        let mapping =
+            FileMapping::new(&self.writer.into_inner()?.file, self.hasher.count() as usize)?;
         let object = Object::from_blob(Bytes::from_owner(mapping));
         if object.handle().hash != Hash::from(self.hasher.finalize()) {
             return Err(io::Error::other("the disk returned other bytes than were written"));
@@ -132,13 +155,21 @@ mod tests {
 
     #[test]
     fn a_spilled_result_is_unchanged_or_refused() {
-        let options = SpillOptions { directory: std::env::temp_dir(), threshold_bytes: 4 };
+        let options =
+            SpillOptions { directory: std::env::temp_dir(), threshold_bytes: 4, reserve_bytes: 0 };
         assert_eq!(write_output(&options).take_object().unwrap().bytes(), &b"abcdefghi"[..]);
 
         let mut output = write_output(&options);
         let writer = &mut output.spilled.as_mut().unwrap().writer;
         writer.flush().unwrap();
-        writer.get_ref().write_all_at(b"x", 1).unwrap();
+        writer.get_ref().file.write_all_at(b"x", 1).unwrap();
         assert!(matches!(output.take_object(), Err(Abort::Transient(_))));
+    }
+
+    #[test]
+    fn a_spilled_result_does_not_use_the_reserve() {
+        let directory = std::env::temp_dir();
+        let options = SpillOptions { directory, threshold_bytes: 4, reserve_bytes: u64::MAX };
+        assert!(matches!(write_output(&options).take_object(), Err(Abort::Transient(_))));
     }
 }

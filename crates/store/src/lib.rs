@@ -12,7 +12,10 @@ mod log;
 mod objects;
 mod table;
 
-pub use disk::{Disk, DiskFile, DiskSnapshot, RealDisk, SimulatedDisk, remove_files};
+pub use disk::{
+    Disk, DiskFile, DiskSnapshot, DiskSpace, RealDisk, SimulatedDisk, compute_reserve_bytes,
+    remove_files,
+};
 pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};
 pub use objects::{

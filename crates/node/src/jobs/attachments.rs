@@ -8,6 +8,7 @@ use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
 use hashfold_model::{Graph, GraphError, Handle, Hash, Location, Object, TenantId};
 use hashfold_replication::{Grant, TransferMeter};
+use hashfold_store::is_large_blob;
 use std::{sync::Arc, time::Duration};
 
 /// Below this size, the further hop costs more than two copies do.
@@ -84,17 +85,20 @@ impl Storage {
         };
         let holders = self.get_view().select_holders(handle.hash.get_prefix());
         let location = Location { handle, holders };
-        self.replication.fetch_objects(vec![location], &TransferMeter::default()).await;
+        let meter = TransferMeter::default();
+        if is_large_blob(&handle) && self.store.has_space_for(handle.size) {
+            self.replication.fetch_objects(vec![location.clone()], &meter).await;
+        }
         let store = self.store.clone();
-        let object = self.tasks.run_blocking(move || store.read_object(&handle.hash)).await;
-        let message = match object {
+        match self.tasks.run_blocking(move || store.read_object(&handle.hash)).await {
             Ok(Some(object)) => return Ok(object.bytes().clone()),
-            Ok(None) => format!("no reachable node holds object {}", handle.hash),
-            Err(error) => {
-                format!("node {} cannot read object {}: {error}", self.index, handle.hash)
-            }
-        };
-        Err(JobError::Unavailable(message))
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%error, hash = %handle.hash, "cannot read a local copy"),
+        }
+        // This needs no file, so it also works on a full or failing disk.
+        self.replication.read_range(&location, 0, handle.size, &meter).await.map_err(|_| {
+            JobError::Unavailable(format!("no reachable node holds object {}", handle.hash))
+        })
     }
 
     /// Decodes a graph from a client, unless this node lacks the memory for it.

@@ -8,13 +8,17 @@
 mod page_cache;
 mod real;
 mod simulated;
+mod space;
 
 pub use real::RealDisk;
 pub use simulated::{DiskSnapshot, SimulatedDisk};
+pub(crate) use space::write_outside_reserve;
+pub use space::{DiskSpace, compute_reserve_bytes};
 
 use crate::{Error, Result};
 use bytes::Bytes;
 use hashfold_transport::Tasks;
+use std::sync::atomic::AtomicU64;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The name of the empty file that says that a table has lost synced data.
@@ -34,8 +38,16 @@ pub trait Disk: Send + Sync {
     /// The sorted names that start with `prefix`, without the prefix.
     fn list_files(&self, prefix: &str) -> Result<Vec<String>>;
     fn sync_directory(&self) -> Result<()>;
+    /// `None` if the file system reports no size.
+    fn get_space(&self) -> Option<DiskSpace> {
+        None
+    }
     /// The space that the node may still use, if it is known.
     fn get_free_bytes(&self) -> Option<u64> {
+        self.get_space().map(|space| space.free_bytes)
+    }
+    /// Counts the bytes of the running object writes of all stores, if those can be concurrent.
+    fn get_pending_bytes_counter(&self) -> Option<&AtomicU64> {
         None
     }
     /// The virtual time that a commit takes. It is zero on a real disk, whose syncs block.

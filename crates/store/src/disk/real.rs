@@ -4,13 +4,14 @@
 
 #[cfg(target_os = "linux")]
 use super::page_cache;
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, DiskSpace};
 use crate::{Error, Result};
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
@@ -23,6 +24,7 @@ pub struct RealDisk {
     path: PathBuf,
     /// Holds the exclusive lock.
     directory: File,
+    pending_bytes: AtomicU64,
 }
 
 impl RealDisk {
@@ -37,7 +39,7 @@ impl RealDisk {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
             Err(TryLockError::Error(error)) => return Err(convert(error)),
         }
-        let disk = Self { path, directory };
+        let disk = Self { path, directory, pending_bytes: AtomicU64::new(0) };
         disk.check_format()?;
         Ok(disk)
     }
@@ -92,9 +94,16 @@ fn create_directory(path: &Path) -> io::Result<()> {
 }
 
 impl Disk for RealDisk {
-    fn get_free_bytes(&self) -> Option<u64> {
+    fn get_space(&self) -> Option<DiskSpace> {
         let status = rustix::fs::fstatvfs(&self.directory).ok()?;
-        (status.f_blocks > 0).then(|| status.f_bavail.saturating_mul(status.f_frsize))
+        (status.f_blocks > 0).then(|| DiskSpace {
+            total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
+            free_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+        })
+    }
+
+    fn get_pending_bytes_counter(&self) -> Option<&AtomicU64> {
+        Some(&self.pending_bytes)
     }
 
     fn open_file(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {

@@ -1,6 +1,6 @@
 //! An in-memory disk with seeded faults. It implements the fault model of the parent module.
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, DiskSpace};
 use crate::{Error, Result};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -269,6 +269,15 @@ impl Disk for SimulatedDisk {
             state.durable_directory = state.directory.clone();
         }
         Ok(())
+    }
+
+    fn get_space(&self) -> Option<DiskSpace> {
+        let state = self.0.lock();
+        let total_bytes = state.capacity_bytes?;
+        Some(DiskSpace {
+            total_bytes,
+            free_bytes: total_bytes.saturating_sub(state.get_used_bytes()),
+        })
     }
 
     fn get_simulated_latency(&self) -> Duration {

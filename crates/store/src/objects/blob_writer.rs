@@ -121,7 +121,7 @@ impl BlobWriter {
 
     fn write_to_file(&self, temporary: &TemporaryFile, index: u64, bytes: Bytes) -> Result<()> {
         let (store, file) = (&self.0.store.shared, &temporary.file);
-        store.retry_if_full(|| file.write_at(index * CHUNK_BYTES, &bytes))?;
+        store.retry_if_full(bytes.len() as u64, || file.write_at(index * CHUNK_BYTES, &bytes))?;
         if self.0.expected.is_none() {
             file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);
         }

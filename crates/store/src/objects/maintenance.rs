@@ -33,6 +33,7 @@ impl Shared {
         let (shared, trigger) = (self.clone(), self.maintenance_trigger.clone());
         let maintain = move || shared.run_maintenance();
         self.shutdown.spawn_worker(&self.tasks, trigger, MAINTENANCE_DELAY, maintain);
+        self.spawn_space_monitor();
         self.request_maintenance();
     }
 
@@ -44,6 +45,7 @@ impl Shared {
         // Each part can free the space that another needs, so an error skips none of them.
         let results = [
             self.evict_to(self.options.disk_cache_bytes),
+            self.evict_bytes(self.compute_shortage_bytes()),
             self.compact_durable_segments(),
             self.durable_segments.index.sync_blocking(),
             self.cache_segments.index.sync_blocking(),
@@ -51,33 +53,28 @@ impl Shared {
         results.into_iter().collect()
     }
 
-    /// Runs `write`, and once more after evicting half of the cache if the disk is full.
-    pub(super) fn retry_if_full(&self, write: impl Fn() -> Result<()>) -> Result<()> {
-        match write() {
-            Err(Error::DiskFull { .. }) => {
-                self.cache_segments.seal_active_segment_if(|_| true);
-                self.evict_to(self.get_usage().disk_cache_bytes / 2)?;
-                write()
-            }
-            result => result,
-        }
-    }
-
-    /// Rewrites the segments that are less than half live, emptiest first.
+    /// Rewrites the segments that are less than half live, emptiest first. While the disk is short
+    /// of space, it also rewrites those that are one eighth dead.
     fn compact_durable_segments(&self) -> Result<()> {
         let segments = &self.durable_segments;
+        let is_short = self.compute_shortage_bytes() > 0;
         segments.seal_active_segment_if(|summary| {
             summary.is_mostly_dead() && summary.indexed_length >= MIN_ACTIVE_COMPACTION_BYTES
+                || is_short && summary.is_partly_dead()
         });
         let mut candidates = segments.list_sealed_segments();
-        candidates.retain(|(_, summary, _)| summary.is_mostly_dead());
+        candidates.retain(|(_, summary, _)| summary.is_mostly_dead() || summary.is_partly_dead());
         candidates.sort_by_key(|(_, summary, _)| summary.live_bytes);
-        for (segment, ..) in candidates {
+        for (segment, summary, _) in candidates {
             if self.shutdown.is_requested() {
                 break;
             }
-            self.move_records(segments, segments.list_live_records(segment)?)?;
-            segments.delete_segment(segment)?;
+            let is_due = summary.is_mostly_dead() || is_short && self.compute_shortage_bytes() > 0;
+            // A copy that cannot finish would use up the reserve and free nothing.
+            if is_due && self.disk.get_space().is_none_or(|s| s.allows_copy(summary.live_bytes)) {
+                self.move_records(segments, segments.list_live_records(segment)?)?;
+                segments.delete_segment(segment)?;
+            }
         }
         Ok(())
     }
@@ -109,6 +106,15 @@ impl Shared {
             return Ok(());
         }
         self.evict_to(self.options.disk_cache_bytes)
+    }
+
+    /// Frees `size_bytes` of the cache, or as much as is not pinned.
+    pub(super) fn evict_bytes(&self, size_bytes: u64) -> Result<()> {
+        if size_bytes == 0 {
+            return Ok(());
+        }
+        self.cache_segments.seal_active_segment_if(|_| true);
+        self.evict_to(self.get_usage().disk_cache_bytes.saturating_sub(size_bytes))
     }
 
     /// Evicts the least recently used cache segments and blobs until `limit_bytes` remain.

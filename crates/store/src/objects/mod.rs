@@ -18,6 +18,7 @@ mod read;
 mod record;
 mod reservation;
 mod segments;
+mod space;
 mod spilling;
 mod write;
 
@@ -53,7 +54,8 @@ pub struct ObjectStoreOptions {
     pub memory_cache_bytes: u64,
     /// Pinned objects may exceed it.
     pub disk_cache_bytes: u64,
-    /// The size at which a segment file is sealed. It is the unit of space reclamation.
+    /// The size at which a segment file is sealed. It is the unit of space reclamation, and is
+    /// limited to half of the disk's reserve.
     pub segment_bytes: u64,
     /// Durable objects leave the page cache once they are synced.
     pub is_rarely_read: bool,
@@ -227,6 +229,12 @@ impl ObjectStore {
 
     pub fn get_usage(&self) -> StoreUsage {
         self.shared.get_usage()
+    }
+
+    /// Whether `size_bytes` of objects would fit on the disk after evicting the whole cache.
+    pub fn has_space_for(&self, size_bytes: u64) -> bool {
+        let deficit_bytes = self.shared.compute_deficit_bytes(size_bytes);
+        deficit_bytes == 0 || deficit_bytes <= self.get_usage().disk_cache_bytes
     }
 
     /// With `expected`, each chunk is verified on arrival. Without it, the size and the hash may

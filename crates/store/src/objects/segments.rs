@@ -40,6 +40,11 @@ impl Summary {
     pub fn is_mostly_dead(&self) -> bool {
         2 * self.live_bytes < self.indexed_length.max(1)
     }
+
+    /// Compacting such a segment copies up to seven times what it frees.
+    pub fn is_partly_dead(&self) -> bool {
+        8 * self.live_bytes <= 7 * self.indexed_length
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +96,8 @@ struct Appender {
     file: Arc<dyn DiskFile>,
     segment: u64,
     length: u64,
+    /// The segment is sealed once it reaches this length.
+    max_length: u64,
 }
 
 /// A change to the index. With `Some` as `expected`, it applies only if the entry still equals it.
@@ -384,7 +391,10 @@ impl SegmentSet {
         if self.is_durable {
             self.disk.sync_directory()?;
         }
-        Ok(Appender { file, segment, length: 0 })
+        // The reserve must hold the copy that a compaction makes.
+        let reserve_bytes = self.disk.get_space().map_or(u64::MAX, |s| s.get_reserve_bytes());
+        let max_length = self.segment_bytes.min(reserve_bytes / 2);
+        Ok(Appender { file, segment, length: 0, max_length })
     }
 
     /// Stores objects. One with an extent is being moved, and is indexed only if still there.
@@ -402,7 +412,7 @@ impl SegmentSet {
                     return Err(error);
                 }
             }
-            *slot = Some(appender).filter(|appender| appender.length < self.segment_bytes);
+            *slot = Some(appender).filter(|appender| appender.length < appender.max_length);
         }
         Ok(())
     }
@@ -421,7 +431,7 @@ impl SegmentSet {
             extent.append_header(&hash, &mut buffer);
             end += extent.get_record_bytes();
             changes.push(Change { hash, expected: *expected, new: Some(extent) });
-            let is_last = index + 1 == objects.len() || end >= self.segment_bytes;
+            let is_last = index + 1 == objects.len() || end >= appender.max_length;
             let mut uncopied: &[u8] = object.bytes();
             if uncopied.len() < MIN_UNCOPIED_BYTES {
                 buffer.extend_from_slice(std::mem::take(&mut uncopied));

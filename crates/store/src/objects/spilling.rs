@@ -189,9 +189,9 @@ impl Shared {
             } else if self.cache_segments.find_extent(hash)?.is_none()
                 && self.durable_segments.find_extent(hash)?.is_none()
             {
-                small_objects.push((object.clone(), Retention::Cached, None));
+                small_objects.push((object.clone(), Retention::Cached));
             }
         }
-        self.retry_if_full(|| self.cache_segments.append_objects(&small_objects))
+        self.append_new_objects(&self.cache_segments, small_objects)
     }
 }

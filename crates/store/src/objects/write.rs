@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 /// Bounds the memory that promoting many small objects uses.
 const PROMOTION_BATCH_BYTES: usize = 16 << 20;
+const BLOB_WRITE_BYTES: usize = 8 << 20;
 
 pub struct CommitRequest {
     objects: Vec<(Object, Position)>,
@@ -132,25 +133,29 @@ impl Shared {
         let (mut objects, mut replies) = (Vec::new(), Vec::new());
         for request in mem::take(&mut *self.commit_queue.lock()) {
             let records = request.objects.into_iter();
-            objects.extend(records.map(|(object, p)| (object, Retention::Durable(p), None)));
+            objects.extend(records.map(|(object, p)| (object, Retention::Durable(p))));
             replies.push(request.reply);
         }
-        let result = self.retry_if_full(|| self.durable_segments.append_objects(&objects));
+        let result = self.append_new_objects(&self.durable_segments, objects);
         replies.into_iter().for_each(|reply| _ = reply.send(result.clone()));
         self.request_maintenance();
     }
 
     pub(super) fn write_large_blob(&self, blob: &Object, retention: Retention) -> Result<()> {
+        // A blob that does not fit is refused before it has taken the remaining space.
+        self.retry_if_full(blob.handle().size, || Ok(()))?;
         let hashes = ChunkHashes::from_object(blob)?;
-        self.retry_if_full(|| {
-            let temporary = self.blobs.create_temporary_file()?;
-            temporary.file.write_at(0, blob.bytes())?;
-            self.blobs.install_file(&temporary, &hashes, retention)?;
-            if self.options.is_rarely_read {
-                temporary.file.release_cache(0, temporary.file.get_length()?);
-            }
-            Ok(())
-        })
+        let temporary = self.blobs.create_temporary_file()?;
+        // A running write counts twice as it proceeds, so one long write would refuse others.
+        for (index, part) in blob.bytes().chunks(BLOB_WRITE_BYTES).enumerate() {
+            let offset = (index * BLOB_WRITE_BYTES) as u64;
+            self.retry_if_full(part.len() as u64, || temporary.file.write_at(offset, part))?;
+        }
+        self.blobs.install_file(&temporary, &hashes, retention)?;
+        if self.options.is_rarely_read {
+            temporary.file.release_cache(0, temporary.file.get_length()?);
+        }
+        Ok(())
     }
 
     /// Returns false if the blob's file is absent or damaged.

@@ -7,7 +7,7 @@ use super::Shared;
 use super::cursor::{Cursor, visit_merged};
 use super::recovery::encode_flush_count;
 use super::run::{FlushRange, Run, RunWriter};
-use crate::Result;
+use crate::{Error, Result};
 use hashfold_model::Hash;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -96,6 +96,11 @@ impl Shared {
 
     /// Returns `None` if the table was dropped meanwhile.
     fn write_merged_run(&self, inputs: &[Arc<Run>], flushes: FlushRange) -> Result<Option<Run>> {
+        // A merge that cannot finish would take the logs' space at each attempt.
+        let size_bytes = inputs.iter().map(|run| run.get_size_bytes()).sum();
+        if self.disk.get_space().is_some_and(|space| !space.allows_copy(size_bytes)) {
+            return Err(Error::DiskFull { file: flushes.format_file_name(&self.name) });
+        }
         let entry_count = inputs.iter().map(|run| run.entry_count).sum();
         let mut writer = RunWriter::create(&self.disk, &self.name, flushes, entry_count)?;
         let handle_damage = |run: &Run, block, error| self.handle_damage(run, block, error);
