@@ -6,7 +6,7 @@ use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::{Coverage, Hash, Kind, Map, Object, Set, TenantId};
-use hashfold_replication::Grant;
+use hashfold_replication::{ExpectedBlob, Grant};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -169,9 +169,13 @@ impl State {
             let rest = stream::iter(other_packs.to_vec()).then(|pack| self.read_blob_range(pack));
             let body = stream::iter([Ok(first.bytes)]).chain(rest);
             let hash = Some(first.handle.hash);
+            let expected = ExpectedBlob { hash, size_bytes: Some(first.handle.size) };
             let grants =
                 self.replication.select_restoration_grants(&request.grant, hash.as_slice()).await;
-            self.replication.store_stream(&grants[0], first.position, hash, body).await.map(drop)
+            self.replication
+                .store_stream(&grants[0], first.position, expected, body)
+                .await
+                .map(drop)
         } else {
             let verify = |Piece { handle, position, bytes }| {
                 let object = Object::new(handle.kind, bytes).ok();

@@ -24,8 +24,8 @@ pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
-    Effort, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError, QuotaError,
-    ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
+    Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
+    QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
 };
 
 use bytes::Bytes;
@@ -208,17 +208,16 @@ impl Replication {
         self.begin_foreground_work().store_objects(grant, objects).await
     }
 
-    /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
-    /// `expected_hash`.
+    /// Stores a blob of any size with bounded memory.
     pub async fn store_stream(
         &self,
         grant: &Grant,
         position: Position,
-        expected_hash: Option<Hash>,
+        expected: impl Into<ExpectedBlob>,
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         self.begin_foreground_work()
-            .store_stream(grant, position, expected_hash, Box::pin(body))
+            .store_stream(grant, position, expected.into(), Box::pin(body))
             .await
     }
 

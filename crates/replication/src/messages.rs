@@ -30,6 +30,7 @@ declare_rpcs! {
     214: ReadInventory => Inventory,
     215: ReserveStorage => Result<(), QuotaError>,
     216: ReleaseStorage => (),
+    217: CheckSpace => bool,
     220: ReadObjects => Vec<Content>,
     221: ReadChunk => Bytes,
     222: FindObjects => Vec<u32>,
@@ -119,6 +120,12 @@ pub enum ReplicaSource {
 
 /// Chosen at random by the node that receives the upload from a client.
 pub type UploadId = u128;
+
+/// Asks whether the receiver can store a durable blob of `size_bytes`. It reserves nothing.
+#[derive(Serialize, Deserialize)]
+pub struct CheckSpace {
+    pub size_bytes: u64,
+}
 
 /// Stores a chunk and passes it along `successors`. It is refused if no node stored it.
 #[derive(Serialize, Deserialize)]

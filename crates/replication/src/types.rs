@@ -133,6 +133,21 @@ pub enum PersistError {
     Unavailable,
 }
 
+/// What is known of a streamed blob before its bytes arrive.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpectedBlob {
+    /// Nothing is stored if the blob has another hash.
+    pub hash: Option<Hash>,
+    /// Only selects nodes that have enough space.
+    pub size_bytes: Option<u64>,
+}
+
+impl From<Option<Hash>> for ExpectedBlob {
+    fn from(hash: Option<Hash>) -> Self {
+        Self { hash, size_bytes: None }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("too few replicas are reachable or have free space")]

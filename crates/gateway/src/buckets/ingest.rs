@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_client::api::{BucketObject, ErrorCode, MAX_BATCHED_BLOB_BYTES};
 use hashfold_model::{ClusterView, Handle, Object, Position};
 use hashfold_node::Uploader;
+use hashfold_replication::ExpectedBlob;
 use std::io;
 
 /// Small objects are stored together, up to this size.
@@ -85,8 +86,13 @@ impl GatewayState {
             read_error = Some(error);
             io::Error::other("the bucket could not be read")
         });
-        let upload =
-            self.node.retention.upload_stream(uploader, self.draw_local_position(), None, chunks);
+        let expected = ExpectedBlob { hash: None, size_bytes: Some(object.size) };
+        let upload = self.node.retention.upload_stream(
+            uploader,
+            self.draw_local_position(),
+            expected,
+            chunks,
+        );
         let result = self.run_upload(uploader.tenant, Some(object.size), upload).await;
         read_error.map_or(result, Err)
     }

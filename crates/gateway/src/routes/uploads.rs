@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hashfold_client::api::{ObjectRecord, UploadEntry, binary};
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
-use hashfold_replication::{LocateError, StoreError};
+use hashfold_replication::{ExpectedBlob, LocateError, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -63,7 +63,7 @@ async fn put_blob(
     let upload = gateway.node.retention.upload_stream(
         create_uploader(tenant, input),
         position,
-        hash,
+        ExpectedBlob { hash, size_bytes: size },
         chunks,
     );
     Ok(Json(gateway.run_upload(tenant, size, upload).await?.into()))

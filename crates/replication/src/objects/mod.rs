@@ -29,6 +29,7 @@ use std::sync::Arc;
 
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(replicas::handle_store_replicas);
+    state.serve(stream::handle_check_space);
     state.serve(stream::handle_write_chunk);
     state.serve(stream::handle_finish);
     state.serve(stream::handle_abort);

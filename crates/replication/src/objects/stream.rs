@@ -4,22 +4,25 @@
 //! midway is left out, and a substitute afterwards fetches the blob from the nodes that remain.
 
 use super::{Grant, Offer};
-use crate::StoreError;
-use crate::messages::{AbortUpload, FinishUpload, UploadId, WriteUploadChunk};
+use crate::messages::{AbortUpload, CheckSpace, FinishUpload, UploadId, WriteUploadChunk};
 use crate::state::{State, log_storage_error};
+use crate::{ExpectedBlob, StoreError};
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream, Fuse, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position};
+use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 const CHUNKS_IN_FLIGHT: usize = 16;
 /// A holder discards an upload that received no chunk for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// No further substitute is asked for space after this long.
+const CHAIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_INCOMING_UPLOAD_COUNT: usize = 1024;
 /// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
 const CONCURRENT_WRITE_COUNT: usize = 4;
@@ -113,9 +116,10 @@ impl State {
         self: &Arc<Self>,
         grant: &Grant,
         position: Position,
-        expected_hash: Option<Hash>,
+        expected: ExpectedBlob,
         body: BoxStream<'_, io::Result<Bytes>>,
     ) -> Result<Handle, StoreError> {
+        let expected_hash = expected.hash;
         let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
         let first_chunk = reader.read_chunk().await?;
         if (first_chunk.len() as u64) < CHUNK_BYTES {
@@ -125,11 +129,8 @@ impl State {
             return self.store_objects(grant, vec![(object, position)]).await.map(|()| handle);
         }
 
-        let router = self.create_router();
-        let mut chain = router.select_write_targets(position);
-        if chain.is_empty() {
-            chain.extend(router.select_substitute(position, &[]));
-        }
+        let size_bytes = expected.size_bytes.unwrap_or(CHUNK_BYTES);
+        let mut chain = self.select_chain(position, size_bytes).await?;
         chain.sort_by_key(|node| *node != self.local_index);
         let (&head, successors) = chain.split_first().ok_or(StoreError::Unavailable)?;
         let successors = NodeList::from_slice(successors);
@@ -183,6 +184,46 @@ impl State {
         // An error means that nothing subscribes.
         _ = self.upload_events.send(Arc::new(locations));
         Ok(handle)
+    }
+
+    /// The first nodes in the order of `position` that have space for `size_bytes`. The body is read
+    /// once, so no substitute can step in after every node of the chain has run out of space.
+    async fn select_chain(
+        &self,
+        position: Position,
+        size_bytes: u64,
+    ) -> Result<NodeList, StoreError> {
+        let router = self.create_router();
+        let mut candidates = router.select_write_targets(position);
+        if candidates.is_empty() {
+            candidates.extend(router.select_substitute(position, &[]));
+        }
+        let (mut chain, mut tried_nodes) = (NodeList::new(), candidates.clone());
+        let deadline = Instant::now() + CHAIN_SELECTION_TIMEOUT;
+        while !candidates.is_empty() && Instant::now() < deadline {
+            let check_space = async |node: NodeIndex| match node == self.local_index {
+                true => (node, Some(self.can_store_blob(size_bytes))),
+                false => (node, self.call(node, CheckSpace { size_bytes }, 0).await),
+            };
+            for (node, has_space) in join_all(candidates.drain(..).map(check_space)).await {
+                if has_space == Some(true) {
+                    chain.push(node);
+                }
+            }
+            while chain.len() + candidates.len() < REPLICA_COUNT
+                && let Some(node) = router.select_substitute(position, &tried_nodes)
+            {
+                tried_nodes.push(node);
+                candidates.push(node);
+            }
+        }
+        // Fewer copies would take space and never be acknowledged.
+        let is_sufficient = chain.len() >= router.get_required_count(chain.len());
+        is_sufficient.then_some(chain).ok_or(StoreError::Unavailable)
+    }
+
+    fn can_store_blob(&self, size_bytes: u64) -> bool {
+        self.is_voter() && self.store.has_space_for(size_bytes)
     }
 
     async fn send_upload_chunk(
@@ -243,6 +284,14 @@ impl IncomingUpload {
         let (next, rest) = successors.split_first()?;
         (!self.has_successor_failed.load(Relaxed)).then(|| (*next, rest.into()))
     }
+}
+
+pub async fn handle_check_space(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: CheckSpace,
+) -> Option<bool> {
+    Some(state.can_store_blob(request.size_bytes))
 }
 
 pub async fn handle_write_chunk(

@@ -1,5 +1,5 @@
 use super::cluster::*;
-use crate::{Grant, LocateError, PersistError, StoreError};
+use crate::{ExpectedBlob, Grant, LocateError, PersistError, StoreError};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hashfold_model::{Handle, Hash, Object, Tree, TreeEntry};
@@ -258,6 +258,31 @@ async fn an_upload_passes_over_a_full_disk() {
             "{stored_holders:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_goes_to_substitutes_if_no_holder_has_space_for_it() {
+    let cluster = TestCluster::start(7);
+    let holders = cluster.get_view().select_holders(0);
+    let store_blob = async |blob: &Object| {
+        let expected = ExpectedBlob { hash: None, size_bytes: Some(blob.handle().size) };
+        let (replication, grant) =
+            (cluster.get_replication(holders[0]), Grant::for_upload(TENANT, 0));
+        replication.store_stream(&grant, 0, expected, create_body(blob)).await
+    };
+    holders.iter().for_each(|node| cluster.get_node(*node).disk.set_capacity(Some(3 << 20)));
+    let blob = create_blob(0, 4 << 20);
+    store_blob(&blob).await.unwrap();
+    let substitutes = cluster.list_object_holders(&blob.handle().hash);
+    assert!(substitutes.len() == 3 && substitutes.iter().all(|node| !holders.contains(node)));
+
+    // Two nodes with space are too few, and get no copy.
+    substitutes[..2]
+        .iter()
+        .for_each(|node| cluster.get_node(*node).disk.set_capacity(Some(7 << 20)));
+    let blob = create_blob(1, 4 << 20);
+    assert!(matches!(store_blob(&blob).await, Err(StoreError::Unavailable)));
+    assert!(cluster.list_object_holders(&blob.handle().hash).is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,9 @@ use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
     TreeEntry,
 };
-use hashfold_replication::{Grant, GrantState, GrantedObject, LocateError, StoreError};
+use hashfold_replication::{
+    ExpectedBlob, Grant, GrantState, GrantedObject, LocateError, StoreError,
+};
 
 /// Bounds a log entry.
 const MAX_ROOT_TREE_COUNT: usize = 65_536;
@@ -76,13 +78,12 @@ impl Retention {
         if trees.is_empty() { Ok(()) } else { self.upload_trees(uploader, trees).await }
     }
 
-    /// Stores a blob of any size with bounded memory. Nothing is stored if its hash differs from
-    /// `expected_hash`.
+    /// Stores a blob of any size with bounded memory.
     pub async fn upload_stream(
         &self,
         uploader: impl Into<Uploader>,
         position: Position,
-        expected_hash: Option<Hash>,
+        expected: impl Into<ExpectedBlob>,
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
@@ -92,7 +93,7 @@ impl Retention {
         let body = body.inspect_ok(|bytes| {
             header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
         });
-        let handle = self.replication.store_stream(&grant, position, expected_hash, body).await?;
+        let handle = self.replication.store_stream(&grant, position, expected, body).await?;
         if header == MODULE_HEADER {
             self.worker.start_precompilation(tenant, handle, position);
         }
