@@ -44,6 +44,8 @@ pub enum Scenario {
     TwoOutages,
     /// Nodes fail in turn and stay down, and jobs are then released
     SuccessiveFailures,
+    /// Uploads fill every disk, and only deletion frees space
+    FullDisks,
 }
 
 impl Scenario {
@@ -60,6 +62,7 @@ impl Scenario {
     pub(crate) fn find_founder_count(self) -> Option<u32> {
         match self {
             Self::Growth => Some(7),
+            Self::FullDisks => Some(6),
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),
             _ => None,

@@ -2,6 +2,7 @@
 //!
 //! The seed still decides the settings, the data, the timing and the nodes that take requests.
 
+mod full_disks;
 mod growth;
 mod successive_failures;
 mod two_outages;
@@ -48,6 +49,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         }
     };
     let result = match cluster.settings.scenario {
+        Scenario::FullDisks => create_script().run_full_disks().await,
         Scenario::Growth => create_script().run_growth().await,
         Scenario::TwoOutages => create_script().run_two_outages().await,
         Scenario::SuccessiveFailures => create_script().run_successive_failures().await,

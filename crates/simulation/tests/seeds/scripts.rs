@@ -24,3 +24,8 @@ fn nothing_is_lost_or_reported_absent_after_two_overlapping_outages() {
 fn removals_succeed_in_a_large_cluster_whose_nodes_have_failed_in_turn() {
     check_seeds(Scenario::SuccessiveFailures, 2);
 }
+
+#[test]
+fn deletion_frees_space_after_uploads_have_filled_every_disk() {
+    check_seeds(Scenario::FullDisks, 4);
+}
