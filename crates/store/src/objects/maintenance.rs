@@ -1,4 +1,4 @@
-//! Background work: spilling, cache eviction, compaction and index syncs.
+//! Background work: spilling, cache eviction, compaction, erasure and index syncs.
 
 use super::record::Extent;
 use super::segments::{Change, SegmentSet};
@@ -47,6 +47,7 @@ impl Shared {
             self.evict_to(self.options.disk_cache_bytes),
             self.evict_bytes(self.compute_shortage_bytes()),
             self.compact_durable_segments(),
+            self.durable_segments.erase_dead_records(|| self.shutdown.is_requested()),
             self.durable_segments.index.sync_blocking(),
             self.cache_segments.index.sync_blocking(),
         ];

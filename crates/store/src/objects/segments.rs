@@ -6,12 +6,15 @@
 //! rebuilds a damaged index. Deleting a segment needs no index sync, and so no free space: after
 //! a crash, entries that point into it read as absent, and moved records are replayed.
 
+mod erasure;
+
 use super::cache::Cache;
 use super::record::{Extent, list_records};
 use super::{ObjectStoreOptions, Retention};
 use crate::disk::{Disk, DiskFile};
 use crate::error::ignore_corruption;
 use crate::{Error, Result, Table, TableOptions, remove_files};
+use erasure::{PendingErasure, derive_erasure_key};
 use hashfold_model::{Hash, Map, Object, wire};
 use hashfold_transport::Tasks;
 use parking_lot::{Mutex, RwLock};
@@ -37,6 +40,10 @@ pub struct Summary {
 }
 
 impl Summary {
+    fn get_dead_bytes(&self) -> u64 {
+        self.indexed_length.saturating_sub(self.live_bytes)
+    }
+
     pub fn is_mostly_dead(&self) -> bool {
         2 * self.live_bytes < self.indexed_length.max(1)
     }
@@ -51,6 +58,7 @@ impl Summary {
 enum IndexValue {
     Extent(Extent),
     Summary(Summary),
+    ErasedBytes(u64),
 }
 
 fn decode_extent(value: Option<&[u8]>) -> Option<Extent> {
@@ -120,6 +128,8 @@ pub struct SegmentSet {
     /// The segment that is being written. All others are sealed.
     appender: Mutex<Option<Appender>>,
     next_segment: AtomicU64,
+    /// By segment. It stays empty in a cache.
+    pending_erasures: Mutex<BTreeMap<u64, PendingErasure>>,
     files: Cache<u64, Arc<dyn DiskFile>>,
     access_counter: Arc<AtomicU64>,
     has_lost_data: AtomicBool,
@@ -170,12 +180,16 @@ impl SegmentSet {
             segments: RwLock::new(segments),
             change_lock: Mutex::default(),
             appender: Mutex::default(),
+            pending_erasures: Mutex::default(),
             files: Cache::new(OPEN_FILE_COUNT),
             access_counter,
             has_lost_data: has_lost_data.into(),
         };
         for (segment, summary, _) in set.list_sealed_segments() {
             set.replay_segment(segment, summary.indexed_length)?;
+        }
+        if is_durable {
+            set.queue_interrupted_erasures()?;
         }
         Ok(set)
     }
@@ -343,12 +357,17 @@ impl SegmentSet {
                 update(summaries.entry(segment).or_insert(current.summary));
             }
         };
-        let mut values = Vec::new();
+        let (mut values, mut dead_extents) = (Vec::new(), Vec::new());
         for Change { hash, expected, new } in changes {
             let old = extents[hash];
-            if old == *new || expected.is_some() && *expected != old {
+            if old == *new {
                 continue;
             }
+            if expected.is_some() && *expected != old {
+                dead_extents.extend(*new);
+                continue;
+            }
+            dead_extents.extend(old);
             if let Some(old) = old {
                 update_summary(old.segment, &|summary| {
                     summary.live_bytes = summary.live_bytes.saturating_sub(old.get_record_bytes());
@@ -373,6 +392,9 @@ impl SegmentSet {
         }));
         let entries: Vec<_> = values.iter().map(|(key, value)| (*key, value.as_deref())).collect();
         self.index.write_batch(&entries)?;
+        if self.is_durable {
+            dead_extents.iter().for_each(|extent| self.queue_erasure(extent));
+        }
         let mut segments = self.segments.write();
         for (segment, summary) in summaries {
             segments.entry(segment).and_modify(|current| current.summary = summary);
@@ -470,6 +492,8 @@ impl SegmentSet {
         self.segments.write().remove(&segment);
         self.files.remove(&segment);
         self.disk.sync_directory()?;
-        self.index.write_batch(&[(derive_summary_key(segment), None)])
+        self.index.write_batch(
+            &[derive_summary_key, derive_erasure_key].map(|derive_key| (derive_key(segment), None)),
+        )
     }
 }

@@ -111,7 +111,8 @@ impl ObjectStore {
         self.shared.tasks.run_blocking(verify).await
     }
 
-    /// Removes cached and durable copies. Segment space is reclaimed in the background.
+    /// Removes cached and durable copies. Durable records are erased, and segment space is
+    /// reclaimed, in the background.
     pub fn remove_objects(&self, hashes: &[Hash]) -> Result<()> {
         let shared = &self.shared;
         let _spilling = shared.spill_state.lock();
