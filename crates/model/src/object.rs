@@ -58,6 +58,7 @@ pub struct Object {
     bytes: Bytes,
     /// Of a blob of several chunks, so that sending or writing it does not hash it again.
     chunk_hashes: Option<Arc<[u8]>>,
+    is_mapped: bool,
 }
 
 impl Object {
@@ -76,6 +77,15 @@ impl Object {
         Self::from_valid_bytes(Kind::Blob, bytes.len() as u64, bytes)
     }
 
+    /// A blob whose `bytes` are a mapping of a file. Any access may read the disk again, so a reader
+    /// must verify a copy of what it uses (I9).
+    pub fn from_mapped_blob(bytes: Bytes) -> Self {
+        match bytes.len() as u64 {
+            ..=CHUNK_BYTES => Self::from_blob(bytes.to_vec()),
+            _ => Self { is_mapped: true, ..Self::from_blob(bytes) },
+        }
+    }
+
     pub fn from_tree(tree: &Tree) -> Self {
         Self::from_valid_bytes(Kind::Tree, tree.get_size(), tree.encode().into())
     }
@@ -90,7 +100,7 @@ impl Object {
         let size = bytes.len() as u64;
         assert!(size > CHUNK_BYTES && chunk_hashes.len() as u64 == 32 * size.div_ceil(CHUNK_BYTES));
         let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&chunk_hashes) };
-        Self { handle, bytes, chunk_hashes: Some(chunk_hashes) }
+        Self { handle, bytes, chunk_hashes: Some(chunk_hashes), is_mapped: false }
     }
 
     fn from_valid_bytes(kind: Kind, size: u64, bytes: Bytes) -> Self {
@@ -100,11 +110,15 @@ impl Object {
             return Self::from_verified_chunks(bytes, hashes);
         }
         let handle = Handle { kind, size, hash: kind.hash_bytes(&bytes) };
-        Self { handle, bytes, chunk_hashes: None }
+        Self { handle, bytes, chunk_hashes: None, is_mapped: false }
     }
 
     pub fn chunk_hashes(&self) -> Option<&Arc<[u8]>> {
         self.chunk_hashes.as_ref()
+    }
+
+    pub fn is_mapped(&self) -> bool {
+        self.is_mapped
     }
 
     pub fn handle(&self) -> Handle {

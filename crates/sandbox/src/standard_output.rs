@@ -98,7 +98,7 @@ impl SpilledOutput {
     fn into_object(self) -> io::Result<Object> {
         let mapping =
             FileMapping::new(&self.writer.into_inner()?.file, self.hasher.count() as usize)?;
-        let object = Object::from_blob(Bytes::from_owner(mapping));
+        let object = Object::from_mapped_blob(Bytes::from_owner(mapping));
         if object.handle().hash != Hash::from(self.hasher.finalize()) {
             return Err(io::Error::other("the disk returned other bytes than were written"));
         }
@@ -164,6 +164,15 @@ mod tests {
         writer.flush().unwrap();
         writer.get_ref().file.write_all_at(b"x", 1).unwrap();
         assert!(matches!(output.take_object(), Err(Abort::Transient(_))));
+    }
+
+    #[test]
+    fn a_large_spilled_result_is_marked_for_verification() {
+        let directory = std::env::temp_dir();
+        let options = SpillOptions { directory, threshold_bytes: 4, reserve_bytes: 0 };
+        let mut output = write_output(&options);
+        output.append_bytes(&vec![0; 2 << 20]).unwrap();
+        assert!(output.take_object().unwrap().is_mapped());
     }
 
     #[test]

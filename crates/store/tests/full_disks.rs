@@ -8,6 +8,7 @@ use hashfold_store::{
     CHUNK_BYTES, Disk, Error, Log, ObjectStore, ObjectStoreOptions, compute_reserve_bytes,
 };
 use rand::{SeedableRng, rngs::StdRng};
+use std::os::unix::fs::FileExt;
 
 const CAPACITY_BYTES: u64 = 16 << 20;
 const SMALL_BYTES: usize = 20_000;
@@ -113,5 +114,42 @@ async fn the_cache_yields_its_space_to_another_store_on_the_disk() {
     for object in generate_blobs(2, 200_000).take(60) {
         fragments.insert_durable(vec![(object, 0)]).await.unwrap();
         run_background_work().await;
+    }
+}
+
+/// Returns a blob of two chunks that is a mapping of the returned file.
+fn create_mapped_blob() -> (Object, std::fs::File) {
+    let (file, length) = (tempfile::tempfile().unwrap(), LARGE_BYTES);
+    file.write_all_at(&vec![1; length], 0).unwrap();
+    let (hint, fd) = (std::ptr::null_mut(), std::os::fd::AsRawFd::as_raw_fd(&file));
+    // SAFETY: the kernel chooses an unused range, which is never unmapped.
+    let bytes: &'static [u8] = unsafe {
+        let address = libc::mmap(hint, length, libc::PROT_READ, libc::MAP_SHARED, fd, 0);
+        assert_ne!(address, libc::MAP_FAILED);
+        std::slice::from_raw_parts(address.cast(), length)
+    };
+    (Object::from_mapped_blob(bytes.into()), file)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mapped_blob_that_has_no_file_of_its_own_is_verified_at_every_read() {
+    for operation in ["read_chunk", "read_object", "promote_objects"] {
+        let process = Process::new(0);
+        let store = open_store(&process, "objects");
+        process.disk.set_capacity(Some(CHUNK_BYTES));
+        let (blob, file) = create_mapped_blob();
+        let (hash, _pin) = (blob.handle().hash, store.insert_pinned(blob));
+        run_background_work().await;
+        let chunk = store.read_chunk(&hash, 0).unwrap().unwrap();
+        let object = store.read_object(&hash).unwrap().unwrap();
+        file.write_all_at(&[2], 1000).unwrap();
+        assert_eq!((chunk[1000], object.bytes()[1000]), (1, 1));
+        process.disk.set_capacity(None);
+        match operation {
+            "read_chunk" => assert!(store.read_chunk(&hash, 0).unwrap().is_none()),
+            "read_object" => assert!(store.read_object(&hash).unwrap().is_none()),
+            _ => assert!(store.promote_objects(vec![(hash, 0)]).await.is_err()),
+        }
+        assert_eq!(store.find_handle(&hash), None, "{operation}");
     }
 }

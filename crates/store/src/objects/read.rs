@@ -43,9 +43,9 @@ impl ObjectStore {
             .or_else(|| Some(shared.blobs.find_info(hash)?.handle))
     }
 
-    /// Never reads the disk.
+    /// Never reads the disk, and so omits a mapped blob.
     pub fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
-        self.shared.find_in_memory(hash)
+        self.shared.find_in_memory(hash).filter(|object| !object.is_mapped())
     }
 
     pub fn is_durable(&self, hash: &Hash) -> bool {
@@ -68,8 +68,16 @@ impl ObjectStore {
 
     /// Reads a whole object into memory, also a large blob.
     pub fn read_object(&self, hash: &Hash) -> Result<Option<Object>> {
-        if let Some(object) = self.shared.read_small_object(hash)? {
-            return Ok(Some(object));
+        match self.shared.read_small_object(hash)? {
+            Some(object) if object.is_mapped() => {
+                let copy = Object::from_blob(object.bytes().to_vec());
+                if copy.handle() == object.handle() {
+                    return Ok(Some(copy));
+                }
+                self.shared.drop_damaged_mapping(hash);
+            }
+            Some(object) => return Ok(Some(object)),
+            None => {}
         }
         self.shared.use_blob(hash, |blob| {
             let mut bytes = Vec::new();
@@ -187,8 +195,10 @@ impl Shared {
         }
         let object =
             if has_file { self.find_in_memory(hash) } else { self.read_small_object(hash)? };
-        if let Some(object) = object {
-            return Ok(Some(object.bytes().slice(get_chunk_range(&object.handle(), index)?)));
+        if let Some(object) = object
+            && let Some(chunk) = self.slice_chunk(&object, index)?
+        {
+            return Ok(Some(chunk));
         }
         self.use_blob(hash, |blob| {
             // The page cache may hold a blob that the memory cache cannot.
@@ -202,6 +212,26 @@ impl Shared {
             }
             Ok(Some(chunk))
         })
+    }
+
+    /// Returns `None`, and drops `blob`, if it is a mapping of a damaged file.
+    pub(super) fn slice_chunk(&self, blob: &Object, index: u64) -> Result<Option<Bytes>> {
+        let chunk = blob.bytes().slice(get_chunk_range(&blob.handle(), index)?);
+        if !blob.is_mapped() {
+            return Ok(Some(chunk));
+        }
+        let copy = Bytes::copy_from_slice(&chunk);
+        if ChunkHashes::from_object(blob)?.verify_chunk(index, &copy).is_err() {
+            self.drop_damaged_mapping(&blob.handle().hash);
+            return Ok(None);
+        }
+        Ok(Some(copy))
+    }
+
+    fn drop_damaged_mapping(&self, hash: &Hash) {
+        self.lifetimes.table.write().remove_object(hash);
+        self.memory.remove(&(*hash, None));
+        self.report_loss(hash, None);
     }
 
     fn keep_if_repeated(&self, key: MemoryKey, create_value: impl FnOnce() -> MemoryValue) {

@@ -3,16 +3,15 @@
 use super::chunks::is_large_blob;
 use super::read::verify_chunks;
 use super::segments::Change;
-use super::{ChunkHashes, ObjectStore, Retention, Shared};
-use crate::Result;
+use super::{CHUNK_BYTES, ChunkHashes, ObjectStore, Retention, Shared};
 use crate::disk::run_commit;
+use crate::{Error, Result};
 use hashfold_model::{Hash, Object, Position};
 use std::mem;
 use tokio::sync::oneshot;
 
 /// Bounds the memory that promoting many small objects uses.
 const PROMOTION_BATCH_BYTES: usize = 16 << 20;
-const BLOB_WRITE_BYTES: usize = 8 << 20;
 
 pub struct CommitRequest {
     objects: Vec<(Object, Position)>,
@@ -64,7 +63,9 @@ impl ObjectStore {
                     }
                     self.shared.find_in_memory(&hash)
                 }
-                _ => self.shared.tasks.run_blocking(move || store.read_object(&hash)).await?,
+                // `write_large_blob` verifies a mapping, without a copy of all of it.
+                Some(object) => Some(object),
+                None => self.shared.tasks.run_blocking(move || store.read_object(&hash)).await?,
             };
             let Some(object) = object else {
                 absent_hashes.push(hash);
@@ -148,9 +149,11 @@ impl Shared {
         let hashes = ChunkHashes::from_object(blob)?;
         let temporary = self.blobs.create_temporary_file()?;
         // A running write counts twice as it proceeds, so one long write would refuse others.
-        for (index, part) in blob.bytes().chunks(BLOB_WRITE_BYTES).enumerate() {
-            let offset = (index * BLOB_WRITE_BYTES) as u64;
-            self.retry_if_full(part.len() as u64, || temporary.file.write_at(offset, part))?;
+        for index in 0..hashes.chunk_count() {
+            let create_error = || Error::corrupt(temporary.file.name(), "its source is damaged");
+            let chunk = self.slice_chunk(blob, index)?.ok_or_else(create_error)?;
+            let write = || temporary.file.write_at(index * CHUNK_BYTES, &chunk);
+            self.retry_if_full(chunk.len() as u64, write)?;
         }
         self.blobs.install_file(&temporary, &hashes, retention)?;
         if self.options.is_rarely_read {
