@@ -57,13 +57,19 @@ pub(crate) enum AttemptError {
     Node {
         message: String,
         retry_after: Duration,
+        /// The node itself reported the failure, so it no longer executes the request.
+        is_answered: bool,
     },
     Client(ClientError),
 }
 
 impl AttemptError {
     pub fn from_message(message: impl Into<String>) -> Self {
-        Self::Node { message: message.into(), retry_after: Duration::ZERO }
+        Self::Node { message: message.into(), retry_after: Duration::ZERO, is_answered: false }
+    }
+
+    pub fn from_invalid_reply(cause: String) -> Self {
+        Self::from_message(format!("invalid reply: {cause}"))
     }
 
     /// Reports the root cause, since the outer errors of the HTTP library are generic.
@@ -206,6 +212,15 @@ impl Connection {
         if response.status().is_success() { Ok(response) } else { Err(read_error(response).await) }
     }
 
+    /// Makes one attempt, and returns the body of a successful response.
+    pub async fn exchange_bodies(
+        &self,
+        endpoint: &Endpoint,
+        request: &Request,
+    ) -> Result<Bytes, AttemptError> {
+        read_body(self.send_request(endpoint, request, request.create_body()).await?).await
+    }
+
     /// Whether one unauthenticated request for `path` at `url` succeeds within `duration`.
     pub async fn probe_path(&self, url: &str, path: &str, duration: Duration) -> bool {
         let Ok(uri) = [url, path].concat().parse() else { return false };
@@ -230,12 +245,16 @@ async fn read_error(response: Response<Incoming>) -> AttemptError {
     let body = read_body(response).await.unwrap_or_default();
     match serde_json::from_slice::<ErrorBody>(&body) {
         Ok(ErrorBody { code: ErrorCode::Unavailable, error: message, .. }) => {
-            AttemptError::Node { message, retry_after }
+            AttemptError::Node { message, retry_after, is_answered: true }
         }
         Ok(ErrorBody { code: ErrorCode::Overloaded, error: message, .. }) => {
             ClientError::Overloaded { message, retry_after }.into()
         }
         Ok(body) => ClientError::Rejected(body).into(),
-        Err(_) => AttemptError::Node { message: format!("HTTP status {status}"), retry_after },
+        Err(_) => AttemptError::Node {
+            message: format!("HTTP status {status}"),
+            retry_after,
+            is_answered: false,
+        },
     }
 }

@@ -132,8 +132,7 @@ impl Client {
         self.connection.call(&Request::new_json(Method::GET, path), &[], Ok).await
     }
 
-    /// Writes a blob to `writer`, which errors call `name`. A large blob is streamed, so after an
-    /// error the written bytes must be discarded.
+    /// Writes a blob to `writer`, which errors call `name`. It writes only verified bytes.
     pub async fn write_blob(
         &self,
         hash: Hash,
@@ -145,7 +144,7 @@ impl Client {
                 let result = writer.write_all(require_blob(&object)?).and_then(|()| writer.flush());
                 result.map_err(|error| ClientError::from_write_error(name, error))
             }
-            Download::Large(blob) => self.stream_download(blob, writer, name).await.map(drop),
+            Download::Large(blob) => self.write_verified_bytes(blob, writer, name).await,
         }
     }
 

@@ -15,8 +15,9 @@ fn build_trees(
     }
     let mut entries = Vec::new();
     for group in files.chunk_by(|first, second| first.0[depth] == second.0[depth]) {
-        // Consoles represent a directory by an empty object, which sorts first.
+        // An empty object represents a directory if its key ends with a slash or is a prefix.
         let handle = match group {
+            [(path, blob)] if path[depth..] == [""] && depth > 0 && blob.size == 0 => continue,
             [(path, blob)] if path.len() == depth + 1 => *blob,
             [(path, blob), ..] if path.len() == depth + 1 && blob.size > 0 => {
                 return Err(format!("{:?} is both an object and a prefix", path.join("/")));

@@ -1,5 +1,6 @@
 //! Hashes local files and directories, in parallel and with memory independent of file sizes.
 
+use crate::staging::is_staging_name;
 use crate::{ClientError, Result};
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
@@ -20,9 +21,29 @@ const MAX_SEQUENTIAL_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub enum Source {
-    /// A blob. The upload fails if the file no longer has the handle's contents.
-    File(PathBuf),
+    /// A blob. The upload fails if the file no longer has this version, or the handle's contents.
+    File(PathBuf, FileVersion),
     Memory(Bytes),
+}
+
+/// A file's size and modification time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileVersion(u64, i64, i64);
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self(metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+    }
+}
+
+impl Source {
+    /// The hash does not reveal an append, or a change to bytes that were already sent. It blocks.
+    pub(crate) fn check_version(&self) -> Result<()> {
+        let Self::File(path, version) = self else { return Ok(()) };
+        let metadata = fs::metadata(path).map_err(|error| ClientError::from_path(path, error))?;
+        let is_unchanged = FileVersion::from(&metadata) == *version;
+        is_unchanged.then_some(()).ok_or_else(|| ClientError::from_changed_file(path))
+    }
 }
 
 /// An object to upload.
@@ -83,7 +104,11 @@ fn hash_path(
     let hash =
         hash_file(path, &metadata, on_hashed).map_err(|error| convert_read_error(path, error))?;
     let handle = Handle { kind: Kind::Blob, size: metadata.len(), hash };
-    let object = LocalObject { handle, source: Source::File(path.into()), consumer: None };
+    let object = LocalObject {
+        handle,
+        source: Source::File(path.into(), (&metadata).into()),
+        consumer: None,
+    };
     Ok(HashedPath { handle, objects: vec![object] })
 }
 
@@ -129,6 +154,9 @@ fn list_names(path: &Path) -> Result<Vec<String>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(path).map_err(|error| ClientError::from_path(path, error))? {
         let name = entry.map_err(|error| ClientError::from_path(path, error))?.file_name();
+        if is_staging_name(&name) {
+            continue;
+        }
         names.push(name.into_string().map_err(|name| {
             ClientError::from_path(path, format!("the entry name {name:?} is not UTF-8"))
         })?);
@@ -152,8 +180,7 @@ fn hash_file(
     };
     // The hash of a file that was written meanwhile may match none of its versions. A file in
     // `/proc` has contents although its size is 0.
-    let final_metadata = reader.file.metadata()?;
-    if (final_metadata.len(), final_metadata.modified()?) != (size, metadata.modified()?)
+    if FileVersion::from(&reader.file.metadata()?) != metadata.into()
         || size == 0 && reader.file.read_at(&mut [0], 0)? > 0
     {
         return Err(io::ErrorKind::UnexpectedEof.into());

@@ -193,7 +193,7 @@ mod tests {
                 size,
                 hash: Kind::Blob.hash_bytes(&index.to_le_bytes()),
             },
-            source: Source::File("unused".into()),
+            source: Source::File("unused".into(), Default::default()),
             consumer: Some(index / inputs_per_step),
         };
         (0..count).map(create_object).collect()

@@ -1,9 +1,12 @@
 //! Moves finished downloads to their targets. It overwrites files and never deletes other entries.
 
+use crate::replacement::{Replacement, apply_replacements};
 use crate::{ClientError, Result};
-use hashfold_model::{Set, validate_entry_name};
+use hashfold_model::{Map, Set, validate_entry_name};
+use std::collections::hash_map::Entry;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{ffi::OsStr, io, os::unix::fs::MetadataExt};
 
 /// Checks that each of `names` is a relative path below the output directory, and that none is
 /// inside another.
@@ -23,21 +26,42 @@ pub fn validate_output_names<'a>(names: impl Iterator<Item = &'a str> + Clone) -
     }
 }
 
-/// Deletes its contents unless they are committed.
-pub(crate) struct StagingDirectory {
+/// Deletes its contents unless they are committed. A later one removes that of a killed process.
+pub struct StagingDirectory {
+    /// It is closed first, since NFS cannot remove the directory of an open file.
+    _lock: File,
     directory: tempfile::TempDir,
     /// The target of the entry whose name is the index.
     targets: Vec<PathBuf>,
 }
 
 impl StagingDirectory {
-    /// `parent` must be on the targets' file system, and is created if necessary.
+    /// `parent` should be on the targets' file system, and is created if necessary.
     pub fn create(parent: &Path) -> Result<Self> {
         let parent = if parent.as_os_str().is_empty() { Path::new(".") } else { parent };
-        let directory = fs::create_dir_all(parent)
-            .and_then(|()| tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent))
-            .map_err(|error| ClientError::from_path(parent, error))?;
-        Ok(Self { directory, targets: Vec::new() })
+        Self::create_locked(parent).map_err(|error| ClientError::from_path(parent, error))
+    }
+
+    fn create_locked(parent: &Path) -> io::Result<Self> {
+        fs::create_dir_all(parent)?;
+        for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+            if is_staging_name(&entry.file_name()) {
+                remove_if_abandoned(&entry.path());
+            }
+        }
+        // Until it is locked, another process can take the directory for an abandoned one.
+        loop {
+            let directory = tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent)?;
+            let lock = match open_lock(directory.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
+            // On a file system without locks, no process removes another's directory.
+            _ = lock.lock();
+            if directory.path().join(LOCK_NAME).exists() {
+                return Ok(Self { directory, _lock: lock, targets: Vec::new() });
+            }
+        }
     }
 
     /// Returns the path at which to write the contents of `target`.
@@ -55,27 +79,76 @@ impl StagingDirectory {
         self.directory.path().join(format!("{}/{index}", index / SUBDIRECTORY_LENGTH))
     }
 
-    /// Moves nothing if any target conflicts with what exists.
+    /// Replaces every target, or after an error none.
     pub fn commit(self) -> Result<()> {
         let mut moves = Vec::new();
         for (index, target) in self.targets.iter().enumerate() {
             plan_moves(self.get_staged_path(index), target, &mut moves)?;
         }
-        moves.iter().try_for_each(|(source, target)| {
-            let result = fs::rename(source, target).or_else(|error| match target.parent() {
-                Some(parent) if error.kind() == io::ErrorKind::NotFound => {
-                    fs::create_dir_all(parent).and_then(|()| fs::rename(source, target))
-                }
-                _ => Err(error),
-            });
-            result.map_err(|error| ClientError::from_path(target, error))
-        })
+        let own_device = find_existing_ancestor(self.directory.path())?.1;
+        // A rename cannot cross file systems, so each further one gets a staging directory.
+        let mut others: Map<u64, Self> = Map::default();
+        let mut replacements = Vec::with_capacity(moves.len());
+        for (index, (mut source, target)) in moves.into_iter().enumerate() {
+            let (parent, device) = find_existing_ancestor(target.parent().unwrap_or(&target))?;
+            let mut directory = self.directory.path();
+            if device != own_device {
+                let other = match others.entry(device) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => entry.insert(Self::create(parent)?),
+                };
+                let copy = other.add_target(target.clone())?;
+                copy_entry(&source, &copy)
+                    .map_err(|error| ClientError::from_path(&target, error))?;
+                (source, directory) = (copy, other.directory.path());
+            }
+            let backup = directory.join(format!("backup-{index}"));
+            replacements.push(Replacement { source, target, backup });
+        }
+        apply_replacements(&replacements)
+    }
+}
+
+/// Returns it with its device. It may be `path` itself.
+fn find_existing_ancestor(path: &Path) -> Result<(&Path, u64)> {
+    let mut ancestors = path.ancestors().chain([Path::new(".")]);
+    let ancestor = ancestors.find_map(|path| Some((path, path.metadata().ok()?.dev())));
+    ancestor.ok_or_else(|| ClientError::from_path(path, "no parent directory is accessible"))
+}
+
+fn copy_entry(source: &Path, target: &Path) -> io::Result<()> {
+    if !source.is_dir() {
+        return fs::copy(source, target).map(drop);
+    }
+    fs::create_dir(target)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        copy_entry(&source.join(&name), &target.join(name))
+    })
+}
+
+pub(crate) fn is_staging_name(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes())
+}
+
+fn open_lock(directory: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).open(directory.join(LOCK_NAME))
+}
+
+/// A failure is ignored, since the directory may be another user's, and uploads skip it.
+fn remove_if_abandoned(directory: &Path) {
+    if !directory.is_symlink()
+        && let Ok(lock) = open_lock(directory)
+        && lock.try_lock().is_ok()
+    {
+        _ = fs::remove_dir_all(directory);
     }
 }
 
 /// Creating a file locks its directory, so concurrent batches need different ones.
 const SUBDIRECTORY_LENGTH: usize = 1024;
 const STAGING_PREFIX: &str = ".hashfold-download-";
+const LOCK_NAME: &str = "lock";
 
 /// Appends the renames that turn `target` into a copy of `source`.
 fn plan_moves(source: PathBuf, target: &Path, moves: &mut Vec<(PathBuf, PathBuf)>) -> Result<()> {
@@ -96,8 +169,12 @@ fn plan_moves(source: PathBuf, target: &Path, moves: &mut Vec<(PathBuf, PathBuf)
         Some((true, true)) => {
             for entry in fs::read_dir(target).map_err(create_error)? {
                 let name = entry.map_err(create_error)?.file_name();
-                let is_staging = name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes());
-                if !is_staging && !source.join(&name).exists() {
+                if source.join(&name).exists() {
+                    continue;
+                }
+                if is_staging_name(&name) {
+                    remove_if_abandoned(&target.join(name));
+                } else {
                     let message = format!(
                         "the directory contains {name:?}, which the tree does not; \
                          remove it or choose another directory"

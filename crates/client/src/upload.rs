@@ -43,7 +43,7 @@ struct Batch {
 /// The number of bytes that are sent. A tree's handle has the size of its blobs instead.
 fn get_length(object: &LocalObject) -> u64 {
     match &object.source {
-        Source::File(_) => object.handle.size,
+        Source::File(..) => object.handle.size,
         Source::Memory(bytes) => bytes.len() as u64,
     }
 }
@@ -90,7 +90,7 @@ fn create_batches(
 /// Appends `length` bytes of `source` from `offset`. It blocks.
 fn read_source(source: &Source, offset: u64, length: u64, output: &mut Vec<u8>) -> Result<()> {
     let path = match source {
-        Source::File(path) => path,
+        Source::File(path, _) => path,
         Source::Memory(bytes) => {
             output.extend_from_slice(&bytes[offset as usize..][..length as usize]);
             return Ok(());
@@ -105,7 +105,8 @@ fn read_source(source: &Source, offset: u64, length: u64, output: &mut Vec<u8>) 
         output.resize(start + length as usize, 0);
         file.read_exact(&mut output[start..])
     };
-    read_file().map_err(|error| convert_read_error(path, error))
+    read_file().map_err(|error| convert_read_error(path, error))?;
+    source.check_version()
 }
 
 impl Batch {
@@ -122,11 +123,15 @@ impl Batch {
         Ok(frame.into())
     }
 
+    fn check_versions(&self) -> Result<()> {
+        self.objects.iter().try_for_each(|(object, _)| object.source.check_version())
+    }
+
     /// Names the file whose bytes the node found not to match.
     fn explain_error(&self, error: ClientError) -> ClientError {
         if let ClientError::Rejected(body) = &error
             && body.code == ErrorCode::HashMismatch
-            && let Some((LocalObject { source: Source::File(path), .. }, _)) =
+            && let Some((LocalObject { source: Source::File(path, _), .. }, _)) =
                 self.objects.iter().find(|(object, _)| body.hashes.contains(&object.handle.hash))
         {
             return ClientError::from_changed_file(path);
@@ -332,7 +337,8 @@ impl Client {
         let (first_object, position) = &batch.objects[0];
         if is_streamed(first_object) {
             let result = self.stream_blob(first_object, *position, &batch.holder_urls).await;
-            return result.map_err(|error| batch.explain_error(error));
+            result.map_err(|error| batch.explain_error(error))?;
+            return run_blocking(move || batch.check_versions()).await;
         }
         let source = batch.clone();
         let frame = run_blocking(move || source.encode_frame()).await?;
@@ -341,7 +347,7 @@ impl Client {
         let result = self.connection.call(&request, &batch.holder_urls, |_| Ok(())).await;
         result.map_err(|error| batch.explain_error(error))?;
         self.report_progress(Progress::Uploaded { byte_count: batch.byte_count });
-        Ok(())
+        run_blocking(move || batch.check_versions()).await
     }
 
     async fn stream_blob(

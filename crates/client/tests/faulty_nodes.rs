@@ -171,3 +171,26 @@ async fn a_node_that_is_silent_at_first_gets_the_whole_retry_timeout() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn a_stream_receives_only_verified_bytes() {
+    // The size, the first response that is corrupt, and the bytes that the stream receives.
+    let cases =
+        [(2 << 20, 0, 0), (65 << 20, 0, 0), (65 << 20, 1, 64 << 20), (65 << 20, 2, 65 << 20)];
+    for (size, corrupt_index, expected_length) in cases {
+        let (blob, response_count) = (vec![7; size], Arc::new(Mutex::new(0)));
+        let get_blob = async move || {
+            let (mut blob, mut count) = (vec![7u8; size], response_count.lock());
+            blob[size - 1] += u8::from(*count >= corrupt_index);
+            *count += 1;
+            blob
+        };
+        let entry = DownloadEntry::Large { size: size as u64, endpoints: Vec::new() };
+        let router = create_download_router(entry, b"").route("/v1/objects/{hash}", get(get_blob));
+        let client = create_client(vec![start_node(router).await], Duration::from_secs(60));
+        let (file, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        let result = client.write_blob(Kind::Blob.hash_bytes(&blob), file, &path).await;
+        assert_eq!(result.is_ok(), expected_length == size, "{result:?}");
+        assert!(std::fs::read(&path).unwrap() == blob[..expected_length], "size {size}");
+    }
+}

@@ -148,6 +148,7 @@ fn errors_name_the_line_and_the_cause() {
         (r#"{"name": "x", "procedure": "p", "args": [1]}"#, "key `args[0]`: invalid type"),
         (r#"{"name": "x", "procedure": "p", "result": "file"}"#, "key `result`"),
         (r#"{"name": "x", "procedure": "p", "limits": {"memory": 1}}"#, "unknown key `memory`"),
+        (r#"{"name": "x", "procedure": "p", "limits": [1, 2, 3]}"#, "expected a map of limits"),
         (r#"{"name": "x", "procedure": "p", "env": ["A=1"]}"#, "must be a map"),
         (r#"{"name": "x", "procedure": "p", "env": {"A": "1", "A": "2"}}"#, r#"duplicate key "A""#),
         (r#"{"name": "x", "procedure": "p", "inputs": {"k": "a", "k": "p"}}"#, "bound twice"),

@@ -11,6 +11,7 @@ mod dashboard;
 mod error;
 mod extract;
 mod health_survey;
+mod isolation;
 mod limits;
 mod metrics;
 mod routes;

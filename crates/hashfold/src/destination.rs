@@ -1,18 +1,19 @@
 //! The meaning of `-o PATH`, which is the same for every command.
 
+use crate::descriptor::{duplicate_descriptor, find_descriptor};
 use anyhow::{Context, ensure};
-use std::fs::{self, File, Permissions};
+use hashfold_client::StagingDirectory;
+use libc::STDOUT_FILENO;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::os::{fd::AsFd, unix::fs::PermissionsExt};
 use std::path::{Path, PathBuf};
-use tempfile::TempPath;
 
 pub fn is_standard_output(path: &Path) -> bool {
-    path == "-" || path == "/dev/stdout"
+    find_descriptor(path, STDOUT_FILENO) == Some(STDOUT_FILENO)
 }
 
 pub enum Destination {
-    /// A device or pipe, which a rename would replace instead of writing to.
+    /// A descriptor, device or pipe, which a rename would replace instead of writing to.
     Stream(File),
     /// With symbolic links resolved.
     Path(PathBuf),
@@ -20,8 +21,10 @@ pub enum Destination {
 
 impl Destination {
     pub fn open(path: &Path) -> io::Result<Self> {
-        if is_standard_output(path) {
-            return Ok(Self::Stream(io::stdout().as_fd().try_clone_to_owned()?.into()));
+        if let Some(file) = duplicate_descriptor(path, STDOUT_FILENO)?
+            && !file.metadata()?.is_dir()
+        {
+            return Ok(Self::Stream(file));
         }
         if hashfold_client::is_bucket_url(path) {
             return Ok(Self::Path(path.into()));
@@ -39,8 +42,7 @@ impl Destination {
 /// A file that replaces its target only when it is complete, or else a stream.
 pub struct OutputFile {
     pub writer: BufWriter<File>,
-    /// The temporary file and its target.
-    paths: Option<(TempPath, PathBuf)>,
+    staging: Option<StagingDirectory>,
 }
 
 impl OutputFile {
@@ -48,25 +50,21 @@ impl OutputFile {
         ensure!(!path.is_dir(), "{} is a directory, expected a file", path.display());
         ensure!(!hashfold_client::is_bucket_url(path), "{path:?} is a URL, expected a local file");
         let open_file = || match Destination::open(path)? {
-            Destination::Stream(file) => io::Result::Ok((file, None)),
+            Destination::Stream(file) => anyhow::Ok((file, None)),
             Destination::Path(target) => {
-                let directory = target.parent().unwrap_or(&target);
-                fs::create_dir_all(directory)?;
-                let permissions = Permissions::from_mode(0o666);
-                let file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory);
-                let (file, temporary_path) = file?.into_parts();
-                Ok((file, Some((temporary_path, target))))
+                let mut staging = StagingDirectory::create(target.parent().unwrap_or(&target))?;
+                Ok((File::create_new(staging.add_target(target)?)?, Some(staging)))
             }
         };
-        let (file, paths) = open_file().with_context(|| describe_write_error(path))?;
-        Ok(Self { writer: BufWriter::with_capacity(1 << 20, file), paths })
+        let (file, staging) = open_file().with_context(|| describe_write_error(path))?;
+        Ok(Self { writer: BufWriter::with_capacity(1 << 20, file), staging })
     }
 
     pub fn commit(mut self) -> io::Result<()> {
         self.writer.flush()?;
-        let Some((temporary_path, target)) = self.paths else { return Ok(()) };
+        let Some(staging) = self.staging else { return Ok(()) };
         self.writer.get_ref().sync_all()?;
-        Ok(temporary_path.persist(target)?)
+        staging.commit().map_err(io::Error::other)
     }
 }
 

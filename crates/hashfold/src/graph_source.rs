@@ -1,12 +1,14 @@
 //! Reads the graph file that a command names, and attributes errors to its lines.
 
+use crate::descriptor::{duplicate_descriptor, find_descriptor};
 use crate::{ExitStatus, output::Output};
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use hashfold_client::api::ErrorCode;
-use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file};
+use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file, read_graph_stream};
 use hashfold_client::{ClientError, hash_paths, resolve_files};
 use hashfold_model::{Graph, Hash};
+use libc::STDIN_FILENO;
 use serde::Serialize;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -19,18 +21,18 @@ pub struct GraphSource {
 }
 
 impl GraphSource {
-    /// The file that `path` names, and the base of its relative paths. `-` is standard input. The
-    /// paths in a pipe are relative to the working directory.
-    pub fn resolve_path(path: &Path) -> (&Path, &Path) {
-        let path = if path == "-" { Path::new("/dev/stdin") } else { path };
-        let has_directory = path.is_file() && !path.starts_with("/dev/fd") && path != "/dev/stdin";
-        (path, path.parent().filter(|_| has_directory).unwrap_or(Path::new("")))
+    /// The base of the relative paths of a graph in a regular file. `None` is a pipe, a descriptor
+    /// or `-`, which is read once, and whose paths are relative to the working directory.
+    pub fn find_directory(path: &Path) -> Option<&Path> {
+        path.parent().filter(|_| path.is_file() && find_descriptor(path, STDIN_FILENO).is_none())
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let (path, directory) = Self::resolve_path(path);
-        let bytes =
-            read_graph_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let directory = Self::find_directory(path).unwrap_or(Path::new(""));
+        let bytes = duplicate_descriptor(path, STDIN_FILENO)
+            .and_then(|stream| stream.map_or_else(|| read_graph_file(path), read_graph_stream));
+        let path = if path == "-" { Path::new("/dev/stdin") } else { path };
+        let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Self { path: path.into(), directory: directory.into(), bytes: bytes.into() })
     }
 

@@ -6,6 +6,7 @@ mod client_commands;
 mod cluster_command;
 mod connection;
 mod demo;
+mod descriptor;
 mod destination;
 mod exit_status;
 mod founding_permit;

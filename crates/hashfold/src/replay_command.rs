@@ -1,16 +1,17 @@
 //! `hashfold replay`: executes a bundle in this process, with no cluster, token or network.
 
+use crate::descriptor::duplicate_descriptor;
 use crate::destination::{is_standard_output, write_file};
 use crate::{ExitStatus, output::Output};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use hashfold_audit::{Bundle, PublicKey, Replay, ReplayError, replay_bundle};
 use hashfold_client::api::{Answer, AnswerStatus};
-use hashfold_client::{ClosureSource, write_closure};
+use hashfold_client::{ClosureSource, is_bucket_url, write_closure};
 use hashfold_model::{Handle, Hash, Kind, Tree};
 use hashfold_sandbox::{EXECUTION_STACK_BYTES, Sandbox, SandboxOptions};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{fs::File, sync::Arc};
 
 #[derive(Args)]
@@ -51,9 +52,15 @@ pub fn run_replay(
     is_json: bool,
 ) -> Result<ExitStatus> {
     let describe_path = || path.display().to_string();
-    let file = File::open(if path == Path::new("-") { Path::new("/dev/stdin") } else { &path })
-        .with_context(describe_path)?;
-    let bundle = Bundle::open(file).with_context(describe_path)?;
+    if let Some(url) = &result_path {
+        ensure!(!is_bucket_url(url), "{url:?} is a URL, expected a local file or directory");
+    }
+    let bundle =
+        match duplicate_descriptor(&path, libc::STDIN_FILENO).with_context(describe_path)? {
+            Some(stream) => Bundle::read(stream),
+            None => Bundle::open(File::open(&path).with_context(describe_path)?),
+        };
+    let bundle = bundle.with_context(describe_path)?;
     let compiler_thread_count = crate::node_command::get_core_count() as usize;
     let sandbox = Sandbox::new(SandboxOptions { compiler_thread_count, ..Default::default() })?;
     hashfold_sandbox::run_self_test(&sandbox)

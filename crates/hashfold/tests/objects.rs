@@ -1,14 +1,21 @@
 //! `put` and `get`.
 
+#[path = "objects/bucket_faults.rs"]
+mod bucket_faults;
 #[path = "objects/buckets.rs"]
 mod buckets;
 mod common;
+#[path = "objects/destinations.rs"]
+mod destinations;
 
 use common::{Cluster, generate_bytes, get_text, hash_blob};
-use hashfold_client::{Client, hash_paths};
+use hashfold_client::{Client, Progress, hash_paths};
 use std::ffi::OsStr;
 use std::fs;
-use std::os::unix::{ffi::OsStrExt, fs::symlink};
+use std::io::Read;
+use std::os::unix::{ffi::OsStrExt, fs::FileExt, fs::symlink};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 fn put_path(cluster: &Cluster, path: &str) -> String {
     get_text(&cluster.expect_success(&["put", path]).get_last_record(), "hash").into()
@@ -101,6 +108,45 @@ async fn a_file_that_changes_after_hashing_is_not_stored() {
         assert!(error.ends_with("input: the file changed during the upload"), "{error}");
         assert_eq!(client.find_missing_objects(&[hashed.handle.hash]).await.unwrap().len(), 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_or_a_change_to_sent_bytes_fails_the_upload() {
+    let cluster = Cluster::start(1);
+    let (path, client) =
+        (cluster.workspace.get_path("input"), Client::new(cluster.get_client_options()).unwrap());
+    for (seed, (size, offset)) in
+        (0..).zip([(100, 0), (100, 100), (5 << 20, 0), (5 << 20, 5 << 20)])
+    {
+        cluster.workspace.write_file("input", generate_bytes(size, seed));
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        let client = client.with_progress(Duration::from_secs(1), move |progress| {
+            if matches!(progress, Progress::Uploaded { .. }) {
+                file.write_all_at(b"changed", offset).unwrap();
+            }
+        });
+        let error = client.put_paths(std::slice::from_ref(&path)).await.unwrap_err().to_string();
+        assert!(error.ends_with("input: the file changed during the upload"), "{error}");
+    }
+}
+
+#[test]
+fn a_deletion_whose_reply_is_lost_is_not_bad_input() {
+    let cluster = Cluster::start(1);
+    cluster.workspace.write_file("input", "contents");
+    let (hash, has_dropped) = (put_path(&cluster, "input"), AtomicBool::new(false));
+    let endpoint = bucket_faults::start_load_balancer(&cluster, move |head, mut node| {
+        if !head.starts_with("POST /v1/objects/delete") || has_dropped.swap(true, Relaxed) {
+            return Some(node);
+        }
+        node.read_to_end(&mut Vec::new()).unwrap();
+        None
+    });
+    let mut command = cluster.create_command(&["delete", &hash]);
+    let output = common::run_command(command.env("HASHFOLD_ENDPOINT", endpoint), b"");
+    assert!(output.expect_status(4).stderr.contains("may have deleted it"));
+    cluster.run_command(&["delete", &hash]).expect_status(2);
 }
 
 #[test]

@@ -2,16 +2,18 @@
 
 mod hash_cache;
 mod paths;
+mod write;
 
 pub use paths::is_bucket_url;
 pub(crate) use paths::resolve_path;
+pub(crate) use write::WriteFence;
 
 use crate::api::{
     Bucket, BucketDescribeRequest, BucketIngestRequest, BucketListRequest, BucketObject,
-    BucketPage, BucketReadRequest, BucketWrite, BucketWriteRequest, ObjectRecord,
+    BucketPage, BucketReadRequest, ObjectRecord,
 };
-use crate::connection::{AttemptError, Request, read_body};
-use crate::{Client, ClientError, Progress, Result};
+use crate::connection::{AttemptError, Request};
+use crate::{Client, Progress, Result};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::Hash;
@@ -30,6 +32,11 @@ const READ_BYTES: u64 = 8 << 20;
 
 fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
     serde_json::from_slice(body).map_err(|error| error.to_string())
+}
+
+fn create_request(route: &str, body: impl Serialize) -> Request {
+    let body = serde_json::to_vec(&body).expect("the request has string keys").into();
+    Request { body, ..Request::new_json(Method::POST, format!("/v1/buckets/{route}")) }
 }
 
 /// Divides items of the given `sizes` into consecutive batches, of which each lane gets some.
@@ -58,17 +65,13 @@ impl Client {
         node_urls: &[String],
         decode: impl Fn(Bytes) -> Result<T, String>,
     ) -> Result<T> {
-        let body = serde_json::to_vec(&body).expect("the request has string keys").into();
-        let request =
-            Request { body, ..Request::new_json(Method::POST, format!("/v1/buckets/{route}")) };
+        let request = create_request(route, body);
         let mut retries = self.connection.start_retries(node_urls, true);
         loop {
             let endpoint = retries.select_endpoint();
             let attempt = async {
-                let sending =
-                    self.connection.send_request(&endpoint, &request, request.create_body());
-                decode(read_body(sending.await?).await?)
-                    .map_err(|cause| AttemptError::from_message(format!("invalid reply: {cause}")))
+                decode(self.connection.exchange_bodies(&endpoint, &request).await?)
+                    .map_err(AttemptError::from_invalid_reply)
             };
             if let Some(value) = retries.run_attempt(&endpoint, attempt).await? {
                 return Ok(value);
@@ -200,24 +203,6 @@ impl Client {
             let records = self.call_bucket_route("ingest", request, &node_urls, decode).await?;
             batch.clone().zip(records).for_each(|(index, record)| on_stored(index, record.hash));
             self.report_progress(Progress::Uploaded { byte_count: sizes[batch].iter().sum() });
-            Ok(())
-        };
-        self.spread_batches(sizes, send_batch).await
-    }
-
-    /// Each of `writes` has a `length`.
-    pub async fn write_bucket_objects(
-        &self,
-        bucket: &Bucket,
-        writes: &[BucketWrite],
-    ) -> Result<()> {
-        let sizes: Option<Vec<_>> = writes.iter().map(|write| write.length).collect();
-        let sizes = &sizes.ok_or_else(|| ClientError::InvalidInput("length is absent".into()))?;
-        let send_batch = |batch: Range<usize>, node_urls: Vec<String>| async move {
-            let writes = writes[batch.clone()].into();
-            let request = BucketWriteRequest { bucket: bucket.clone(), writes };
-            self.call_bucket_route("write", request, &node_urls, |_| Ok(())).await?;
-            self.report_progress(Progress::Downloaded { byte_count: sizes[batch].iter().sum() });
             Ok(())
         };
         self.spread_batches(sizes, send_batch).await

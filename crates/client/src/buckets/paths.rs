@@ -1,7 +1,7 @@
 //! `s3://` URLs in place of local paths. An object is a blob, and a prefix is a tree.
 
 use super::hash_cache::HashCache;
-use crate::api::{Bucket, BucketCredentials, BucketObject, BucketWrite};
+use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, BucketWrite};
 use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
 use crate::file_tree::describe_tree;
 use crate::{Client, ClientError, HashedPath, Result};
@@ -70,6 +70,8 @@ struct Listing {
     /// Empty, or ends with a slash. All keys start with it.
     prefix: String,
     objects: Vec<BucketObject>,
+    /// The keys of the directory markers, with their final slash.
+    markers: Vec<String>,
     is_tree: bool,
 }
 
@@ -80,7 +82,11 @@ impl Listing {
         });
         match (!self.is_tree).then(|| files.next()).flatten() {
             Some((_, handle)) => Ok(HashedPath { handle, objects: Vec::new() }),
-            None => describe_tree(files),
+            None => {
+                let empty = Object::from_blob(Vec::new()).handle();
+                let markers = self.markers.iter().map(|key| (&key[self.prefix.len()..], empty));
+                describe_tree(files.chain(markers))
+            }
         }
     }
 }
@@ -136,18 +142,23 @@ impl Client {
         for key in keys {
             if let Some(object) = may_be_object(key).then(|| found.next()).flatten().flatten() {
                 let prefix = key[..key.rfind('/').map_or(0, |index| index + 1)].into();
-                listings.push(Listing { prefix, objects: vec![object], is_tree: false });
+                listings.push(Listing {
+                    prefix,
+                    objects: vec![object],
+                    markers: Vec::new(),
+                    is_tree: false,
+                });
                 continue;
             }
             let prefix = join_key(key, "");
-            let mut objects = self.list_bucket(bucket, &prefix, true).await?.objects;
-            // The object that represents the directory itself is listed without its slash.
-            objects.retain(|object| object.key.starts_with(&prefix));
-            if objects.is_empty() {
+            let BucketPage { objects, directories, .. } =
+                self.list_bucket(bucket, &prefix, true).await?;
+            let markers: Vec<_> = directories.into_iter().map(|key| key + "/").collect();
+            if objects.is_empty() && markers.is_empty() {
                 let url = bucket.format_url(key);
                 return Err(ClientError::from_path(url.as_ref(), "no such object or prefix"));
             }
-            listings.push(Listing { prefix, objects, is_tree: true });
+            listings.push(Listing { prefix, objects, markers, is_tree: true });
         }
         Ok(listings)
     }
@@ -171,7 +182,7 @@ impl Client {
         let is_stored =
             |index: &usize| hashes[*index].is_some_and(|h| !missing_hashes.contains(&h));
         let indexes: Vec<_> = (0..objects.len()).filter(|index| !is_stored(index)).collect();
-        // An empty object needs no read, and has no key of its own if it represents a directory.
+        // An empty object needs no read.
         let (empty_indexes, indexes): (Vec<_>, Vec<_>) =
             indexes.into_iter().partition(|index| objects[*index].1.size == 0);
         if !empty_indexes.is_empty() {

@@ -3,7 +3,7 @@
 //! A request has no timeout, since a job or transfer may take any time. While it is outstanding,
 //! the node is probed on a second connection, which detects a paused or partitioned node.
 
-use super::{AttemptError, Connection, Endpoint, MAX_SMALL_BODY_BYTES, Request, read_body};
+use super::{AttemptError, Connection, Endpoint, MAX_SMALL_BODY_BYTES, Request};
 use crate::{ClientError, Result};
 use bytes::Bytes;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -62,6 +62,7 @@ impl Connection {
             probe_timeout: if is_transfer { TRANSFER_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
             first_failure_at: None,
             failure_count: 0,
+            failed_urls: Vec::new(),
             delay: INITIAL_DELAY,
         }
     }
@@ -78,9 +79,8 @@ impl Connection {
         loop {
             let endpoint = retries.select_endpoint();
             let attempt = async {
-                let response = self.send_request(&endpoint, request, request.create_body()).await?;
-                decode(read_body(response).await?)
-                    .map_err(|cause| AttemptError::from_message(format!("invalid reply: {cause}")))
+                decode(self.exchange_bodies(&endpoint, request).await?)
+                    .map_err(AttemptError::from_invalid_reply)
             };
             if let Some(value) = retries.run_attempt(&endpoint, attempt).await? {
                 return Ok(value);
@@ -96,6 +96,8 @@ pub(crate) struct Retries<'a> {
     probe_timeout: Duration,
     first_failure_at: Option<Instant>,
     failure_count: usize,
+    /// The nodes that have failed since the last delay.
+    failed_urls: Vec<String>,
     delay: Duration,
 }
 
@@ -104,8 +106,14 @@ impl Retries<'_> {
         let is_available = |holder: &&Arc<Endpoint>| {
             holder.failed_at.lock().is_none_or(|time| time.elapsed() > AVOIDANCE_PERIOD)
         };
-        let current = &self.connection.endpoints[self.connection.current_index.load(Relaxed)];
-        self.holders.iter().find(is_available).unwrap_or(current).clone()
+        let Connection { endpoints, current_index, .. } = self.connection;
+        let (earlier, later) = endpoints.split_at(current_index.load(Relaxed));
+        let mut candidates = self.holders.iter().filter(is_available).chain(later).chain(earlier);
+        candidates.find(|endpoint| self.is_untried(endpoint)).unwrap_or(&later[0]).clone()
+    }
+
+    fn is_untried(&self, endpoint: &Endpoint) -> bool {
+        !self.failed_urls.contains(&endpoint.url)
     }
 
     /// Restarts the retry timeout, after an attempt made progress.
@@ -130,7 +138,7 @@ impl Retries<'_> {
         };
         let (error, delay) = match result {
             Ok(value) => return Ok(Some(value)),
-            Err(AttemptError::Node { message, retry_after }) => {
+            Err(AttemptError::Node { message, retry_after, .. }) => {
                 let error = ClientError::Unavailable(format!("{}: {message}", endpoint.url));
                 (error, self.record_failure(endpoint, retry_after))
             }
@@ -146,7 +154,9 @@ impl Retries<'_> {
         };
         let elapsed = self.first_failure_at.get_or_insert_with(Instant::now).elapsed();
         // Silent nodes can use up the timeout before the others have been tried once.
-        let is_first_round = delay.is_zero() && self.failure_count < endpoints.len();
+        let is_first_round = delay.is_zero()
+            && self.failure_count < endpoints.len()
+            && endpoints.iter().chain(&self.holders).any(|endpoint| self.is_untried(endpoint));
         if elapsed + delay > retry_timeout && !is_first_round {
             return Err(error);
         }
@@ -159,6 +169,7 @@ impl Retries<'_> {
     /// Moves on from `endpoint`, and returns the delay before the next attempt.
     fn record_failure(&mut self, endpoint: &Arc<Endpoint>, retry_after: Duration) -> Duration {
         *endpoint.failed_at.lock() = Some(Instant::now());
+        self.failed_urls.push(endpoint.url.clone());
         let Connection { endpoints, current_index, .. } = self.connection;
         let Some(index) = endpoints.iter().position(|other| Arc::ptr_eq(other, endpoint)) else {
             return Duration::ZERO;
@@ -174,8 +185,37 @@ impl Retries<'_> {
         if !self.failure_count.is_multiple_of(endpoints.len().min(MAX_ROUND_LENGTH)) {
             return Duration::ZERO;
         }
+        self.failed_urls.clear();
         let delay = self.delay.max(retry_after);
         self.delay = MAX_DELAY.min(self.delay * 2);
         delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClientOptions;
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_holders_are_tried_once_before_the_other_nodes() {
+        let urls: Vec<_> = (1..=5).map(|index| format!("http://node-{index}.invalid")).collect();
+        let connection =
+            Connection::new(&ClientOptions::new(urls.clone(), "token".into())).unwrap();
+        let (mut retries, mut tried_urls) =
+            (connection.start_retries(&urls[..3], true), Vec::new());
+        loop {
+            let endpoint = retries.select_endpoint();
+            tried_urls.push(endpoint.url.clone());
+            assert!(tried_urls.len() <= urls.len(), "{tried_urls:?}");
+            // The clock advances as for a probe's timeout, and the attempt never starts a probe.
+            sleep(MAX_PROBE_TIMEOUT + PROBE_INTERVAL).await;
+            let attempt = async { Err::<(), _>(AttemptError::from_message("silent")) };
+            if retries.run_attempt(&endpoint, attempt).await.is_err() {
+                break;
+            }
+        }
+        tried_urls[3..].sort();
+        assert_eq!(tried_urls, urls);
     }
 }

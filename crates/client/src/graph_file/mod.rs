@@ -173,14 +173,19 @@ pub fn read_graph_file(path: &Path) -> io::Result<Vec<u8>> {
         return Err(io::Error::other(describe_size_limit()));
     }
     if size <= SCAN_BLOCK_BYTES {
-        let mut bytes = Vec::with_capacity(size);
-        file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-        return Ok(bytes);
+        return read_graph_stream(file);
     }
     let mut bytes = vec![0; size];
     bytes.par_chunks_mut(SCAN_BLOCK_BYTES).enumerate().try_for_each(|(index, block)| {
         file.read_exact_at(block, (index * SCAN_BLOCK_BYTES) as u64)
     })?;
+    Ok(bytes)
+}
+
+/// Reads from the current offset of `stream`. The parser refuses a result that exceeds its limit.
+pub fn read_graph_stream(stream: File) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    stream.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
     Ok(bytes)
 }
 

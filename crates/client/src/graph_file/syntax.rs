@@ -73,11 +73,32 @@ impl<'de> Deserialize<'de> for Integer {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a map of limits")]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct LimitFields {
     memory_bytes: Option<Integer>,
     fuel: Option<Integer>,
     output_bytes: Option<Integer>,
+}
+
+struct LimitsVisitor;
+
+impl<'de> Visitor<'de> for LimitsVisitor {
+    type Value = LimitFields;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map of limits")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<LimitFields, A::Error> {
+        LimitFields::deserialize(de::value::MapAccessDeserializer::new(map))
+    }
+}
+
+/// The derived function would also accept a list.
+impl<'de> Deserialize<'de> for LimitFields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(LimitsVisitor)
+    }
 }
 
 impl LimitFields {

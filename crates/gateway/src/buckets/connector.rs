@@ -3,29 +3,33 @@
 //! The body of an S3 error can repeat the request's session token, and the library would put it in
 //! its log and its errors. So only the error's code passes this layer.
 
-use super::BucketEndpoint;
-use axum::http::{StatusCode, header::CONTENT_RANGE};
+use super::document::{ListingSummary, read_root_name};
+use super::{BucketEndpoint, lease::WriteDeadline, socket::SocketConnector};
+use axum::http::{Method, StatusCode, header::CONTENT_RANGE};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_client::{ClientOptions, create_tls_configuration};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::Incoming;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
 };
-use std::{fmt, time::Duration};
+use std::{fmt, io, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a response's header, and for each part of its body.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request with a body has one more second for each multiple of this.
 const MIN_BYTES_PER_SECOND: u64 = 64 << 10;
 const MAX_ERROR_BYTES: usize = 64 << 10;
+const MAX_DOCUMENT_BYTES: usize = 64 << 20;
+/// The codes that mark an error as transient, whatever its status.
+const TRANSIENT_CODES: [&str; 4] =
+    ["InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"];
 
 /// A response that a retry would not change.
 #[derive(Debug)]
@@ -37,6 +41,16 @@ pub struct Refusal {
 impl Refusal {
     pub fn is_absence(&self) -> bool {
         self.status == StatusCode::NOT_FOUND
+    }
+
+    /// Whether the condition of a PUT may be the cause, because it is false or not supported.
+    pub fn may_concern_condition(&self) -> bool {
+        matches!(self.status.as_u16(), 400 | 404 | 409 | 412 | 501)
+    }
+
+    /// A repeated completion finds no upload if the first one succeeded and lost its reply.
+    pub fn is_absent_upload(&self) -> bool {
+        self.code.as_deref() == Some("NoSuchUpload")
     }
 }
 
@@ -57,34 +71,47 @@ impl fmt::Display for Refusal {
 impl std::error::Error for Refusal {}
 
 #[derive(Clone, Debug)]
-pub struct Connector(Client<HttpsConnector<HttpConnector>, HttpRequestBody>);
+pub struct Connector {
+    client: Client<HttpsConnector<SocketConnector>, HttpRequestBody>,
+    tls: Arc<rustls::ClientConfig>,
+}
 
 impl Connector {
     pub fn new(endpoints: &[BucketEndpoint]) -> Self {
         let urls = endpoints.iter().map(ToString::to_string).collect();
         let tls = create_tls_configuration(&ClientOptions::new(urls, String::new()))
             .expect("there is no CA certificate to parse");
-        let mut connector = HttpConnector::new();
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let builder = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        Self(
-            Client::builder(TokioExecutor::new())
-                .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(Duration::from_secs(15))
-                .build(builder.enable_http1().wrap_connector(connector)),
-        )
+        Self::from_tls(Arc::new(tls), None)
+    }
+
+    /// A connector with its own connections, which send nothing after `deadline`.
+    pub fn with_deadline(&self, deadline: WriteDeadline) -> Self {
+        Self::from_tls(self.tls.clone(), Some(deadline))
+    }
+
+    fn from_tls(tls: Arc<rustls::ClientConfig>, deadline: Option<WriteDeadline>) -> Self {
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(Duration::from_secs(15))
+            .build(HttpsConnector::from((SocketConnector::new(deadline), tls.clone())));
+        Self { client, tls }
     }
 
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let send_seconds = request.body().content_length() as u64 / MIN_BYTES_PER_SECOND;
         let duration = IDLE_TIMEOUT + Duration::from_secs(send_seconds);
-        let response = timeout(duration, self.0.request(request)).await;
-        let response = response.map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?;
+        // Only a listing is a GET with a query, and only multipart uploads use POST.
+        let is_listing = request.method() == Method::GET && request.uri().query().is_some();
+        let expects_document = is_listing || request.method() == Method::POST;
+        let response = timeout(duration, self.client.request(request)).await;
+        // The library repeats a conditional PUT only after this kind of error.
+        let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let mut response =
             response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let status = response.status();
+        if status.is_success() && expects_document {
+            return check_document(response.map(limit_idle_time), is_listing).await;
+        }
         if status.is_success() {
             // rclone answers a request for a range with status 200.
             if response.headers().contains_key(CONTENT_RANGE) {
@@ -92,24 +119,54 @@ impl Connector {
             }
             return Ok(response.map(limit_idle_time));
         }
-        let code = read_error_code(response.into_body()).await;
-        let is_transient = status.is_server_error()
-            || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
-            || code.as_deref() == Some("RequestTimeout");
-        if !is_transient {
-            return Err(HttpError::new(HttpErrorKind::InvalidRequest, Refusal { status, code }));
-        }
-        let mut response = HttpResponse::new(Bytes::from(code.unwrap_or_default()).into());
-        *response.status_mut() =
-            if status.is_server_error() { status } else { StatusCode::SERVICE_UNAVAILABLE };
-        Ok(response)
+        convert_failure(status, read_error_code(response.into_body()).await)
     }
+}
+
+/// Returns a response that the library retries, or else a [`Refusal`].
+fn convert_failure(status: StatusCode, code: Option<String>) -> Result<HttpResponse, HttpError> {
+    let is_transient = status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
+        || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
+        || code.as_deref().map_or(status.is_success(), |code| TRANSIENT_CODES.contains(&code));
+    if !is_transient {
+        return Err(HttpError::new(HttpErrorKind::InvalidRequest, Refusal { status, code }));
+    }
+    let mut response = HttpResponse::new(Bytes::from(code.unwrap_or_default()).into());
+    *response.status_mut() =
+        if status.is_server_error() { status } else { StatusCode::SERVICE_UNAVAILABLE };
+    Ok(response)
+}
+
+/// S3 can send an error after the status 200, and the library takes any XML for an empty listing.
+/// A listing gets its [`ListingSummary`] as an extension.
+async fn check_document(
+    response: HttpResponse,
+    is_listing: bool,
+) -> Result<HttpResponse, HttpError> {
+    let (mut head, body) = response.into_parts();
+    let body = Limited::new(body, MAX_DOCUMENT_BYTES).collect().await;
+    let body =
+        body.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, io::Error::other(error)))?;
+    let body = body.to_bytes();
+    if read_root_name(&body).is_none_or(|name| name == "Error") {
+        return convert_failure(head.status, find_error_code(&body));
+    }
+    if is_listing {
+        let Some(summary) = ListingSummary::parse(&body) else {
+            return convert_failure(head.status, None);
+        };
+        head.extensions.insert(summary);
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
 }
 
 async fn read_error_code(body: Incoming) -> Option<String> {
     let body = timeout(IDLE_TIMEOUT, Limited::new(body, MAX_ERROR_BYTES).collect()).await;
-    let body = body.ok()?.ok()?.to_bytes();
-    let code = str::from_utf8(&body).ok()?.split_once("<Code>")?.1.split_once("</Code>")?.0;
+    find_error_code(&body.ok()?.ok()?.to_bytes())
+}
+
+fn find_error_code(body: &[u8]) -> Option<String> {
+    let code = str::from_utf8(body).ok()?.split_once("<Code>")?.1.split_once("</Code>")?.0;
     (code.len() <= 64 && code.bytes().all(|byte| byte.is_ascii_alphanumeric())).then(|| code.into())
 }
 

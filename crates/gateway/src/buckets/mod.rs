@@ -4,16 +4,21 @@
 //! in the tenant's request, which it keeps no longer than the request.
 
 mod connector;
+mod document;
 mod endpoint;
 mod ingest;
+mod lease;
+mod socket;
 mod write;
 
 pub use endpoint::BucketEndpoint;
 
 use crate::error::{ApiError, Result};
 use connector::{Connector, Refusal};
+use document::{ListedKey, ListingSummary};
 use hashfold_client::api::{Bucket, BucketObject, BucketPage, ErrorCode, TIME_VERSION_PREFIX};
 use hashfold_model::{Map, TenantId};
+use lease::{LeaseTable, WriteDeadline};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
@@ -42,6 +47,7 @@ pub struct BucketService {
     allowed_endpoints: Vec<BucketEndpoint>,
     /// Created on first use, since it loads the system's certificates.
     connector: OnceLock<Connector>,
+    leases: OnceLock<Arc<LeaseTable>>,
     transfer_permits: Arc<Semaphore>,
     tenant_permits: Mutex<Map<TenantId, Arc<Semaphore>>>,
 }
@@ -80,6 +86,7 @@ impl BucketService {
         Self {
             allowed_endpoints,
             connector: OnceLock::new(),
+            leases: OnceLock::new(),
             transfer_permits: Arc::new(Semaphore::new(MAX_TRANSFER_COUNT)),
             tenant_permits: Mutex::default(),
         }
@@ -87,6 +94,14 @@ impl BucketService {
 
     /// Makes no request.
     pub fn open_bucket(&self, bucket: Bucket) -> Result<OpenBucket> {
+        self.open_bucket_until(bucket, None)
+    }
+
+    fn open_bucket_until(
+        &self,
+        bucket: Bucket,
+        deadline: Option<WriteDeadline>,
+    ) -> Result<OpenBucket> {
         check_bucket(&bucket)?;
         let endpoint: BucketEndpoint =
             bucket.get_endpoint().parse().map_err(ApiError::from_invalid_input)?;
@@ -112,6 +127,8 @@ impl BucketService {
         let retry_timeout = Duration::from_secs(24 * 3600);
         let retries = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout, ..<_>::default() };
         let connector = self.connector.get_or_init(|| Connector::new(&self.allowed_endpoints));
+        let connector =
+            deadline.map_or_else(|| connector.clone(), |end| connector.with_deadline(end));
         let store = AmazonS3Builder::new()
             .with_endpoint(endpoint.to_string())
             .with_bucket_name(&bucket.name)
@@ -119,7 +136,7 @@ impl BucketService {
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_skip_signature(is_anonymous)
             .with_retry(retries)
-            .with_http_connector(connector.clone())
+            .with_http_connector(connector)
             .build()
             .map_err(ApiError::from_invalid_input)?;
         Ok(OpenBucket { store, bucket })
@@ -173,6 +190,9 @@ impl OpenBucket {
     fn convert_error(&self, key: &str, error: object_store::Error) -> ApiError {
         let url = self.bucket.format_url(key);
         let (code, cause) = match (find_refusal(&error), &error) {
+            (Some(refusal), _) if refusal.is_absent_upload() => {
+                (ErrorCode::Unavailable, refusal.to_string())
+            }
             (Some(refusal), _) if refusal.is_absence() => {
                 (ErrorCode::NotFound, refusal.to_string())
             }
@@ -206,14 +226,45 @@ impl OpenBucket {
             )));
         }
         let delimiter = (!is_recursive).then_some("/".into());
-        let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+        let options = PaginatedListOptions {
+            delimiter,
+            page_token: page_token.clone(),
+            ..Default::default()
+        };
         let page = self.store.list_paginated(Some(prefix), options).await;
-        let page = page.map_err(|error| self.convert_error(prefix, error))?;
-        Ok(BucketPage {
-            objects: page.result.objects.into_iter().map(convert_metadata).collect(),
-            directories: page.result.common_prefixes.into_iter().map(String::from).collect(),
-            page_token: page.page_token.filter(|token| !token.is_empty()),
-        })
+        let mut page = page.map_err(|error| self.convert_error(prefix, error))?;
+        let create_error = |cause: String| {
+            ApiError::from_invalid_input(format!("{}: {cause}", self.bucket.format_url(prefix)))
+        };
+        let summary: ListingSummary =
+            page.result.extensions.remove().expect("the connector summarizes every listing");
+        let next_token = page.page_token.filter(|token| !token.is_empty());
+        if summary.is_truncated && (next_token.is_none() || next_token == page_token) {
+            return Err(create_error(
+                "the listing is truncated and has no new continuation token; the bucket's server \
+                 must implement ListObjectsV2"
+                    .into(),
+            ));
+        }
+        let mut directories =
+            Vec::from_iter(page.result.common_prefixes.into_iter().map(String::from));
+        let mut objects = Vec::new();
+        for (metadata, ListedKey { key }) in page.result.objects.into_iter().zip(summary.contents) {
+            let object = convert_metadata(metadata);
+            match key.strip_prefix(&object.key).filter(|_| key.starts_with(prefix)) {
+                Some("") => objects.push(object),
+                // The marker of the listed directory itself.
+                Some("/") if key == prefix => {}
+                Some("/") if object.size == 0 && !object.key.is_empty() => {
+                    directories.push(object.key)
+                }
+                _ => {
+                    let cause = format!("the key {key:?} has an empty segment or another prefix");
+                    return Err(create_error(cause));
+                }
+            }
+        }
+        Ok(BucketPage { objects, directories, page_token: next_token })
     }
 
     /// `None` is a key that the bucket lacks.
@@ -264,7 +315,10 @@ impl OpenBucket {
     ) -> Result<bytes::Bytes> {
         let length = range.as_ref().map_or(object.size, |range| range.end - range.start);
         match self.start_read(object, range).await?.bytes().await {
-            Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),
+            // A server of plain files does not isolate a response from a concurrent write.
+            Ok(bytes) if bytes.len() as u64 == length => {
+                self.check_version(object).await.map(|()| bytes)
+            }
             Ok(_) => Err(self.create_change_error(object)),
             Err(error) => Err(self.explain_read_error(object, error).await),
         }

@@ -8,8 +8,9 @@ use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_client::api::{
-    BucketDescribeRequest, BucketIngestRequest, BucketListRequest, BucketObject, BucketPage,
-    BucketReadRequest, BucketWriteRequest, ErrorCode, MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
+    BucketDescribeRequest, BucketIngestRequest, BucketLease, BucketLeaseRequest, BucketListRequest,
+    BucketObject, BucketPage, BucketReadRequest, BucketWriteRequest, ErrorCode,
+    MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
 };
 use hashfold_node::Uploader;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -22,6 +23,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(describe_bucket_objects))
         .routes(routes!(read_bucket_range))
         .routes(routes!(ingest_bucket_objects))
+        .routes(routes!(renew_bucket_lease))
         .routes(routes!(write_bucket_objects))
 }
 
@@ -115,6 +117,24 @@ async fn ingest_bucket_objects(
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }
 
+/// Get or renew a lease for writes to a bucket
+#[utoipa::path(
+    post, path = "/v1/buckets/lease", request_body = BucketLeaseRequest,
+    responses((status = 200, body = BucketLease))
+)]
+async fn renew_bucket_lease(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<BucketLease>> {
+    caller.require_submitter()?;
+    let BucketLeaseRequest { lease } = gateway.read_json(caller.tenant, body).await?;
+    Ok(Json(match lease {
+        Some(lease) => gateway.renew_lease(lease).await?.0,
+        None => gateway.issue_lease(),
+    }))
+}
+
 /// Write stored blobs to a bucket
 #[utoipa::path(
     post, path = "/v1/buckets/write", request_body = BucketWriteRequest,
@@ -126,10 +146,9 @@ async fn write_bucket_objects(
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
-    let BucketWriteRequest { bucket, writes } = gateway.read_json(caller.tenant, body).await?;
+    let BucketWriteRequest { bucket, writes, lease } =
+        gateway.read_json(caller.tenant, body).await?;
     check_batch(&writes)?;
-    let bucket = gateway.buckets.open_bucket(bucket)?;
-    let _permits = gateway.buckets.acquire_permits(caller.tenant).await;
-    gateway.write_objects(caller.tenant, &bucket, &writes).await?;
+    gateway.write_objects(caller.tenant, bucket, &writes, lease).await?;
     Ok(StatusCode::NO_CONTENT)
 }

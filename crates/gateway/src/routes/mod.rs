@@ -18,6 +18,7 @@ mod uploads;
 use crate::Gateway;
 use crate::authentication::{authenticate_request, require_readiness};
 use crate::error::{ApiError, Result};
+use crate::isolation::end_isolated_request;
 use axum::http::{Method, Uri};
 use axum::{Json, Router, extract::State, middleware};
 use hashfold_client::api::{ErrorBody, ErrorCode};
@@ -63,8 +64,10 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let authentication = middleware::from_fn_with_state(gateway.clone(), authenticate_request);
-    let authenticated_routes =
-        Router::from(create_authenticated_routes()).route_layer(authentication);
+    let isolation = middleware::from_fn_with_state(gateway.clone(), end_isolated_request);
+    let authenticated_routes = Router::from(create_authenticated_routes())
+        .route_layer(isolation)
+        .route_layer(authentication);
     Router::from(create_public_routes())
         .merge(authenticated_routes)
         .merge(crate::dashboard::create_routes())

@@ -98,15 +98,17 @@ impl Context {
         milestone: Milestone,
         requires_path_names: bool,
     ) -> anyhow::Result<JobReport> {
-        let (path, directory) = GraphSource::resolve_path(&arguments.graph.graph);
+        let path = &arguments.graph.graph;
         let retention = arguments.graph.get_retention();
         let mut submission = self.client.create_submission(&arguments.get_options(), milestone)?;
-        let sending =
-            submission.send_changed_inputs(path, retention, directory, requires_path_names);
-        if let Some(report) = sending.await? {
-            return Ok(report);
+        if let Some(directory) = GraphSource::find_directory(path) {
+            let sending =
+                submission.send_changed_inputs(path, retention, directory, requires_path_names);
+            if let Some(report) = sending.await? {
+                return Ok(report);
+            }
+            submission.send_prefix(path).await;
         }
-        submission.send_prefix(path).await;
         let source = GraphSource::read(path)?;
         let explain_error = |error| source.explain_error(error);
         let source_file = SourceFile { bytes: source.bytes.clone(), retention };

@@ -27,7 +27,7 @@ pub fn compute_expected_records(
     let mut objects = Objects::default();
     for object in resolve_files(&mut file, hash_paths(&paths, &|_| {})).unwrap().1 {
         let bytes = match object.source {
-            Source::File(path) => std::fs::read(path).unwrap().into(),
+            Source::File(path, _) => std::fs::read(path).unwrap().into(),
             Source::Memory(bytes) => bytes,
         };
         objects.insert_object(Object::new(object.handle.kind, bytes).unwrap());

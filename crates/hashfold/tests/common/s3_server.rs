@@ -24,6 +24,8 @@ pub enum Fault {
     Respond(&'static str, String, String),
     /// Closes the connection after this many bytes of the response.
     Disconnect(u64),
+    /// Selects the fault in the thread of this request, so it may block.
+    Defer(Box<dyn FnOnce() -> Option<Fault> + Send>),
 }
 
 /// Receives a request's head.
@@ -52,13 +54,17 @@ fn relay_request(client: TcpStream, address: &str, state: &Mutex<ProxyState>) ->
         state.request_heads.push(head.clone());
         state.select_fault.as_mut().and_then(|select| select(&head))
     };
+    let fault = match fault {
+        Some(Fault::Defer(select)) => select(),
+        fault => fault,
+    };
     let limit = match fault {
         Some(Fault::Respond(status, headers, body)) => {
             let headers = format!("{headers}connection: close\r\ncontent-length: {}", body.len());
             return write!(&client, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}");
         }
         Some(Fault::Disconnect(limit)) => limit,
-        None => u64::MAX,
+        Some(Fault::Defer(_)) | None => u64::MAX,
     };
     let mut server = TcpStream::connect(address)?;
     server.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())?;

@@ -11,18 +11,18 @@ use crate::common::{
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
-const SESSION_TOKEN: &str = "test-session-token";
+pub const SESSION_TOKEN: &str = "test-session-token";
 const NODE_KEY_ID: &str = "key-id-of-the-node";
 
-struct Fixture {
-    cluster: Cluster,
-    server: S3Server,
+pub struct Fixture {
+    pub cluster: Cluster,
+    pub server: S3Server,
     /// `root/NAME` is the bucket `NAME`.
-    storage: Workspace,
+    pub storage: Workspace,
 }
 
 impl Fixture {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let storage = Workspace::create();
         let server = S3Server::start(&storage.get_path("root"));
         storage.write_file("root/data/small", "7777");
@@ -36,7 +36,7 @@ impl Fixture {
         Self { cluster, server, storage }
     }
 
-    fn run_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> CommandOutput {
+    pub fn run_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> CommandOutput {
         wait_for_cache_expiry();
         let mut command = self.cluster.create_command(arguments);
         command.env("XDG_CACHE_HOME", self.cluster.workspace.get_path("cache")).envs([
@@ -48,11 +48,11 @@ impl Fixture {
         run_command(command.envs(variables.iter().copied()), b"")
     }
 
-    fn run_command(&self, arguments: &[&str]) -> CommandOutput {
+    pub fn run_command(&self, arguments: &[&str]) -> CommandOutput {
         self.run_with(arguments, &[])
     }
 
-    fn put_path(&self, path: &str) -> String {
+    pub fn put_path(&self, path: &str) -> String {
         let record = self.run_command(&["put", path]).expect_status(0).get_last_record();
         get_text(&record, "hash").into()
     }
@@ -61,7 +61,7 @@ impl Fixture {
         self.server.take_requests().iter().filter(|head| head.starts_with(start)).count()
     }
 
-    fn get_stored_bytes(&self) -> u64 {
+    pub fn get_stored_bytes(&self) -> u64 {
         get_count(&self.cluster.expect_success(&["storage"]).get_last_record(), "stored_bytes")
     }
 }

@@ -94,3 +94,32 @@ async fn protect_request_on_a_stale_view_does_not_report_a_stored_object_unknown
     let results = stale_node.replication().locate_objects(Some(TENANT), &[hashes[index]]).await;
     assert_eq!(results, [Err(LocateError::Unavailable)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_loses_its_peers_ends_its_evaluations_as_unavailable() {
+    for action in ["evaluate", "verify"] {
+        let mut cluster = Cluster::start(5).await;
+        let mut unused_step = create_step("unused", "toolbox", "sum 1", &[]);
+        let mut output_step = create_step("output", "toolbox", "sum 2", &[]);
+        (unused_step["output"], output_step["output"]) = (false.into(), true.into());
+        let lines = [cluster.upload_module("toolbox").await, unused_step, output_step];
+        cluster.run_checked(&lines).await;
+        let graph = crate::harness::parse_graph(&lines);
+        let label = graph.labels().iter().find(|label| !label.is_output).unwrap();
+        let computation = graph.compute_hashes()[label.step as usize];
+        let node = cluster.nodes[&4].clone();
+        let mut router = create_router(node, Signer::from_secret(b"test"), <_>::default());
+        let request = Request::post(format!("/v1/computations/{computation}/{action}"));
+        let request = request.header("authorization", "Bearer t").body(Body::empty()).unwrap();
+        let earlier_count = cluster.sum_loads(|load| load.execution_count);
+        let isolate_node = async {
+            while cluster.sum_loads(|load| load.execution_count) == earlier_count {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            cluster.network.isolate_node(4);
+        };
+        let exchange = async { tokio::join!(biased; isolate_node, router.call(request)).1 };
+        let response = tokio::time::timeout(Duration::from_secs(30), exchange).await.unwrap();
+        assert_eq!(response.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE, "{action}");
+    }
+}

@@ -1,0 +1,216 @@
+//! Bucket transfers whose requests are abandoned, or whose server answers wrongly.
+
+use crate::buckets::{Fixture, SESSION_TOKEN};
+use crate::common::s3_server::{Fault, wait_for_cache_expiry};
+use crate::common::{Cluster, generate_bytes};
+use hashfold_client::api::BUCKET_LEASE_DURATION;
+use parking_lot::Mutex;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
+use std::{fs, thread};
+
+/// Receives the node's connection of a request, and may keep it from the client.
+type Interceptor = dyn Fn(&str, TcpStream) -> Option<TcpStream> + Send + Sync;
+
+fn relay_request(client: TcpStream, address: &str, intercept: &Interceptor) -> io::Result<()> {
+    let (mut reader, mut head) = (BufReader::new(&client), String::new());
+    while reader.read_line(&mut head)? > "\r\n".len() {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut node = TcpStream::connect(address)?;
+    node.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())?;
+    io::copy(&mut reader.take(length.unwrap_or(0)), &mut node)?;
+    intercept(&head, node).map_or(Ok(()), |mut node| io::copy(&mut node, &mut &client).map(drop))
+}
+
+/// Returns the URL of a proxy that sends each request to the next node.
+pub fn start_load_balancer(
+    cluster: &Cluster,
+    intercept: impl Fn(&str, TcpStream) -> Option<TcpStream> + Send + Sync + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (nodes, intercept) = (cluster.list_nodes(), Arc::new(intercept));
+    thread::spawn(move || {
+        for (client, node) in listener.incoming().flatten().zip(nodes.iter().cycle()) {
+            let (address, intercept) = (node.endpoint.replace("http://", ""), intercept.clone());
+            thread::spawn(move || relay_request(client, &address, &*intercept));
+        }
+    });
+    url
+}
+
+fn put_contents(fixture: &Fixture, contents: impl AsRef<[u8]>) -> String {
+    fixture.cluster.workspace.write_file("input", contents);
+    fixture.put_path("input")
+}
+
+fn create_response(status: &'static str, body: &str) -> Option<Fault> {
+    Some(Fault::Respond(status, String::new(), body.into()))
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_abandoned_write_does_not_replace_a_newer_object() {
+    let fixture = Fixture::start();
+    let [old_hash, new_hash] = ["old", "new"].map(|text| put_contents(&fixture, text));
+    // The first PUT fails only after both commands, and its node would then repeat it.
+    let (arrival_sender, arrivals) = mpsc::channel();
+    let (release_sender, releases) = mpsc::channel::<()>();
+    let mut channels = Some((arrival_sender, releases));
+    fixture.server.inject_faults(move |head| {
+        let (arrival_sender, releases) = channels.take_if(|_| head.starts_with("PUT"))?;
+        Some(Fault::Defer(Box::new(move || {
+            arrival_sender.send(()).unwrap();
+            _ = releases.recv();
+            create_response("503 Slow Down", "")
+        })))
+    });
+    // The client loses the connection of its first write, and the node does not notice that.
+    let (connection_sender, abandoned_connections) = mpsc::channel();
+    let arrivals = Mutex::new(Some(arrivals));
+    let endpoint = start_load_balancer(&fixture.cluster, move |head, node| {
+        let is_write = head.starts_with("POST /v1/buckets/write");
+        let Some(arrivals) = arrivals.lock().take_if(|_| is_write) else { return Some(node) };
+        _ = arrivals.recv_timeout(BUCKET_LEASE_DURATION);
+        connection_sender.send(node).unwrap();
+        None
+    });
+    for hash in [old_hash, new_hash] {
+        let arguments = ["get", &hash, "-o", "s3://data/result"];
+        fixture.run_with(&arguments, &[("HASHFOLD_ENDPOINT", &endpoint)]).expect_status(0);
+    }
+    drop(release_sender);
+    let reply = io::read_to_string(abandoned_connections.recv().unwrap()).unwrap();
+    assert_eq!(fixture.storage.read_file("root/data/result"), b"new");
+    assert!(reply.contains("lease"), "{reply}");
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_slow_write_renews_its_lease_through_any_node() {
+    let fixture = Fixture::start();
+    let hash = put_contents(&fixture, "slow");
+    fixture.server.inject_faults(|head| {
+        head.starts_with("PUT").then(|| {
+            Fault::Defer(Box::new(|| {
+                thread::sleep(BUCKET_LEASE_DURATION.mul_f64(1.5));
+                None
+            }))
+        })
+    });
+    let endpoint = start_load_balancer(&fixture.cluster, |_, node| Some(node));
+    let arguments = ["get", &hash, "-o", "s3://data/result"];
+    fixture.run_with(&arguments, &[("HASHFOLD_ENDPOINT", &endpoint)]).expect_status(0);
+    assert_eq!(fixture.storage.read_file("root/data/result"), b"slow");
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_put_names_the_version_that_it_replaces_if_the_server_allows_that() {
+    let fixture = Fixture::start();
+    let write_text = |text: &str| {
+        let hash = put_contents(&fixture, text);
+        fixture.run_command(&["get", &hash, "-o", "s3://data/result"]).expect_status(0);
+        assert_eq!(fixture.storage.read_file("root/data/result"), text.as_bytes());
+        fixture.server.take_requests().into_iter().find(|head| head.starts_with("PUT")).unwrap()
+    };
+    assert!(write_text("first").contains("if-none-match: *"));
+    // The MD5 of "first".
+    assert!(write_text("second").contains("if-match: \"8b04d5e3775d298e78455efc5ca404d5\""));
+    for status in ["501 Not Implemented", "400 Bad Request", "412 Precondition Failed"] {
+        let select =
+            move |head: &str| create_response(status, "").filter(|_| head.contains("if-match"));
+        fixture.server.inject_faults(select);
+        write_text(status);
+    }
+    let select =
+        |head: &str| create_response("403 Forbidden", "").filter(|_| head.starts_with("HEAD"));
+    fixture.server.inject_faults(select);
+    write_text("the credentials cannot read");
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_small_object_that_changes_during_its_response_is_refused() {
+    let fixture = Fixture::start();
+    let path = fixture.storage.get_path("root/data/small");
+    // The header is that of "7777", whose MD5 is the ETag, and the body has parts of two versions.
+    let headers = "etag: \"d79c8788088c2193f0244d8f1f36d2db\"\r\n\
+                   last-modified: Mon, 04 Jan 2027 10:00:00 GMT\r\n";
+    fixture.server.inject_faults(move |head| {
+        head.starts_with("GET /data/small").then(|| {
+            fs::write(&path, "8888").unwrap();
+            wait_for_cache_expiry();
+            Fault::Respond("200 OK", headers.into(), "7788".into())
+        })
+    });
+    let stored_bytes = fixture.get_stored_bytes();
+    fixture.run_command(&["put", "s3://data/small"]).expect_invalid_input(&["small changed"]);
+    assert_eq!(fixture.get_stored_bytes(), stored_bytes);
+    let methods = fixture.server.take_requests().into_iter().map(|head| head[..4].to_owned());
+    assert_eq!(methods.collect::<Vec<_>>(), ["HEAD", "GET ", "HEAD"]);
+}
+
+/// Lists empty objects.
+fn format_listing(keys: &[&str], is_truncated: bool) -> String {
+    let fields = "<Size>0</Size><LastModified>2027-01-04T10:00:00Z</LastModified>";
+    let contents = keys.iter().map(|key| format!("<Contents><Key>{key}</Key>{fields}</Contents>"));
+    let contents = contents.collect::<Vec<_>>().concat();
+    format!(
+        "<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{contents}</ListBucketResult>"
+    )
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_incomplete_listing_is_repeated_or_refused() {
+    let fixture = Fixture::start();
+    let hash = fixture.put_path("s3://data");
+    let mut documents = vec!["<Error><Code>InternalError</Code></Error>", "<html></html>", ""];
+    fixture.server.inject_faults(move |_| create_response("200 OK", documents.pop()?));
+    assert_eq!(fixture.put_path("s3://data"), hash);
+    fixture.server.inject_faults(|_| create_response("200 OK", &format_listing(&["a"], true)));
+    fixture.run_command(&["put", "s3://data"]).expect_invalid_input(&["listing is truncated"]);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_directory_marker_is_a_directory() {
+    let fixture = Fixture::start();
+    let inject_listing = |keys: &[&str]| {
+        let listing = format_listing(keys, false);
+        fixture.server.inject_faults(move |_| create_response("200 OK", &listing));
+    };
+    inject_listing(&["set/", "set/2026/", "set/2026/a", "set/2027/", "set/2028/01/"]);
+    let workspace = &fixture.cluster.workspace;
+    workspace.write_file("set/2026/a", "");
+    for name in ["set/2027", "set/2028/01"] {
+        fs::create_dir_all(workspace.get_path(name)).unwrap();
+    }
+    assert_eq!(fixture.put_path("s3://data/set/"), fixture.put_path("set"));
+    inject_listing(&["/a"]);
+    fixture.run_command(&["put", "s3://data"]).expect_invalid_input(&["empty segment"]);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_failed_completion_is_repeated_or_reported_by_its_code_alone() {
+    let fixture = Fixture::start();
+    let contents = generate_bytes(9 << 20, 0);
+    let arguments = ["get", &put_contents(&fixture, &contents), "-o", "s3://data/large"];
+    let is_completion = |head: &str| head.starts_with("POST") && head.contains("uploadId=");
+    let mut faults = vec![Fault::Disconnect(0)];
+    faults
+        .splice(..0, create_response("404 Not Found", "<Error><Code>NoSuchUpload</Code></Error>"));
+    fixture.server.inject_faults(move |head| is_completion(head).then(|| faults.pop())?);
+    fixture.run_command(&arguments).expect_status(0);
+    assert!(fixture.storage.read_file("root/data/large") == contents);
+
+    let error = format!("<Error><Code>ExpiredToken</Code><Token>{SESSION_TOKEN}</Token></Error>");
+    let select =
+        move |head: &str| create_response("200 OK", &error).filter(|_| is_completion(head));
+    fixture.server.inject_faults(select);
+    let message = fixture.run_command(&arguments).expect_status(2).stderr;
+    assert!(message.contains("ExpiredToken") && !message.contains(SESSION_TOKEN), "{message}");
+}
