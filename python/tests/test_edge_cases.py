@@ -143,7 +143,7 @@ def test_objects_of_a_built_graph_are_not_executed_again(
 def test_map_blocks_gets_the_requested_blocks(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, operation: Any, block_length: int
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.blocks.MAX_BLOCK_RESULTS", 60)
+    monkeypatch.setattr("hashfold.arrays.blocks.MAX_BLOCK_RESULTS", 20)
     monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
     array = write_and_open(tmp_path / "data.nc", np.zeros((36, 4, 2))).chunk(x0=block_length)
     [lengths] = operation(array).map_blocks(abs)
