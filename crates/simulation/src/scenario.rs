@@ -44,6 +44,14 @@ pub enum Scenario {
     TwoOutages,
     /// Nodes fail in turn and stay down, and jobs are then released
     SuccessiveFailures,
+    /// A literal of one graph is a hash in the next
+    LiteralInputs,
+    /// A release removes an entry of a directory that a base has stored
+    InheritedDirectory,
+    /// A release removes an entry of a directory whose first publication fails
+    PublicationOutage,
+    /// A deletion that kept its objects is repeated after their next upload
+    RepeatedDeletion,
     /// Uploads fill every disk, and only deletion frees space
     FullDisks,
 }
@@ -65,6 +73,8 @@ impl Scenario {
             Self::FullDisks => Some(6),
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),
+            Self::LiteralInputs | Self::RepeatedDeletion => Some(7),
+            Self::InheritedDirectory | Self::PublicationOutage => Some(5),
             _ => None,
         }
     }

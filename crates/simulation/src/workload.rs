@@ -1,5 +1,9 @@
 //! Random graphs, with the results that the single-process evaluator gives them.
 
+mod fixed;
+
+pub use fixed::SLOW_STEP_FUEL_MS;
+
 use crate::dataset::Upload;
 use crate::engine::{AWAIT, COMBINE, CONSTANT, FAIL, FakeEngine, SPLIT, TAIL_CALL, generate_blob};
 use crate::random::Random;

@@ -9,7 +9,7 @@ use hashfold_node::{Answer, AnswerStatus, GraphChanges, JobError, JobOptions, ex
 use std::sync::Arc;
 use std::time::Duration;
 
-const UNKNOWN_INPUT_PREFIX: &str = "unknown inputs";
+pub const UNKNOWN_INPUT_PREFIX: &str = "unknown inputs";
 
 impl Client {
     /// Uploads the inputs once more if they are refused as unknown, since a deletion that is still
@@ -147,6 +147,7 @@ impl Client {
         let Some(report) = report else { return Ok(Vec::new()) };
         tracing::info!(job = %id, state = ?report.status.state, totals = ?report.status.totals, "reported");
         checker.check_report(id, query, &report);
+        self.start_closure_check(tenant, id, &report.outputs);
         Ok(report.outputs)
     }
 

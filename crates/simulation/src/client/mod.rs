@@ -1,11 +1,13 @@
 //! A client, which calls random nodes as the HTTP gateway does and tells the checker every reply.
 
+mod closures;
 mod jobs;
 mod load;
 mod objects;
 mod quota;
 mod removals;
 
+pub use jobs::UNKNOWN_INPUT_PREFIX;
 pub use load::Load;
 pub use quota::{QUOTA_TENANT, QuotaLedger};
 pub use removals::Deletion;

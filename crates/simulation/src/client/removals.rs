@@ -91,17 +91,27 @@ impl Client {
         hashes: Vec<Hash>,
         is_recursive: bool,
     ) -> Result<Vec<(Hash, DeletionStatus)>> {
-        let mut deletion =
-            Deletion::new(self.cluster.checker.clone(), tenant, hashes, is_recursive);
         // As the command line does. A caller of the HTTP API may omit the epoch.
-        if self.random.draw_bool(0.5) {
-            let start = self.cluster.checker.advance_time();
-            let reading = self.call(|node| async move {
-                node.retention.read_removal_epoch(tenant).await.map_err(describe_error)
-            });
-            deletion.epoch = Some((reading.await?, start));
-        }
+        let deletion = match self.random.draw_bool(0.5) {
+            true => self.prepare_deletion(tenant, hashes, is_recursive).await?,
+            false => Deletion::new(self.cluster.checker.clone(), tenant, hashes, is_recursive),
+        };
         self.call(|node| deletion.clone().attempt_on(node)).await
+    }
+
+    /// Reads the epoch that every attempt of the deletion passes.
+    pub async fn prepare_deletion(
+        &mut self,
+        tenant: TenantId,
+        hashes: Vec<Hash>,
+        is_recursive: bool,
+    ) -> Result<Deletion> {
+        let deletion = Deletion::new(self.cluster.checker.clone(), tenant, hashes, is_recursive);
+        let start = self.cluster.checker.advance_time();
+        let reading = self.call(|node| async move {
+            node.retention.read_removal_epoch(tenant).await.map_err(describe_error)
+        });
+        Ok(Deletion { epoch: Some((reading.await?, start)), ..deletion })
     }
 
     pub async fn release_job(&mut self, tenant: TenantId, job: JobId) -> Result<()> {

@@ -4,6 +4,9 @@
 
 mod full_disks;
 mod growth;
+mod literal_inputs;
+mod repeated_deletion;
+mod shared_entries;
 mod successive_failures;
 mod two_outages;
 
@@ -51,6 +54,10 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
     let result = match cluster.settings.scenario {
         Scenario::FullDisks => create_script().run_full_disks().await,
         Scenario::Growth => create_script().run_growth().await,
+        Scenario::LiteralInputs => create_script().run_literal_inputs().await,
+        Scenario::InheritedDirectory => create_script().run_inherited_directory().await,
+        Scenario::PublicationOutage => create_script().run_publication_outage().await,
+        Scenario::RepeatedDeletion => create_script().run_repeated_deletion().await,
         Scenario::TwoOutages => create_script().run_two_outages().await,
         Scenario::SuccessiveFailures => create_script().run_successive_failures().await,
         _ => return false,

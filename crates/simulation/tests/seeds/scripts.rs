@@ -20,6 +20,34 @@ fn nothing_is_lost_or_reported_absent_after_two_overlapping_outages() {
     check_seeds(Scenario::TwoOutages, 4);
 }
 
+/// For the scenarios that have few objects, and so need more seeds for as many reads.
+fn check_small_seeds(scenario: Scenario) {
+    let reports =
+        collect_reports(0..16, &Options { scenario: Some(scenario), ..Options::default() });
+    assert_no_violation(&reports);
+    assert!(reports.iter().all(|report| report.checked_read_count >= 16));
+}
+
+#[test]
+fn a_job_needs_its_own_copy_of_an_earlier_literal() {
+    check_small_seeds(Scenario::LiteralInputs);
+}
+
+#[test]
+fn an_inherited_directory_has_its_entries() {
+    check_small_seeds(Scenario::InheritedDirectory);
+}
+
+#[test]
+fn a_directory_has_its_entries_after_an_outage_during_its_publication() {
+    check_small_seeds(Scenario::PublicationOutage);
+}
+
+#[test]
+fn a_repeated_deletion_takes_no_later_upload() {
+    check_small_seeds(Scenario::RepeatedDeletion);
+}
+
 #[test]
 fn removals_succeed_in_a_large_cluster_whose_nodes_have_failed_in_turn() {
     check_seeds(Scenario::SuccessiveFailures, 2);
