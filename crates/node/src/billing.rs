@@ -108,6 +108,17 @@ pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> S
     StepRecord { claims: [Claim { tenant, statement }].into(), ..StepRecord::default() }
 }
 
+fn merge_paid_claims(
+    tenant: TenantId,
+    claims: &[(Hash, StatementId)],
+    records: &mut [StepRecord],
+    paid_keys: &Set<Hash>,
+) {
+    for (_, record) in claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key)) {
+        record.merge(&create_claim_record(tenant, StatementId::PAID));
+    }
+}
+
 pub(crate) fn create_payment(bill: Bill) -> Payment {
     let Bill { execution_count, price, procedures } = bill;
     let items = wire::encode_versioned(ITEMS_FORMAT_VERSION, &procedures).into();
@@ -254,6 +265,11 @@ impl Billing {
         claims: &[(Hash, StatementId)],
         records: &mut [StepRecord],
     ) -> Set<Hash> {
+        let lost_keys = self
+            .storage
+            .find_steps_with_lost_claims(context.tenant, claims.iter().map(|(key, _)| key))
+            .await;
+        merge_paid_claims(context.tenant, claims, records, &lost_keys);
         let (tenant, is_stray) =
             (context.tenant, self.replication.find_recent_stray_write().is_some());
         let indexes = match context.searches_all_claims {
@@ -274,11 +290,7 @@ impl Billing {
         // This spares most refunds, and so keeps a provisional price close to the final one.
         if !unreachable_keys.is_empty() {
             let paid_keys = self.storage.find_paid_steps(tenant, unreachable_keys.clone()).await;
-            for (_, record) in
-                claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key))
-            {
-                record.merge(&create_claim_record(tenant, StatementId::PAID));
-            }
+            merge_paid_claims(tenant, claims, records, &paid_keys);
         }
         if is_stray { keys.into_iter().collect() } else { unreachable_keys }
     }
@@ -302,7 +314,9 @@ impl Billing {
             let is_final = results.iter().all(|(record, conclusion)| {
                 conclusion.is_ok() || record.as_ref().is_some_and(&is_sufficient)
             });
-            let down_count = self.get_view().members().iter().filter(|m| !m.is_up).count();
+            let view = self.get_view();
+            let down_count =
+                view.members().iter().filter(|m| !m.is_up && !view.is_stable(m.index)).count();
             if is_final || down_count >= REPLICA_COUNT || Instant::now() >= deadline {
                 return results;
             }

@@ -207,7 +207,8 @@ pub struct RequestRepair {
     pub has_lost_data: bool,
 }
 
-/// Counts the segments of which the receiver is the first holder outside `excluded_nodes`.
+/// Sums the segments of which the receiver is the first stable holder outside `excluded_nodes`, and
+/// lists its objects in those that have none. Refused unless the receiver has that view.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadInventory {
     pub tenant: TenantId,
@@ -215,11 +216,16 @@ pub struct ReadInventory {
     pub epoch: u64,
     pub lists_trees: bool,
     pub excluded_nodes: Vec<NodeIndex>,
+    pub view_version: u64,
+    /// The sender's, since a confirmation changes it within one version.
+    pub stability: hashfold_model::Stability,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
     pub stored_bytes: u64,
+    /// The hash's prefix and the size of each object that `stored_bytes` of no node includes.
+    pub unsummed_objects: Vec<(u64, u64)>,
     /// Every tree that the receiver's records show as the tenant's upload.
     pub trees: Vec<Hash>,
     /// As in [`FoundRecords`].

@@ -2,7 +2,8 @@
 //!
 //! The first sector is a header that holds a length known to be synced. It is updated after each
 //! sync and reaches the disk with the next one, so a commit is a single `fdatasync`. An invalid
-//! record below that length is data loss; one at or above it is a torn tail.
+//! record below that length is data loss; one at or above it is a torn tail. A caller that must
+//! also detect damage to the last commit pays for a second sync, with [`Log::sync_header`].
 //!
 //! Records stay in memory until a sync succeeds. A retry after a failed sync therefore writes them
 //! again, and never relies on pages that the kernel may have marked clean.
@@ -93,6 +94,8 @@ struct Shared {
     tail: Mutex<Tail>,
     writer: Mutex<Writer>,
     synced_position: AtomicU64,
+    /// The header on the disk is known to cover the records before this position.
+    header_position: AtomicU64,
     synced_length: AtomicU64,
     /// Makes concurrent syncs wait without occupying a thread each.
     commit_turn: tokio::sync::Mutex<()>,
@@ -200,6 +203,7 @@ impl Log {
             tasks: tasks.clone(),
             tail: Mutex::new(Tail { bytes: Vec::new(), end_position }),
             synced_position: end_position.into(),
+            header_position: 0.into(),
             synced_length: writer.header.synced_length.into(),
             writer: Mutex::new(writer),
             commit_turn: tokio::sync::Mutex::new(()),
@@ -227,6 +231,26 @@ impl Log {
         }
         let log = self.clone();
         run_commit(&*self.0.disk, &self.0.tasks, move || log.sync_blocking()).await
+    }
+
+    /// Makes later damage to the records that are synced so far count as data loss.
+    pub async fn sync_header(&self) -> Result<()> {
+        let position = self.0.synced_position.load(Ordering::Acquire);
+        let _turn = self.0.commit_turn.lock().await;
+        if self.0.header_position.load(Ordering::Acquire) >= position {
+            return Ok(());
+        }
+        let shared = self.0.clone();
+        let write_header = move || {
+            let writer = shared.writer.lock();
+            writer.file.write_at(0, &writer.header.encode())?;
+            writer.file.sync()?;
+            shared
+                .header_position
+                .store(shared.synced_position.load(Ordering::Acquire), Ordering::Release);
+            Ok(())
+        };
+        run_commit(&*self.0.disk, &self.0.tasks, write_header).await
     }
 
     /// Atomically and durably replaces the records appended before this future is first polled.

@@ -95,6 +95,21 @@ async fn damage_to_synced_records_is_reported_until_a_rewrite() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_to_the_last_commit_is_reported_after_a_sync_of_the_header() {
+    for seed in list_seeds(200) {
+        let mut process = Process::new(seed);
+        let (log, _) = open_log(&process).unwrap();
+        log.append(&[1; 2000]);
+        log.sync().await.unwrap();
+        log.sync_header().await.unwrap();
+        process.restart(true);
+        process.disk.flip_random_bit("test").unwrap();
+        let (_, recovery) = open_log(&process).unwrap();
+        assert!(recovery.has_lost_data || recovery.records.len() == 1, "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_syncs_share_a_commit_and_a_rewrite_keeps_later_records() {
     let mut process = Process::new(0);
     let latency = Duration::from_millis(10);

@@ -80,7 +80,10 @@ impl Storage {
     /// of a record that was on substitutes, or in a damaged file.
     async fn has_vanished(&self, hash: Hash) -> bool {
         let view = self.get_view();
-        let are_all_reachable = || view.members().iter().all(|m| self.is_reachable(&view, m.index));
+        let are_all_reachable = || {
+            let mut members = view.members().iter().filter(|m| m.is_up || !view.is_stable(m.index));
+            members.all(|member| self.is_reachable(&view, member.index))
+        };
         are_all_reachable()
             && self.locate_in_parts(None, &[hash]).await == [Err(LocateError::NotFound)]
             && self.store.find_handle(&hash).is_none()

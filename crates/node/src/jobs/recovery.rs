@@ -139,11 +139,14 @@ impl Storage {
         self.maintenance.find_losses().is_some_and(|losses| losses.is_unreachable(key.get_prefix()))
     }
 
+    /// A node whose data is repaired does not count.
     pub(crate) fn has_three_nodes_down(&self) -> bool {
         let view = self.get_view();
         // This node counts too if it is marked down, since others then pass over its replicas.
         let is_lost = |member: &&Member| !member.is_up || !self.is_reachable(&view, member.index);
-        view.members().iter().filter(is_lost).count() >= REPLICA_COUNT
+        let members =
+            view.members().iter().filter(|member| member.is_up || !view.is_stable(member.index));
+        members.filter(is_lost).count() >= REPLICA_COUNT
     }
 
     pub(super) fn has_live_packs(&self, entry: &JobEntry) -> bool {

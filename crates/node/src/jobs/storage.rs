@@ -1,5 +1,6 @@
 //! The component that loads what jobs have stored, and restores what is lost.
 
+use super::paid_steps::LostClaimCache;
 use super::recent_inputs::RecentInputs;
 use crate::Services;
 use crate::component::{Component, deref_to_services};
@@ -13,6 +14,7 @@ pub struct StorageParts {
     services: Services,
     pub(super) maintenance: Maintenance,
     pub(super) recent_inputs: Mutex<RecentInputs>,
+    pub(super) lost_claims: LostClaimCache,
 }
 
 deref_to_services!(StorageParts);
@@ -23,6 +25,7 @@ impl Storage {
             services: services.clone(),
             maintenance: maintenance.clone(),
             recent_inputs: Mutex::default(),
+            lost_claims: LostClaimCache::default(),
         });
         storage.register(|storage, _, request| storage.store_delegated_attachment(request));
         services.tasks.spawn(storage.clone().restore_missing_objects());

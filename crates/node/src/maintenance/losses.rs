@@ -26,6 +26,8 @@ pub(crate) struct Losses {
     new_lost_segments: Vec<Segment>,
     /// The segments of which every holder is lost or down.
     unreachable_segments: Vec<Segment>,
+    /// The ledger's lost segments, sorted, and each extended to the end of any that overlaps it.
+    lost_ranges: Vec<Segment>,
 }
 
 /// Finding segments walks the whole ring.
@@ -76,7 +78,14 @@ impl Losses {
             view.find_member(disk.index).is_none_or(|member| member.incarnation != disk.incarnation)
         };
         let is_unreachable = |disk: &HolderDisk| is_lost(disk) || !view.is_up(disk.index);
+        let (mut lost_ranges, mut end) = (ledger.lost_segments.clone(), 0);
+        lost_ranges.sort_unstable();
+        for (_, last) in &mut lost_ranges {
+            end = end.max(*last);
+            *last = end;
+        }
         Self {
+            lost_ranges,
             lost_disk_count: ledger.iterate_disks().filter(|disk| is_lost(disk)).count() as u64,
             new_lost_segments: find_segments(&ledger, is_lost),
             unreachable_segments: find_segments(&ledger, is_unreachable),
@@ -109,7 +118,13 @@ impl Losses {
 
     /// Whether all holders of `position` were lost at some time.
     pub fn was_lost(&self, position: Position) -> bool {
-        self.ledger.lost_segments.iter().any(|(first, last)| (*first..=*last).contains(&position))
+        let count = self.lost_ranges.partition_point(|(first, _)| *first <= position);
+        self.lost_ranges[..count].last().is_some_and(|(_, last)| position <= *last)
+    }
+
+    /// Grows with each loss.
+    pub fn count_lost_segments(&self) -> usize {
+        self.lost_ranges.len()
     }
 
     /// A segment with a holder that is only down keeps its holders in the ledger, until that one

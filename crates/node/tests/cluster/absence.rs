@@ -1,9 +1,9 @@
 //! No request takes a record that is out of reach for an absent one.
 
-use crate::deletion::{count_copies, is_readable, wait_until};
+use crate::deletion::{count_copies, is_readable, put_objects, wait_until};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_model::{Hash, NodeIndex};
-use hashfold_node::{JobError, extract_ancestry};
+use hashfold_model::{Hash, NodeIndex, Object, REPLICA_COUNT};
+use hashfold_node::{JobError, JobOptions, extract_ancestry};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -80,4 +80,69 @@ async fn jobs_are_released_after_three_nodes_have_failed_in_turn() {
     cluster.get_gateway().retention.release_job(TENANT, report.status.job).await.unwrap();
     let hash = report.outputs[0].get_result().unwrap().hash;
     wait_until("the result is collected", || count_copies(&cluster, &hash) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_released_while_three_nodes_are_down_and_its_results_are_removed_later() {
+    let mut cluster = Cluster::start(7).await;
+    let leaves = create_leaves(&mut cluster).await;
+    stop_nodes(&mut cluster, &[4, 5, 6]).await;
+    let report = cluster.run_checked(&leaves).await;
+    let (node, job) = (cluster.get_gateway().clone(), report.status.job);
+    let result = node.retention.release_job(TENANT, job).await;
+    assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
+    assert_eq!(node.control().is_job_released(TENANT, job), Ok(true));
+    let hash = report.outputs[0].get_result().unwrap().hash;
+    assert_eq!(count_copies(&cluster, &hash), REPLICA_COUNT);
+
+    start_nodes(&mut cluster, &[4, 5, 6]).await;
+    wait_until("the result is collected", || count_copies(&cluster, &hash) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_deletion_spares_a_later_upload_whose_record_is_unreachable() {
+    let mut cluster = Cluster::start(7).await;
+    let blob = Object::from_blob("uploaded twice");
+    let (hash, view) = (blob.handle().hash, cluster.get_gateway().control().subscribe_view());
+    let nodes = view.borrow().select_nodes(hash.get_prefix(), 7, |_| true);
+    let (holders, substitutes, node) =
+        (&nodes[..3], &nodes[3..6], cluster.nodes[&nodes[6]].clone());
+    put_objects(&node, std::slice::from_ref(&blob)).await;
+    let max_epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
+    let other_hash = put_objects(&node, &[Object::from_blob("ends the epoch")]).await;
+    node.retention.delete_uploads(TENANT, vec![other_hash], false, None).await.unwrap();
+
+    holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    sleep(Duration::from_secs(10)).await;
+    node.retention.upload_objects(TENANT, vec![(blob, 0)]).await.unwrap();
+    substitutes.iter().for_each(|substitute| cluster.crash_node(*substitute));
+    start_nodes(&mut cluster, holders).await;
+    let result = node.retention.delete_uploads(TENANT, vec![hash], false, Some(max_epoch)).await;
+    assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
+    start_nodes(&mut cluster, substitutes).await;
+    assert!(is_readable(&node, hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ancestors_of_a_returned_result_stay_paid_after_three_disks_are_lost() {
+    let mut cluster = Cluster::start(7).await;
+    let mut leaves = create_leaves(&mut cluster).await;
+    leaves.extend((0..400).map(|index| {
+        create_step(&format!("echo-{index}"), "toolbox", &format!("echo {index}"), &[])
+    }));
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&add_consumer(&leaves, "checksum")), options).await;
+    cluster.wait_for_report(job).await;
+    let control = cluster.get_gateway().control().clone();
+    wait_until("the ledger lists every disk", || {
+        control.get_disk_ledger().unwrap().holders.len() == 7
+    })
+    .await;
+    (4..7).for_each(|node| cluster.destroy_node(node));
+    start_nodes(&mut cluster, &[4, 5, 6]).await;
+    assert!(cluster.get_gateway().get_health_report().lost_segment_count > 0);
+
+    cluster.upload_module("toolbox").await;
+    let report = cluster.run_checked(&add_consumer(&leaves, "length")).await;
+    assert_eq!(report.status.totals.execution_count, 1);
 }

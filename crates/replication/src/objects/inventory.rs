@@ -1,16 +1,17 @@
 //! What each tenant stores, summed over the object records.
 //!
-//! Each node reports the segments of which it is the first responsive holder, so every object
-//! counts once. Nothing is maintained on the write path; a node scans its table when it is asked.
+//! Each node sums the segments of which it is the first stable, responsive holder, so every object
+//! counts once. If a segment has no such holder, all nodes list their objects in it.
+//! Nothing is maintained on the write path; a node scans its table when it is asked.
 
 use super::ObjectRecord;
 use crate::Unavailable;
 use crate::messages::{Inventory, ReadInventory};
-use crate::placement::{SegmentCache, has_voted, is_voting};
+use crate::placement::{SegmentCache, is_voting};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
 use futures::future::join_all;
-use hashfold_model::{Hash, Kind, NodeIndex, Position, REPLICA_COUNT, TenantId};
+use hashfold_model::{Hash, Kind, Map, NodeIndex, Position, REPLICA_COUNT, TenantId};
 use std::sync::Arc;
 
 const PAGE_RECORD_COUNT: usize = 32_768;
@@ -22,24 +23,32 @@ impl State {
         lists_trees: bool,
     ) -> Result<Inventory, Unavailable> {
         self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
-        let (router, epoch) = (self.create_router(), self.get_closed_epoch(tenant));
-        let members = router.view().members();
-        let holders = members.iter().filter(|member| member.is_up && is_voting(member));
-        let (mut nodes, mut excluded_nodes): (Vec<NodeIndex>, Vec<_>) =
-            holders.map(|member| member.index).partition(|node| router.is_live(*node));
-        for _ in 0..REPLICA_COUNT {
+        let (mut failed_nodes, epoch) = (Vec::new(), self.get_closed_epoch(tenant));
+        for _ in 0..=REPLICA_COUNT {
+            let router = self.create_router();
+            let (view, members) = (router.view(), router.view().members());
+            let holders = members.iter().filter(|member| member.is_up && is_voting(member));
+            let is_responsive =
+                |node: &NodeIndex| router.is_live(*node) && !failed_nodes.contains(node);
+            let (nodes, excluded_nodes): (Vec<NodeIndex>, Vec<_>) =
+                holders.map(|member| member.index).partition(is_responsive);
             let request = ReadInventory {
                 tenant,
                 epoch,
                 lists_trees,
-                excluded_nodes: excluded_nodes.clone(),
+                excluded_nodes,
+                view_version: view.version(),
+                stability: view.stability().clone(),
             };
-            let size_bytes = if lists_trees { 64 << 20 } else { 0 };
+            let size_bytes =
+                if lists_trees || !view.stability().is_confirmed() { 64 << 20 } else { 0 };
             let replies =
                 join_all(nodes.iter().map(|node| self.call(*node, request.clone(), size_bytes)))
                     .await;
             if replies.iter().all(Option::is_some) && !replies.is_empty() {
-                let absent_count = members.iter().filter(|m| has_voted(m)).count() - nodes.len();
+                let absent_count =
+                    members.iter().filter(|m| view.stability().may_have_records(m)).count()
+                        - nodes.len();
                 let incomplete_count = replies.iter().flatten().filter(|r| r.is_incomplete).count();
                 // A tree whose replicas are all silent would be missed.
                 let replica_count = router.get_required_count(1);
@@ -49,24 +58,30 @@ impl State {
                 {
                     return Err(Unavailable);
                 }
-                let mut total = Inventory::default();
+                let (mut total, mut sizes) = (Inventory::default(), Map::default());
                 for reply in replies.into_iter().flatten() {
                     total.stored_bytes += reply.stored_bytes;
                     total.trees.extend(reply.trees);
+                    sizes.extend(reply.unsummed_objects);
                 }
+                total.stored_bytes += sizes.values().sum::<u64>();
                 return Ok(total);
             }
-            let mut replies = replies.iter();
-            excluded_nodes.extend(nodes.extract_if(.., |_| matches!(replies.next(), Some(None))));
+            if self.get_view().version() == view.version() {
+                let failures = nodes.into_iter().zip(replies).filter(|(_, reply)| reply.is_none());
+                failed_nodes.extend(failures.map(|(node, _)| node));
+            }
         }
         Err(Unavailable)
     }
 
     fn scan_inventory(&self, request: &ReadInventory) -> Option<Inventory> {
-        let view = self.get_view();
-        let mut is_counted = SegmentCache::new(&view, |position: Position| {
-            let mut holders = view.select_holders(position).into_iter();
-            holders.find(|node| !request.excluded_nodes.contains(node)) == Some(self.local_index)
+        let view = Some(self.get_view()).filter(|view| view.version() == request.view_version)?;
+        let is_summing = |node: &NodeIndex| {
+            request.stability.is_stable(*node) && !request.excluded_nodes.contains(node)
+        };
+        let mut summing_nodes = SegmentCache::new(&view, |position: Position| {
+            view.select_holders(position).into_iter().find(is_summing)
         });
         let is_incomplete = self.is_incomplete(&self.object_table);
         let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
@@ -75,14 +90,17 @@ impl State {
             let page = log_storage_error(self.object_table.table.scan(start, PAGE_RECORD_COUNT))?;
             for (hash, value) in &page {
                 // Trees are listed by every replica, since a missed one would lose its entries.
-                let is_counted = *is_counted.get(hash.get_prefix());
+                let summing_node = *summing_nodes.get(hash.get_prefix());
+                let is_counted = summing_node.is_none_or(|node| node == self.local_index);
                 let record = (is_counted || request.lists_trees)
                     .then(|| ObjectRecord::decode(value))
                     .flatten();
                 let Some(record) = record else { continue };
                 let object = self.find_granted_object(request.tenant, *hash, record).ok()?;
                 let Some(object) = object else { continue };
-                if is_counted {
+                if summing_node.is_none() {
+                    inventory.unsummed_objects.push((hash.get_prefix(), object.get_stored_bytes()));
+                } else if is_counted {
                     inventory.stored_bytes += object.get_stored_bytes();
                 }
                 let is_tree = object.record.kind == Kind::Tree;
@@ -105,7 +123,9 @@ pub async fn handle_read_inventory(
     if !state.is_voter() {
         return None;
     }
-    if state.get_closed_epoch(request.tenant) < request.epoch {
+    if state.get_closed_epoch(request.tenant) < request.epoch
+        || state.get_view().version() < request.view_version
+    {
         state.wait_for_read_barrier().await.then_some(())?;
     }
     state.run_blocking(move |state| state.scan_inventory(&request)).await

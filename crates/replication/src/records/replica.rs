@@ -59,6 +59,10 @@ async fn handle_write(
     let reply = state.run_work(size_bytes, move |state| merge(state, &request)).await?;
     // Also for unchanged records, whose earlier write may not be synced yet.
     log_storage_error(state.get_table(table).table.sync().await)?;
+    // A replica that loses an object's record without noticing would vouch for its absence.
+    if table == TableId::Objects {
+        log_storage_error(state.object_table.table.sync_header().await)?;
+    }
     Some(reply)
 }
 

@@ -352,8 +352,9 @@ async fn persisting_restores_three_copies_of_an_under_replicated_result() {
     assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
 }
 
+/// The copy, the record, and the header of the record's log.
 #[tokio::test(start_paused = true)]
-async fn persisting_a_new_small_result_takes_two_syncs() {
+async fn persisting_a_new_small_result_takes_three_syncs() {
     let cluster = TestCluster::start(5);
     cluster
         .get_replication(0)
@@ -368,7 +369,7 @@ async fn persisting_a_new_small_result_takes_two_syncs() {
         .get_replication(0)
         .persist_objects(Grant::for_root(TENANT, 0), vec![create_location(&blob, &[])])
         .await;
-    assert_eq!((results, started_at.elapsed().as_millis() / 100), (vec![Ok(())], 2));
+    assert_eq!((results, started_at.elapsed().as_millis() / 100), (vec![Ok(())], 3));
 }
 
 #[tokio::test(start_paused = true)]

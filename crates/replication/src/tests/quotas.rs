@@ -65,3 +65,23 @@ async fn a_cancelled_upload_returns_its_reservation() {
     tokio::time::timeout(Duration::from_secs(1), uploads).await.unwrap_err();
     assert_eq!(upload_blob(&cluster, 99, 0).await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_stay_exact_while_new_disks_are_filled() {
+    let mut cluster = TestCluster::start(5);
+    cluster
+        .get_replication(0)
+        .store_placed_objects(TENANT, create_placed_blobs(0..100))
+        .await
+        .unwrap();
+    cluster.wipe_node(4);
+    assert_eq!(cluster.get_replication(0).measure_stored_bytes(TENANT).await, Ok(10_000));
+    (0..10).for_each(|_| _ = cluster.add_node());
+    assert_eq!(cluster.get_replication(0).measure_stored_bytes(TENANT).await, Ok(10_000));
+    cluster
+        .get_replication(0)
+        .store_placed_objects(TENANT, create_placed_blobs(50..200))
+        .await
+        .unwrap();
+    assert_eq!(cluster.get_replication(0).measure_stored_bytes(TENANT).await, Ok(20_000));
+}

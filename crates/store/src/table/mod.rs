@@ -185,6 +185,11 @@ impl Table {
         self.shared.log.sync().await
     }
 
+    /// Makes later damage to the updates that are synced so far count as data loss.
+    pub async fn sync_header(&self) -> Result<()> {
+        self.shared.log.sync_header().await
+    }
+
     pub(crate) fn sync_blocking(&self) -> Result<()> {
         self.shared.log.sync_blocking()
     }

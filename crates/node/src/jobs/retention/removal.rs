@@ -101,7 +101,7 @@ impl Retention {
         .await
     }
 
-    /// A job whose objects cannot be listed is released too, but the call then fails.
+    /// A job whose objects cannot be listed or judged is released too, but the call then fails.
     pub(super) async fn release_jobs(
         &self,
         tenant: TenantId,
@@ -138,7 +138,14 @@ impl Retention {
             candidates.sort_by_key(|hash| descriptions.contains(hash));
             let purpose = Purpose::Release(entries.iter().map(|entry| entry.id).collect());
             let epoch = self.get_closed_epoch(tenant);
-            let verdict = self.remove_objects(tenant, &purpose, &candidates).await?;
+            let verdict = match self.remove_objects(tenant, &purpose, &candidates).await {
+                Err(error @ JobError::Unavailable(_)) if !candidates.is_empty() => {
+                    result = Err(error);
+                    candidates.clear();
+                    self.remove_objects(tenant, &purpose, &[]).await?
+                }
+                verdict => verdict?,
+            };
             removed_bytes += verdict.removable_bytes;
             // Two concurrent releases may each have kept an object for the other's job.
             let is_gone =

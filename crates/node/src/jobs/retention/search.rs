@@ -37,6 +37,8 @@ pub(super) struct RootSearch<'a> {
     retention: &'a Retention,
     tenant: TenantId,
     purpose: &'a Purpose,
+    /// An upload of a later epoch is concurrent with this removal.
+    initial_epoch: u64,
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
@@ -48,7 +50,8 @@ impl<'a> RootSearch<'a> {
     pub fn new(retention: &'a Retention, tenant: TenantId, purpose: &'a Purpose) -> Self {
         let (needed, (given_up_trees, examined_roots)) =
             (ReachedObjects::new(tenant), Default::default());
-        Self { retention, tenant, purpose, given_up_trees, needed, examined_roots }
+        let initial_epoch = retention.get_closed_epoch(tenant);
+        Self { retention, tenant, purpose, initial_epoch, given_up_trees, needed, examined_roots }
     }
 
     /// Judges `candidates` by the roots that this node has applied. A later call may pass only
@@ -93,9 +96,19 @@ impl<'a> RootSearch<'a> {
                 Purpose::Release(_) => true,
                 // A tree's later upload is a root, which keeps it.
                 Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
-                Purpose::Deletion { max_epoch, .. } => {
-                    object.get_grant().get_sending_epoch() <= Some(max_epoch)
+                Purpose::Deletion { max_epoch, .. }
+                    if object.get_grant().get_sending_epoch() > Some(max_epoch) =>
+                {
+                    false
                 }
+                Purpose::Deletion { max_epoch, .. }
+                    if !object.is_complete && max_epoch < self.initial_epoch =>
+                {
+                    let message =
+                        format!("a later upload of object {hash} may be on nodes that are down");
+                    return Err(create_unavailable_error(message));
+                }
+                Purpose::Deletion { .. } => true,
             };
             let status =
                 if is_given_up { DeletionStatus::Deleted } else { DeletionStatus::UploadedLater };

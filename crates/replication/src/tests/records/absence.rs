@@ -5,6 +5,7 @@ use crate::tests::cluster::*;
 use crate::tests::collection::TombstoneLog;
 use crate::{LocateError, PREVIOUS_VIEW_RETENTION};
 use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Object, Position};
+use hashfold_store::Disk;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -185,6 +186,27 @@ async fn copies_are_not_abandoned_while_two_nodes_are_down_and_a_third_may_be_da
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_to_the_last_commit_of_a_replica_is_no_proof() {
+    for seed in 0..40 {
+        let mut cluster = TestCluster::start(5);
+        let blob = create_blob(seed, 100);
+        let (hash, holders) =
+            (blob.handle().hash, cluster.list_expected_holders(blob.handle().hash.get_prefix()));
+        cluster.get_replication(0).store_objects(TENANT, 0, vec![blob]).await.unwrap();
+        stop_nodes(&cluster, &holders[1..]);
+        cluster.crash_node(holders[0]);
+        let file =
+            cluster.get_node(holders[0]).disk.open_file("object_records.log").unwrap().unwrap();
+        let mut bytes = Vec::new();
+        file.read_at(0, file.get_length().unwrap() as usize, &mut bytes).unwrap();
+        let offset = bytes.windows(hash.0.len()).position(|window| window == hash.0).unwrap();
+        file.write_at(offset as u64, &[!bytes[offset]]).and_then(|()| file.sync()).unwrap();
+        cluster.restart_node(holders[0]);
+        assert_eq!(locate_object(&cluster, holders[0], hash).await, UNAVAILABLE, "seed = {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_are_down_and_repaired_do_not_prevent_a_proof() {
     let cluster = TestCluster::start(9);
     let objects = create_placed_blobs(0..200);
@@ -234,4 +256,54 @@ async fn a_handoff_with_an_outdated_view_drops_no_record() {
         .await;
     sleep(GRACE_PERIOD).await;
     assert!(cluster.list_record_holders(TableId::Steps, &key).contains(&substitute));
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_records_are_found_on_old_holders_that_have_not_handed_them_off() {
+    let mut cluster = TestCluster::start(5);
+    let records = create_step_records(0..200);
+    cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+    (0..5).for_each(|node| cluster.restart_with_stale_view(node, false));
+    (5..30).for_each(|_| _ = cluster.add_node());
+    cluster.restart_node(29);
+    let (replication, keys) = (cluster.get_replication(29), list_keys(&records));
+    assert_eq!(
+        replication.list_displaced_records(keys.iter()).len(),
+        keys.len() - count_keys_on(&cluster, &keys, 0..5)
+    );
+    for (record, status) in replication.search_step_records(&keys).await {
+        assert!(record.is_some() && status.is_ok());
+    }
+}
+
+/// The `keys` whose holders are all among `nodes`.
+fn count_keys_on(cluster: &TestCluster, keys: &[Hash], nodes: std::ops::Range<NodeIndex>) -> usize {
+    let is_on_nodes = |key: &&Hash| {
+        cluster.list_expected_holders(key.get_prefix()).iter().all(|n| nodes.contains(n))
+    };
+    keys.iter().filter(is_on_nodes).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_is_not_absent_after_the_failure_domains_have_changed() {
+    let mut cluster = TestCluster::start(16);
+    let set_domains = |cluster: &TestCluster, shared_count: u32| {
+        cluster.update_members(|members| {
+            members
+                .iter_mut()
+                .for_each(|m| m.failure_domain = format!("rack-{}", m.index.max(shared_count)))
+        })
+    };
+    set_domains(&cluster, 13);
+    wait_until_confirmed(&cluster, 0).await;
+    let final_view = create_view(16);
+    let (blob, hash) =
+        find_blob(|hash| list_first_nodes(&final_view, hash, 9).iter().all(|n| *n < 14));
+    cluster.get_replication(0).store_objects(TENANT, 0, vec![blob]).await.unwrap();
+    let holders = cluster.list_expected_holders(hash.get_prefix());
+    stop_nodes(&cluster, &holders);
+    set_domains(&cluster, 0);
+    let node = find_other_node(&holders);
+    cluster.restart_node(node);
+    assert_eq!(locate_object(&cluster, node, hash).await, UNAVAILABLE);
 }
