@@ -14,7 +14,7 @@ Arrays were copied as raw bytes, each on its own, and functions were defined aga
 
 ## Fix
 
-`longdouble` is refused. Arrays that share memory are read-only, so reading views still works. The name and Fortran
+`longdouble` is refused. A change of an array that shares memory fails the step. The name and Fortran
 order are restored.
 
 ## Test

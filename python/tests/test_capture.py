@@ -225,7 +225,8 @@ def test_write_to_a_captured_view_fails_and_a_read_succeeds() -> None:
         return weights.sum()
 
     assert run_script(functools.partial(sum_weights, False)) == 6
-    with pytest.raises(ValueError, match="read-only"):
+    assert run_script(lambda: weights.flags.writeable and first_weight.flags.writeable)
+    with pytest.raises(RuntimeError, match="shares memory"):
         run_script(functools.partial(sum_weights, True))
 
 

@@ -39,8 +39,10 @@ def decode_array(text, dtype, shape):
 """
 # A step fails after an access that the stand-in cannot answer, even if the error is caught.
 MODULE_PRELUDE = """\
-capture_errors = []
+capture_errors, shared_arrays = [], []
 def raise_capture_error(message=None):
+    if any(array.tobytes() != contents for array, contents in shared_arrays):
+        message = "the function changed a captured array that shares memory with another; copy it"
     if message:
         capture_errors.append(RuntimeError(message))
     if capture_errors:
@@ -233,7 +235,10 @@ class ScriptWriter:
         return None
 
     def protect_shared_arrays(self) -> None:
-        """Makes views of one buffer read-only, since a write would not reach the other copies."""
+        """A write to one view of a buffer would miss the other copies, so it fails the step.
+
+        Read-only arrays would not do, since some compiled routines refuse them.
+        """
         arrays = {name: item for name, item in self._variables.values() if type(item) is np.ndarray}
         spans = sorted((*byte_bounds(array), name) for name, array in arrays.items() if array.size)
         shared_names: set[str] = set()
@@ -242,7 +247,9 @@ class ScriptWriter:
             if start < last_end:
                 shared_names.update((name, last_name))
             last_end, last_name = max((last_end, last_name), (end, name))
-        self.statements += [f"{name}.flags.writeable = False" for name in sorted(shared_names)]
+        self.statements += [
+            f"shared_arrays.append(({name}, {name}.tobytes()))" for name in sorted(shared_names)
+        ]
 
     def encode_value(self, value: Any) -> str:
         """Returns an expression, and adds the statements that it needs."""
