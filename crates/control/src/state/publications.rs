@@ -30,7 +30,7 @@ impl Faults {
         (self.indexes.len() + self.suspects.len()) as u64
     }
 
-    /// Every node that was ever suspect, oldest first, also if it was replaced or removed since.
+    /// Every node that was ever suspect or doubted, oldest first, also if it has left since.
     pub fn suspects(&self) -> &[DiskId] {
         &self.suspects
     }

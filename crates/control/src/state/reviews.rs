@@ -7,6 +7,9 @@ use hashfold_model::{DiskId, Hash, JobId, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// No disk has it, so the node can still become suspect after its results were doubted.
+const NO_INCARNATION: u32 = u32::MAX;
+
 /// Counts the reasons to doubt results that were published before them. Both counts only grow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubts {
@@ -47,6 +50,12 @@ pub enum ReviewCommand {
     },
     /// States that the review of the remaining jobs makes no progress, so no request waits for it.
     StallSweep(Doubts),
+    /// Doubts what `node` has executed or compiled, like `AddSuspect`, but marks no member. It is
+    /// ignored if `node` follows the first `suspect_count` suspects already.
+    DoubtResults {
+        node: NodeIndex,
+        suspect_count: u32,
+    },
 }
 
 impl State {
@@ -84,6 +93,14 @@ impl<R: Records> Transaction<'_, R> {
                     if !faults.suspects.contains(&current) {
                         faults.suspects.push(current);
                     }
+                    faults.log_index = state.position.index;
+                }
+            }
+            ReviewCommand::DoubtResults { node, suspect_count } => {
+                let mut later_suspects = state.faults.suspects.iter().skip(suspect_count as usize);
+                if !later_suspects.any(|(index, _)| *index == node) {
+                    let faults = Arc::make_mut(&mut state.faults);
+                    faults.suspects.push((node, NO_INCARNATION));
                     faults.log_index = state.position.index;
                 }
             }

@@ -135,7 +135,7 @@ impl Coordinator {
         let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
         let record = record.unwrap_or_default();
         let faults = self.get_faults();
-        if nodes.iter().any(|node| view.find_member(*node).is_none_or(|member| member.is_suspect))
+        if nodes.iter().any(|node| view.find_member(*node).is_some_and(|member| member.is_suspect))
             || record
                 .witnesses
                 .iter()
@@ -151,8 +151,27 @@ impl Coordinator {
             return None;
         }
         let witness = record.find_witness(mismatch);
-        let node = self.find_culprit(inputs, dispute, expected, mismatch.node, witness).await?;
-        let result = self.fault_log.add_suspect((node, view.find_member(node)?.incarnation)).await;
+        let culprit = self.find_culprit(inputs, dispute, expected, mismatch.node, witness).await;
+        let Some(member) = culprit.and_then(|node| view.find_member(node)) else {
+            // With equal inputs, the executor or its code is at fault even if neither repeats it.
+            // An outcome of format 1 has no witness, and any earlier suspect has put it in doubt.
+            let checksum = mismatch.outcome.compute_checksum();
+            let is_format_1 = faults.suspects().is_empty()
+                && record.witnesses.iter().all(|witness| witness.outcome_checksum != checksum);
+            let has_equal_inputs = dispute.is_resolved_key
+                && witness.map_or(is_format_1, |witness| witness.is_self_contained);
+            let compiler = witness.and_then(|witness| witness.find_remote_compiler());
+            let nodes = match culprit {
+                Some(node) => vec![node],
+                None if has_equal_inputs => [mismatch.node].into_iter().chain(compiler).collect(),
+                None => return None,
+            };
+            let suspect_count = witness.map_or(0, |witness| witness.suspect_count);
+            self.fault_log.doubt_results(nodes, suspect_count).await;
+            return Some(());
+        };
+        let node = member.index;
+        let result = self.fault_log.add_suspect((node, member.incarnation)).await;
         match &result {
             Ok(()) => tracing::error!(node, "two nodes contradict the node; it is suspect"),
             Err(error) => tracing::error!(node, %error, "two nodes contradict the node"),

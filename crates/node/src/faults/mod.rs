@@ -13,7 +13,7 @@ use crate::Services;
 use crate::component::{Component, deref_to_services};
 use futures::future::{BoxFuture, FutureExt, join_all};
 use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
-use hashfold_model::{DiskId, Hash, Map, Set, StepRecord};
+use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord};
 use hashfold_replication::{Effort, FaultReporter};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -100,11 +100,22 @@ impl FaultLog {
 
     async fn commit_faults(&self, faults: Vec<Fault>) {
         for batch in split_faults(faults) {
-            let command = Command::Batch(batch.into_iter().map(Command::Fault).collect());
-            while let Err(error) = self.control.propose(command.clone()).await {
-                tracing::warn!(%error, "cannot commit a determinism fault; retrying");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
+            self.commit_batch(batch.into_iter().map(Command::Fault).collect()).await;
+        }
+    }
+
+    /// Has the results of `nodes` reviewed, unless that began after `suspect_count` suspects.
+    async fn doubt_results(&self, nodes: Vec<NodeIndex>, suspect_count: u32) {
+        tracing::error!(?nodes, "one of the nodes caused a fault; their results are doubted");
+        let create_command =
+            |node| Command::Review(ReviewCommand::DoubtResults { node, suspect_count });
+        self.commit_batch(nodes.into_iter().map(create_command).collect()).await;
+    }
+
+    async fn commit_batch(&self, commands: Vec<Command>) {
+        while let Err(error) = self.control.propose(Command::Batch(commands.clone())).await {
+            tracing::warn!(%error, "cannot commit a determinism fault; retrying");
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 

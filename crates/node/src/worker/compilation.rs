@@ -83,7 +83,7 @@ impl Worker {
 
     /// The code with which `task` executes `module`. It is never a suspect's.
     pub(super) fn select_code(&self, task: &Task, module: Option<Handle>) -> CodeVariant {
-        let find_compiler = || self.find_code_origin(module?)?.compiler;
+        let find_compiler = || Some(self.find_code_origin(module?)?.compiler.unwrap_or(self.index));
         let mut suspects = task.run.context.suspects.iter();
         match task.mode {
             ExecutionMode::Check { code, .. } if code != CodeVariant::Shared => code,

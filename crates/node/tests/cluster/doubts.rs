@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 const FAULTY_NODE: NodeIndex = 4;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-fn disable_checks(options: &mut NodeOptions) {
+pub fn disable_checks(options: &mut NodeOptions) {
     options.check_rate = 0.0;
 }
 
@@ -20,7 +20,7 @@ fn check_every_step(options: &mut NodeOptions) {
     options.check_rate = 1.0;
 }
 
-fn is_faulted(answer: &Answer) -> bool {
+pub fn is_faulted(answer: &Answer) -> bool {
     matches!(answer.status, AnswerStatus::DeterminismFault(_))
 }
 
@@ -29,7 +29,7 @@ fn is_wrong(answer: &Answer, name: &str) -> bool {
     answer.get_result().is_some_and(|value| value != Object::from_blob(name.to_owned()).handle())
 }
 
-fn count_wrong_answers(answers: &[Answer]) -> usize {
+pub fn count_wrong_answers(answers: &[Answer]) -> usize {
     answers.iter().filter(|answer| is_wrong(answer, answer.name.as_ref().unwrap())).count()
 }
 
@@ -47,20 +47,20 @@ async fn create_chains(cluster: &mut Cluster) -> Vec<Value> {
     lines
 }
 
-async fn look_up_again(cluster: &Cluster, tenant: TenantId, answers: &[Answer]) -> Vec<Answer> {
+pub async fn look_up_again(cluster: &Cluster, tenant: TenantId, answers: &[Answer]) -> Vec<Answer> {
     let keys: Vec<Hash> = answers.iter().map(|answer| answer.computation).collect();
     let lookups = cluster.get_gateway().jobs.lookup_results(tenant, &keys).await.unwrap();
     let restore_name = |(new, old): (Answer, &Answer)| Answer { name: old.name.clone(), ..new };
     lookups.into_iter().zip(answers).map(restore_name).collect()
 }
 
-async fn wait_for_faults(cluster: &Cluster, is_done: impl Fn(&Faults) -> bool) {
+pub async fn wait_for_faults(cluster: &Cluster, is_done: impl Fn(&Faults) -> bool) {
     let mut faults = cluster.get_gateway().control().subscribe_faults();
     let waiting = faults.wait_for(|faults| is_done(faults));
     drop(tokio::time::timeout(TIMEOUT, waiting).await.unwrap().unwrap());
 }
 
-async fn wait_until(is_done: impl Fn() -> bool) {
+pub async fn wait_until(is_done: impl Fn() -> bool) {
     let deadline = tokio::time::Instant::now() + TIMEOUT;
     while !is_done() {
         assert!(tokio::time::Instant::now() < deadline, "the condition is false after {TIMEOUT:?}");
@@ -82,7 +82,7 @@ async fn restart_nodes(cluster: &mut Cluster) {
 }
 
 /// Asserts that exactly the wrong ones of the `earlier` answers are faulted now.
-fn assert_wrong_answers_are_faulted(earlier: &[Answer], current: &[Answer]) {
+pub fn assert_wrong_answers_are_faulted(earlier: &[Answer], current: &[Answer]) {
     assert!(count_wrong_answers(earlier) > 0, "the faulty node executed nothing");
     for (earlier, current) in earlier.iter().zip(current) {
         match is_wrong(earlier, earlier.name.as_ref().unwrap()) {

@@ -31,5 +31,6 @@ mod sampled_checks;
 mod static_graphs;
 mod sweep;
 mod tokens;
+mod unproven_culprits;
 mod upgrade;
 mod verification;
