@@ -232,6 +232,19 @@ fn a_revoked_token_is_refused_by_every_node() {
     cluster.run_command(&arguments).expect_invalid_input(&["invalid tenant name"]);
 }
 
+#[test]
+fn the_first_operator_token_is_revoked_by_its_secret() {
+    let cluster = Cluster::start(1);
+    let first_token = cluster.get_client_options().token;
+    let second_token = cluster.create_token("default", "admin");
+    let list_nodes =
+        || cluster.run_with_token(&second_token, &["cluster", "status"]).get_last_record();
+    cluster.run_with_token(&second_token, &["token", "revoke", &first_token]).expect_status(0);
+    send_request(&cluster.get_node(0).endpoint, Some(&first_token), "GET /v1/jobs", b"")
+        .expect_status(401);
+    common::wait_until("the status of the leader", || list_nodes()["is_leader"] == true);
+}
+
 fn write_chain(cluster: &Cluster, step_count: usize) {
     let mut graph = GraphText::new();
     graph.add_step("0", "spin 3000000 increment", &[]);

@@ -86,7 +86,11 @@ impl Context {
             }
             TokenCommand::List => self.client.list_tokens().await?,
             TokenCommand::Revoke { token } => {
-                let id = token.parse().unwrap_or_else(|_| compute_token_id(&token));
+                // The first operator token looks like an ID, and no secret may enter a URL.
+                let records = self.client.list_tokens().await?;
+                let id =
+                    token.parse().ok().filter(|id| records.iter().any(|record| record.id == *id));
+                let id = id.unwrap_or_else(|| compute_token_id(&token));
                 vec![self.client.revoke_token(id).await?]
             }
         };

@@ -102,7 +102,8 @@ async fn query_node(options: &ClientOptions, endpoint: &str) -> Option<ClusterSt
 }
 
 async fn list_local_nodes(directory: &ClusterDirectory) -> Result<Vec<NodeRecord>> {
-    let options = directory.get_client_options()?;
+    let mut options = directory.get_client_options()?;
+    options.token = crate::arguments::read_variable("HASHFOLD_TOKEN").unwrap_or(options.token);
     let client = Client::new(options.clone())?;
     let queries = stream::iter(&directory.nodes).map(async |node| {
         let mut record = NodeRecord {
