@@ -22,13 +22,17 @@ client outlasts the lease of every unanswered attempt. After an error, a node aw
 single PUT is also conditional on the ETag that it replaces.
 
 Conditions alone would not suffice, since some servers ignore them and an ETag returns with its contents. A request that a
-proxy or the server delays is still stopped only by the condition. A killed client cannot outlast its leases.
+proxy or the server delays is still stopped only by the condition.
+
+A killed client cannot outlast its leases, so it leaves a marker in the cache directory, and the next write waits instead. A
+client on another machine does not see that marker.
 
 ## Test
 
 `an_abandoned_write_does_not_replace_a_newer_object`, `a_slow_write_renews_its_lease_through_any_node` and
 `a_put_names_the_version_that_it_replaces_if_the_server_allows_that` in `crates/hashfold/tests/objects/bucket_faults.rs`, and
 the unit test in `crates/gateway/src/buckets/lease.rs`.
+`a_write_of_a_killed_client_does_not_replace_a_newer_object` covers the marker.
 
 ## Cost
 

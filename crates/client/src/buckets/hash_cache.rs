@@ -19,7 +19,7 @@ pub struct HashCache {
     is_modified: bool,
 }
 
-fn find_directory() -> Option<PathBuf> {
+pub fn find_directory() -> Option<PathBuf> {
     let configured = env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
     let root = configured.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")))?;
     Some(root.join("hashfold/buckets"))

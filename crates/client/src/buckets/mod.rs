@@ -3,6 +3,7 @@
 mod hash_cache;
 mod paths;
 mod write;
+mod write_marker;
 
 pub use paths::is_bucket_url;
 pub(crate) use paths::resolve_path;

@@ -1,5 +1,8 @@
 //! Bucket writes. Each attempt holds a lease, and a call outlasts the attempts that it abandons.
 
+use super::write_marker::{
+    UPDATE_INTERVAL, WriteMarker, find_marker_directory, wait_for_interrupted_writes,
+};
 use super::{create_request, decode_json};
 use crate::api::{
     BUCKET_LEASE_DURATION, BUCKET_SEND_TIMEOUT, Bucket, BucketLease, BucketLeaseRequest,
@@ -13,6 +16,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long after a token's receipt its write can reach a bucket. A node's clock may be 10% slower.
+fn compute_fence_duration() -> Duration {
+    (BUCKET_LEASE_DURATION + BUCKET_SEND_TIMEOUT).div_f64(0.9)
+}
 
 /// The time at which the last abandoned attempt of a client can no longer reach a bucket.
 #[derive(Default)]
@@ -36,10 +44,8 @@ struct PendingAttempt<'a> {
 impl Drop for PendingAttempt<'_> {
     fn drop(&mut self) {
         let Some(WriteFence(deadline)) = self.fence else { return };
-        // The node's clock may be 10% slower.
-        let duration = (BUCKET_LEASE_DURATION + BUCKET_SEND_TIMEOUT).div_f64(0.9);
         let mut deadline = deadline.lock();
-        *deadline = deadline.max(Some(self.token_received_at + duration));
+        *deadline = deadline.max(Some(self.token_received_at + compute_fence_duration()));
     }
 }
 
@@ -66,9 +72,20 @@ impl Client {
         };
         // An earlier call may have been cancelled.
         self.write_fence.wait_for_abandoned_attempts().await;
-        let result = self.spread_batches(sizes, send_batch).await;
-        self.write_fence.wait_for_abandoned_attempts().await;
-        result
+        let directory = find_marker_directory(bucket);
+        if let Some(directory) = &directory {
+            wait_for_interrupted_writes(directory, compute_fence_duration() + UPDATE_INTERVAL)
+                .await;
+        }
+        let writing = async {
+            let result = self.spread_batches(sizes, send_batch).await;
+            self.write_fence.wait_for_abandoned_attempts().await;
+            result
+        };
+        match directory.as_deref().and_then(WriteMarker::create) {
+            Some(marker) => marker.cover_work(writing).await,
+            None => writing.await,
+        }
     }
 
     async fn attempt_writes(

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
-use std::{fs, thread};
+use std::{fs, process::Stdio, thread};
 
 /// Receives the node's connection of a request, and may keep it from the client.
 type Interceptor = dyn Fn(&str, TcpStream) -> Option<TcpStream> + Send + Sync;
@@ -49,9 +49,7 @@ fn create_response(status: &'static str, body: &str) -> Option<Fault> {
     Some(Fault::Respond(status, String::new(), body.into()))
 }
 
-#[test]
-#[ignore = "needs rclone 1.65 or later"]
-fn an_abandoned_write_does_not_replace_a_newer_object() {
+fn check_abandoned_write(kills_client: bool) {
     let fixture = Fixture::start();
     let [old_hash, new_hash] = ["old", "new"].map(|text| put_contents(&fixture, text));
     // The first PUT fails only after both commands, and its node would then repeat it.
@@ -67,6 +65,8 @@ fn an_abandoned_write_does_not_replace_a_newer_object() {
         })))
     });
     // The client loses the connection of its first write, and the node does not notice that.
+    let (kill_sender, kills) = mpsc::channel::<()>();
+    let kills = Mutex::new(kills);
     let (connection_sender, abandoned_connections) = mpsc::channel();
     let arrivals = Mutex::new(Some(arrivals));
     let endpoint = start_load_balancer(&fixture.cluster, move |head, node| {
@@ -74,16 +74,38 @@ fn an_abandoned_write_does_not_replace_a_newer_object() {
         let Some(arrivals) = arrivals.lock().take_if(|_| is_write) else { return Some(node) };
         _ = arrivals.recv_timeout(BUCKET_LEASE_DURATION);
         connection_sender.send(node).unwrap();
+        _ = kills.lock().recv();
         None
     });
-    for hash in [old_hash, new_hash] {
-        let arguments = ["get", &hash, "-o", "s3://data/result"];
-        fixture.run_with(&arguments, &[("HASHFOLD_ENDPOINT", &endpoint)]).expect_status(0);
+    let [mut first, mut second] = [old_hash, new_hash].map(|hash| {
+        let mut command = fixture.create_command(&["get", &hash, "-o", "s3://data/result"]);
+        command.env("HASHFOLD_ENDPOINT", &endpoint).stdout(Stdio::null());
+        command
+    });
+    let mut first = first.spawn().unwrap();
+    let abandoned_connection = abandoned_connections.recv().unwrap();
+    if kills_client {
+        first.kill().unwrap();
     }
+    drop(kill_sender);
+    assert_eq!(first.wait().unwrap().success(), !kills_client);
+    assert!(second.status().unwrap().success());
     drop(release_sender);
-    let reply = io::read_to_string(abandoned_connections.recv().unwrap()).unwrap();
+    let reply = io::read_to_string(abandoned_connection).unwrap();
     assert_eq!(fixture.storage.read_file("root/data/result"), b"new");
     assert!(reply.contains("lease"), "{reply}");
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_abandoned_write_does_not_replace_a_newer_object() {
+    check_abandoned_write(false);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_write_of_a_killed_client_does_not_replace_a_newer_object() {
+    check_abandoned_write(true);
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Fixture {
         Self { cluster, server, storage }
     }
 
-    pub fn run_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> CommandOutput {
+    pub fn create_command(&self, arguments: &[&str]) -> std::process::Command {
         wait_for_cache_expiry();
         let mut command = self.cluster.create_command(arguments);
         command.env("XDG_CACHE_HOME", self.cluster.workspace.get_path("cache")).envs([
@@ -45,7 +45,11 @@ impl Fixture {
             ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY),
             ("AWS_SESSION_TOKEN", SESSION_TOKEN),
         ]);
-        run_command(command.envs(variables.iter().copied()), b"")
+        command
+    }
+
+    pub fn run_with(&self, arguments: &[&str], variables: &[(&str, &str)]) -> CommandOutput {
+        run_command(self.create_command(arguments).envs(variables.iter().copied()), b"")
     }
 
     pub fn run_command(&self, arguments: &[&str]) -> CommandOutput {
