@@ -11,6 +11,7 @@ use super::steps::extract_ancestries;
 use super::submission::{list_outputs, list_stored_objects};
 use super::types::{JobSettings, StoredReport};
 use super::{AnswerStatus, JobError};
+use crate::logging::LogError;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{Coverage, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId};
 use hashfold_replication::LocateError;
@@ -177,8 +178,8 @@ impl Storage {
         jobs
     }
 
-    /// Stores those of `hashes` again that any recent job of `tenant` packed. Returns whether there
-    /// were any.
+    /// Stores those of `hashes` again that any recent job or protection of `tenant` packed. Returns
+    /// whether there were any.
     pub async fn restore_from_recent_jobs(&self, tenant: TenantId, hashes: &[Hash]) -> bool {
         if hashes.is_empty() || !self.may_have_lost_replicas() {
             return false;
@@ -204,22 +205,34 @@ impl Storage {
     ) -> bool {
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &lost_hashes).await;
         let lost_count = lost_hashes.len();
-        for entry in self.list_packed_jobs(tenant).await {
-            // A job that follows an object's last removal proves that it was uploaded again.
-            let earlier_epochs = 1..=JobSettings::from_entry(&entry).options.removal_epoch;
+        // A job or a protection that follows an object's last removal proves that it was uploaded again.
+        let list_granted = |hashes: &[Hash], removal_epoch: u64| {
             let is_granted = |hash: &Hash| {
+                let tombstone = || self.control.read_tombstone(tenant, *hash);
                 !deleted_hashes.contains(hash)
-                    || self
-                        .control
-                        .read_tombstone(tenant, *hash)
-                        .is_ok_and(|epoch| earlier_epochs.contains(&epoch))
+                    || tombstone().is_ok_and(|epoch| (1..=removal_epoch).contains(&epoch))
             };
-            let hashes: Vec<Hash> = lost_hashes.iter().copied().filter(is_granted).collect();
+            Vec::from_iter(hashes.iter().copied().filter(is_granted))
+        };
+        for entry in self.list_packed_jobs(tenant).await {
+            let epoch = JobSettings::from_entry(&entry).options.removal_epoch;
+            let hashes = list_granted(&lost_hashes, epoch);
             let restored_hashes = self.restore_packed_objects(&entry, &hashes).await;
             lost_hashes.retain(|hash| !restored_hashes.contains(hash));
             if lost_hashes.is_empty() {
-                break;
+                return lost_count > 0;
             }
+        }
+        let control = self.control.clone();
+        let listing = self.tasks.run_blocking(move || control.list_protections(tenant)).await;
+        for protection in listing.log_error("list the protections").unwrap_or_default() {
+            let hashes = list_granted(&lost_hashes, protection.removal_epoch);
+            let grant = self.replication.create_restoration_grant(tenant, false);
+            let restoring =
+                self.archive.restore_covered_objects(&protection.coverage, grant, &hashes);
+            let restored_hashes =
+                restoring.await.log_error("restore from packs").unwrap_or_default();
+            lost_hashes.retain(|hash| !restored_hashes.contains(hash));
         }
         lost_hashes.len() < lost_count
     }

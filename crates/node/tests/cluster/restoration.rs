@@ -73,6 +73,22 @@ async fn count_readable_objects(cluster: &Cluster, hashes: &[Hash]) -> usize {
     join_all(reads).await.into_iter().filter(|is_readable| *is_readable).count()
 }
 
+#[tokio::test(start_paused = true)]
+async fn protected_objects_survive_a_minority_unless_they_are_deleted() {
+    let mut cluster = Cluster::start(7).await;
+    let node = cluster.get_gateway().clone();
+    let hashes = upload_blobs(&cluster, &Grant::for_upload(TENANT, 0)).await;
+    let locations = node.retention.locate_current_objects(TENANT, &hashes).await;
+    let locations = locations.into_iter().map(Result::unwrap).collect();
+    node.archive().protect_objects(TENANT, locations).await.unwrap();
+    let (deleted, kept) = hashes.split_at(hashes.len() / 2);
+    node.retention.delete_uploads(TENANT, deleted.to_vec(), false, None).await.unwrap();
+
+    destroy_holders(&mut cluster, deleted[0], kept).await;
+    assert_eq!(count_readable_objects(&cluster, kept).await, kept.len());
+    assert_eq!(count_readable_objects(&cluster, deleted).await, 0);
+}
+
 /// The grant of an upload of store format 1. An odd `counter` deletes it.
 fn create_version_1_grant(counter: u32) -> Grant {
     serde_json::from_value(json!({"tenant": TENANT, "version_1_counter": counter, "pins": []}))
