@@ -95,7 +95,10 @@ async fn is_refilled(state: &Arc<State>) -> bool {
         return false;
     }
     let listed_view = view.clone();
-    let nodes = state.tasks.run_blocking(move || list_neighbours(&listed_view, local_index)).await;
+    let mut nodes =
+        state.tasks.run_blocking(move || list_neighbours(&listed_view, local_index)).await;
+    // A stable member that is down has no record that three others lack.
+    nodes.retain(|node| view.is_up(*node) || !view.is_stable(*node));
     let query_node = async |node: NodeIndex| {
         view.is_up(node).then_some(())?;
         state.call(node, GetRepairStatus { view_version: view.version() }, 0).await

@@ -221,6 +221,26 @@ async fn nodes_that_are_down_and_repaired_do_not_prevent_a_proof() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_table_is_refilled_beside_nodes_that_are_down_and_repaired() {
+    let mut cluster = TestCluster::start(7);
+    cluster
+        .get_replication(0)
+        .store_placed_objects(TENANT, create_placed_blobs(0..200))
+        .await
+        .unwrap();
+    stop_nodes(&cluster, &[5, 6]);
+    wait_until_confirmed(&cluster, 0).await;
+    cluster.crash_node(1);
+    let file = cluster.get_node(1).disk.open_file("object_records.log").unwrap().unwrap();
+    file.truncate(1000).and_then(|()| file.sync()).unwrap();
+    cluster.restart_node(1);
+    let has_lost_data =
+        |cluster: &TestCluster| cluster.get_replication(1).state.object_table.table.has_lost_data();
+    assert!(has_lost_data(&cluster));
+    cluster.wait_until("the table is refilled", |cluster| !has_lost_data(cluster)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_with_an_outdated_view_does_not_count_nodes_that_no_search_asks() {
     for is_leader_reachable in [false, true] {
         let mut cluster = TestCluster::start(5);
