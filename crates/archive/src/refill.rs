@@ -3,13 +3,14 @@
 //! An unfinished job is packed again before the voters change, but the packs of finished jobs and
 //! of uploads would lose a fragment with each disk. Each voter surveys an equal share of the pack
 //! names, and rebuilds the lost fragments of a pack once its slack is used up. So a large cluster
-//! decodes a pack once for many lost disks.
+//! decodes a pack once for many lost disks. The voters that are not draining do the same among
+//! themselves, while the fragments of the others can still be read.
 
 use crate::coding::PackLayout;
 use crate::packer::BATCH_BYTES;
 use crate::{ArchiveError, Result, state::State};
 use futures::future::join_all;
-use hashfold_model::{DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, NodeIndex};
+use hashfold_model::{DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex};
 use hashfold_replication::split_by_size;
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,7 @@ impl Rpc for ListFragments {
 
 #[derive(Default)]
 struct PackSurvey {
+    /// The fragment of each node that has one, also of those that the refill does not count.
     indexes: BTreeMap<NodeIndex, usize>,
     renewed_at_ms: u64,
 }
@@ -95,18 +97,27 @@ fn compute_share(ordinal: usize, count: usize) -> (Hash, Hash) {
 }
 
 impl State {
+    /// The voters that are not draining.
+    fn list_staying_voters(&self) -> Vec<DiskId> {
+        let (mut voters, view) = (self.control.get_voters(), self.get_view());
+        voters.retain(|(node, _)| {
+            view.find_member(*node).is_none_or(|member| member.role != MemberRole::Draining)
+        });
+        voters
+    }
+
     pub fn is_refill_pending(&self) -> bool {
-        let voters = self.control.get_voters();
-        // As while a cluster forms: no disk has been replaced or removed.
+        let (voter_count, voters) = (self.control.get_voters().len(), self.list_staying_voters());
+        // As while a cluster forms: no disk has been replaced, drained or removed.
         let has_all_first_disks =
-            voters.iter().copied().eq((0..voters.len() as u32).map(|n| (n, 0)));
+            voters.iter().copied().eq((0..voter_count as u32).map(|n| (n, 0)));
         let surveyed_voters = self.surveyed_voters.lock();
         let count_absent = |left: &[DiskId], right: &[DiskId]| {
             left.iter().filter(|disk| right.binary_search(disk).is_err()).count()
         };
         let changed_count =
             count_absent(&voters, &surveyed_voters).max(count_absent(&surveyed_voters, &voters));
-        voters.len() > MAX_VOTERS_WITHOUT_PACKS
+        voter_count > MAX_VOTERS_WITHOUT_PACKS
             && !has_all_first_disks
             && changed_count > voters.len() / TOLERANCE_DIVISOR
     }
@@ -122,8 +133,13 @@ impl State {
                 }
                 continue;
             }
-            let voters = self.control.get_voters();
-            match self.refill_share(&voters).await {
+            let (all_voters, voters) = (self.control.get_voters(), self.list_staying_voters());
+            let mut result = self.refill_share(&all_voters).await;
+            if voters != all_voters && voters.len() > MAX_VOTERS_WITHOUT_PACKS {
+                // A leaving voter that is down must not hold up the others' removal.
+                result = self.refill_share(&voters).await;
+            }
+            match result {
                 Ok(()) => (*self.surveyed_voters.lock(), retry_delay) = (voters, MIN_RETRY_DELAY),
                 Err(error) => {
                     tracing::debug!(%error, "cannot rebuild all lost fragments yet");
@@ -150,9 +166,7 @@ impl State {
             let request = ListFragments { first_pack, last_pack, limit };
             let mut pages = BTreeMap::new();
             for (node, reply) in self.call_available_nodes(request, QUERY_TIMEOUT).await {
-                if voters.binary_search_by_key(&node, |(node, _)| *node).is_ok() {
-                    pages.extend(reply.ok().map(|page| (node, page)));
-                }
+                pages.extend(reply.ok().map(|page| (node, page)));
             }
             let covered_pack = pages.values().map(|page| page.last_pack).min();
             let covered_pack = covered_pack.ok_or(ArchiveError::Unavailable)?;
@@ -164,7 +178,8 @@ impl State {
                     survey.renewed_at_ms = survey.renewed_at_ms.max(*renewed_at_ms);
                 }
             }
-            let nodes: Vec<NodeIndex> = pages.into_keys().collect();
+            let mut nodes: Vec<NodeIndex> = pages.into_keys().collect();
+            nodes.retain(|node| voters.binary_search_by_key(node, |(node, _)| *node).is_ok());
             let packs: Vec<_> =
                 packs.into_iter().filter(|(pack, _)| *pack <= covered_pack).collect();
             for packs in packs.chunks(CONCURRENT_PACK_COUNT) {
@@ -206,7 +221,8 @@ impl State {
         nodes: &[NodeIndex],
         voter_count: usize,
     ) -> Result<Option<Refill>> {
-        let indexes: BTreeSet<usize> = survey.indexes.values().copied().collect();
+        let indexes: BTreeSet<usize> =
+            nodes.iter().filter_map(|node| survey.indexes.get(node).copied()).collect();
         if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
         {
             return Ok(None);
@@ -223,7 +239,7 @@ impl State {
         let targets: Vec<(NodeIndex, usize)> = free_nodes.zip(lost_indexes).collect();
         let has_all_answers = nodes.len() == voter_count;
         // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
-        if indexes.len() < data_count || targets.is_empty() {
+        if BTreeSet::from_iter(survey.indexes.values()).len() < data_count || targets.is_empty() {
             return if has_all_answers { Ok(None) } else { Err(ArchiveError::Unavailable) };
         }
         let is_sufficient = has_all_answers || indexes.len() + targets.len() >= required_count;

@@ -71,11 +71,11 @@ pub enum Command {
     Drain {
         node: NodeIndex,
     },
-    /// States that a draining node has handed off its replicas.
+    /// States that nothing depends on the disk of a draining node.
     MarkDrained {
         node: NodeIndex,
     },
-    /// Drains `node`, and removes it once it is drained or long down, and every accepted job's coverage
+    /// Drains `node`, and removes it once it is marked as drained, and every accepted job's coverage
     /// is valid without it.
     Remove {
         node: NodeIndex,
@@ -134,6 +134,7 @@ pub enum Command {
         hash: Hash,
         limit: u32,
     },
+    Membership(crate::MembershipCommand),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -50,6 +50,8 @@ pub enum Rejection {
     StaleDeletionState(TenantId),
     #[error("job {0} has ended, or a concurrent job has paid for one of its steps")]
     StaleSettlement(JobId),
+    #[error("the members changed concurrently")]
+    StaleMembership,
     #[error("invalid command: {0}")]
     InvalidCommand(String),
 }

@@ -49,5 +49,6 @@ pub use state::retention::{
 };
 pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, ReviewCommand};
+pub use state::{DrainState, MembershipCommand};
 pub use state::{Payment, Settlement, StatementState, Verification};
 pub use state::{ProvisionalPayment, ProvisionalQueue, Refund};

@@ -3,6 +3,7 @@
 mod credentials;
 mod launch;
 mod process;
+mod removal;
 mod status;
 mod stopping;
 
@@ -46,7 +47,7 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 5)]
         wait: u32,
     },
-    /// Accept that the data of the lost ring segments is gone, and reset lost_segment_count
+    /// Accept that the data of the lost ring segments is gone, and give up leaving nodes that are down
     AcknowledgeLoss,
     /// Stop a local cluster's nodes, and keep their data
     Down,
@@ -230,9 +231,7 @@ async fn remove_node(global: &GlobalOptions, index: NodeIndex) -> Result<()> {
     let client = connect(global)?;
     client.remove_node(index).await?;
     eprintln!("Waiting until node {index} has handed over its data...");
-    while client.get_cluster_status().await?.members.iter().any(|member| member.index == index) {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+    removal::wait_for_removal(&client, index).await?;
     if let Some(path) = &global.cluster {
         let _lock = lock_directory(path)?;
         let mut directory = ClusterDirectory::open(path)?;

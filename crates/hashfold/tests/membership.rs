@@ -139,3 +139,59 @@ fn a_replaced_machine_does_not_take_its_index_back_while_the_replacement_is_down
     cluster.expect_success(&["cluster", "down"]);
     assert_eq!(incarnations, [1, 1]);
 }
+
+fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {
+    let records = cluster.run_on_node(0, &["cluster", "status"]).parse_records();
+    let is_drained = |record: &&Value| {
+        record["role"] == "draining" && record["health"]["durable_object_count"] == 0
+    };
+    records.iter().filter(is_drained).map(|record| get_count(record, "index")).collect()
+}
+
+fn remove_node(cluster: &Cluster, index: usize) -> common::CommandOutput {
+    cluster.run_on_node(0, &["cluster", "remove", &index.to_string()])
+}
+
+#[test]
+fn nodes_that_are_down_with_last_copies_leave_only_after_their_handoff() {
+    let cluster = Cluster::start(8);
+    let hashes = put_blobs(&cluster, 0, 0..200);
+    wait_until_ok_to_stop(&cluster);
+    cluster.kill_nodes(&[5, 6, 7]);
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    for route in ["DELETE /v1/nodes/6", "DELETE /v1/nodes/7"] {
+        wait_until(route, || send_request(&endpoint, Some(&token), route, b"").status == 202);
+    }
+    let refusal = remove_node(&cluster, 5).expect_status(4);
+    assert!(refusal.stderr.contains("may have the last copy"), "{}", refusal.stderr);
+
+    // The first to return has a copy of everything that all three had.
+    cluster.start_node(5, &[]);
+    (5..8).for_each(|index| _ = remove_node(&cluster, index).expect_status(0));
+    assert_readable(&cluster, 0, &hashes);
+}
+
+#[test]
+fn drained_nodes_hand_off_later_uploads_before_they_leave() {
+    let cluster = Cluster::start(7);
+    for index in ["4", "5", "6"] {
+        cluster.run_on_node(0, &["cluster", "drain", index]).expect_status(0);
+    }
+    wait_until("three drained nodes", || list_drained_nodes(&cluster) == [4, 5, 6]);
+    cluster.run_on_node(0, &["cluster", "ok-to-stop", "6", "--wait", "180"]).expect_status(0);
+    cluster.kill_nodes(&[1, 2]);
+    let hashes = put_blobs(&cluster, 0, 0..50);
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    for route in ["DELETE /v1/nodes/5", "DELETE /v1/nodes/6"] {
+        wait_until(route, || send_request(&endpoint, Some(&token), route, b"").status == 202);
+    }
+    // A removal without a handoff would be committed ahead of this entry.
+    cluster.create_token("tenant", "submitter");
+    put_blobs(&cluster, 0, 50..100);
+    assert!([5, 6].iter().all(|index| find_member(&cluster, *index).is_some()));
+
+    [1, 2].into_iter().for_each(|index| cluster.start_node(index, &[]));
+    (5..7).for_each(|index| _ = remove_node(&cluster, index).expect_status(0));
+    cluster.kill_nodes(&[0, 3]);
+    assert_readable(&cluster, 1, &hashes);
+}

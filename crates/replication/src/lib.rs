@@ -17,16 +17,18 @@ mod state;
 mod tests;
 mod transfer;
 mod types;
+mod write_gate;
 
 use objects::ObjectRecord;
 pub use objects::{Grant, GrantState, UNKNOWN_PIN};
-pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite};
+pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite, is_development_cluster};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
     QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
 };
+pub use write_gate::DrainMark;
 
 use bytes::Bytes;
 use futures::Stream;
@@ -83,6 +85,7 @@ impl Replication {
             upload_events: broadcast::Sender::new(UPLOAD_EVENT_CAPACITY),
             transfers: Default::default(),
             repair: Default::default(),
+            write_gate: Default::default(),
         });
         records::register_handlers(&state);
         objects::register_handlers(&state);

@@ -6,6 +6,7 @@ use crate::quorum::compute_transfer_allowance;
 use crate::records::{HedgePolicy, RecordTable};
 use crate::repair::RepairState;
 use crate::transfer::TransferState;
+use crate::write_gate::WriteGate;
 use crate::{FaultReporter, ReplicationOptions};
 use hashfold_model::{ClusterView, Hash, Location, MemberRole, NodeIndex, Set};
 use hashfold_store::ObjectStore;
@@ -42,6 +43,7 @@ pub struct State {
     pub upload_events: broadcast::Sender<Arc<Vec<Location>>>,
     pub transfers: TransferState,
     pub repair: RepairState,
+    pub write_gate: WriteGate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

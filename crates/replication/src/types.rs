@@ -1,5 +1,6 @@
 //! The options, results and errors of the public interface.
 
+use crate::DrainMark;
 use crate::objects::{Grant, GrantState, ObjectRecord};
 use futures::future::BoxFuture;
 use hashfold_model::{Handle, Hash, Location, StepRecord, TenantId};
@@ -23,6 +24,8 @@ pub struct ReplicationOptions {
     pub read_barrier: Option<ReadBarrier>,
     /// With `None`, no grant is ever revoked.
     pub tombstones: Option<Arc<dyn Tombstones>>,
+    /// `None` is safe only if the node is never removed.
+    pub drain_mark: Option<Arc<dyn DrainMark>>,
 }
 
 impl ReplicationOptions {
@@ -35,6 +38,7 @@ impl ReplicationOptions {
             pulls_from_holders: false,
             read_barrier: None,
             tombstones: None,
+            drain_mark: None,
         }
     }
 }

@@ -44,6 +44,12 @@ pub enum Scenario {
     TwoOutages,
     /// Nodes fail in turn and stay down, and jobs are then released
     SuccessiveFailures,
+    /// All nodes lose power while three are removed, and those three start late
+    InterruptedRemoval,
+    /// Drained nodes take uploads because the others are full, and are then removed
+    WritesAfterDrain,
+    /// One disk stays full while the others are replaced in turn
+    RepairBesideFullDisk,
     /// A literal of one graph is a hash in the next
     LiteralInputs,
     /// A release removes an entry of a directory that a base has stored
@@ -75,6 +81,8 @@ impl Scenario {
             Self::SuccessiveFailures => Some(72),
             Self::LiteralInputs | Self::RepeatedDeletion => Some(7),
             Self::InheritedDirectory | Self::PublicationOutage => Some(5),
+            Self::InterruptedRemoval | Self::WritesAfterDrain => Some(8),
+            Self::RepairBesideFullDisk => Some(5),
             _ => None,
         }
     }

@@ -219,7 +219,8 @@ async fn voters_are_removed_only_after_repacking() {
     (7..13).for_each(|node| cluster.crash_node(node));
     cluster.wait_for_voter_count(13).await;
     cluster.assert_restorable(&coverage, &objects).await;
-    let removals = (7..13).map(|node| Command::Remove { node }).collect();
+    let list_commands = |node| [Command::Remove { node }, Command::MarkDrained { node }];
+    let removals = (7..13).flat_map(list_commands).collect();
     cluster.get_client().control.propose(Command::Batch(removals)).await.unwrap();
     let coverage = unblock_membership_change(&cluster, &objects, 7).await;
     cluster.destroy_minority();

@@ -10,14 +10,11 @@ use crate::options::Timeouts;
 use crate::state::Membership;
 use hashfold_model::{DiskId, NodeIndex, Set};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// A peer that refused or reset a connection is down after two periods without a reply.
 const DISCONNECTED_PERIOD_COUNT: u32 = 3;
 /// A peer that replies but cannot catch up is down after this many timeouts.
 const STALE_TIMEOUT_COUNT: u32 = 3;
-/// A leaving member that is silent for this long will not hand off its replicas.
-const LOSS_TIMEOUT: Duration = Duration::from_secs(15);
 /// Slow replies raise the timeout to at most this multiple.
 const MAX_TIMEOUT_FACTOR: f64 = 4.0;
 /// For each period. The half-life is about 140 periods.
@@ -207,13 +204,6 @@ impl FailureDetector {
     pub fn is_live(&self, node: NodeIndex) -> bool {
         let peer = self.peers.get(&node);
         peer.is_some_and(|peer| peer.silent_period_count < DISCONNECTED_PERIOD_COUNT)
-    }
-
-    pub fn is_lost(&self, node: NodeIndex, timeouts: &Timeouts) -> bool {
-        let peer = self.peers.get(&node);
-        peer.is_some_and(|peer| {
-            timeouts.heartbeat_interval * peer.silent_period_count > LOSS_TIMEOUT
-        })
     }
 
     pub fn get_route(&self, node: NodeIndex, is_up: bool, is_disconnected: bool) -> Route {

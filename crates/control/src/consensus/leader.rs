@@ -220,8 +220,7 @@ impl Consensus {
         {
             return None;
         }
-        let is_lost = |node| leadership.detector.is_lost(node, &self.timeouts);
-        state.find_permitted_transition(is_lost).map(Payload::BeginTransition)
+        state.find_permitted_transition().map(Payload::BeginTransition)
     }
 
     fn start_round(&mut self) {
@@ -278,8 +277,6 @@ impl Consensus {
         let has_quorum = leadership.unconfirmed_period_count == 0;
         leadership.detector.end_period(timeouts, has_quorum, is_current);
         leadership.unconfirmed_period_count += 1;
-        // A leaving member may have been silent for long enough now.
-        leadership.examined_index = 0;
         if timeouts.heartbeat_interval * leadership.unconfirmed_period_count > timeouts.election * 3
             || leadership.detector.is_leader_stale(timeouts)
             || self.persistence.is_stalled(self.now)

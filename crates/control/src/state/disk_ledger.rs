@@ -3,10 +3,10 @@
 //! Nodes forget pending repairs when they restart, and nothing remains of data whose three holders
 //! are gone. Comparing the members with this ledger shows both.
 
-use super::{CommandError, Transaction};
+use super::{CommandError, Membership, State, Transaction};
 use crate::Control;
 use crate::record::{Record, Records, Value, derive_disk_ledger_key};
-use hashfold_model::{NodeIndex, Position, Set};
+use hashfold_model::{Member, MemberRole, NodeIndex, Position, Set};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,7 @@ pub struct HolderDisk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LedgerUpdate {
     /// Ignored unless the ledger, from which `lost_segments` was computed, has `previous_version`.
+    /// From entry format 4, the members must also still have `view_version`.
     Repaired {
         previous_version: u64,
         view_version: u64,
@@ -51,6 +52,12 @@ pub enum LedgerUpdate {
     Acknowledged {
         segment_count: u64,
     },
+}
+
+impl From<&Member> for HolderDisk {
+    fn from(Member { index, incarnation, failure_domain, .. }: &Member) -> Self {
+        Self { index: *index, incarnation: *incarnation, failure_domain: failure_domain.clone() }
+    }
 }
 
 impl DiskLedger {
@@ -91,18 +98,57 @@ impl DiskLedger {
     }
 }
 
-impl<R: Records> Transaction<'_, R> {
+impl State {
     /// A record that is ahead of this entry already has its effect, and each update is idempotent.
-    pub(super) fn update_disk_ledger(&mut self, update: LedgerUpdate) -> Result<(), CommandError> {
-        let (key, log_index) = (derive_disk_ledger_key(), self.log_index);
-        let record = self.records.get_record(key)?;
+    fn edit_disk_ledger(
+        &mut self,
+        records: &impl Records,
+        edit: impl FnOnce(&mut DiskLedger),
+    ) -> hashfold_store::Result<()> {
+        let (key, log_index) = (derive_disk_ledger_key(), self.position.index);
+        let record = records.get_record(key)?;
         if record.as_ref().is_none_or(|record| record.log_index <= log_index) {
-            let mut ledger = DiskLedger::from_record(record);
-            ledger.apply_update(update);
-            let value = Value::DiskLedger(Box::new(ledger));
-            self.records.put_record(key, Record { log_index, value })?;
+            let previous = DiskLedger::from_record(record);
+            let mut ledger = previous.clone();
+            edit(&mut ledger);
+            if ledger != previous {
+                let value = Value::DiskLedger(Box::new(ledger));
+                records.put_record(key, Record { log_index, value })?;
+            }
         }
-        self.state.table_index = log_index;
+        self.table_index = log_index;
+        Ok(())
+    }
+
+    /// Adds a disk with the entry that makes it a holder, since writes use it at once. Before the
+    /// first complete repair, every voter that is down may hold data too.
+    pub(super) fn record_new_holders(
+        &mut self,
+        previous: &Membership,
+        records: &impl Records,
+    ) -> hashfold_store::Result<()> {
+        let list_disks = |membership: &Membership, is_holder: fn(&Member) -> bool| {
+            membership.list_members().iter().filter(|m| is_holder(m)).map(Into::into).collect()
+        };
+        let holders = list_disks(&self.membership, Member::can_hold_replicas);
+        self.edit_disk_ledger(records, |ledger| {
+            if ledger.view_version == 0 {
+                let holders = list_disks(previous, |member| member.role == MemberRole::Voter);
+                ledger.apply_update(LedgerUpdate::Added { holders });
+            }
+            ledger.apply_update(LedgerUpdate::Added { holders });
+        })
+    }
+}
+
+impl<R: Records> Transaction<'_, R> {
+    pub(super) fn update_disk_ledger(&mut self, update: LedgerUpdate) -> Result<(), CommandError> {
+        // It would forget the holders that were added since its view.
+        let is_outdated = matches!(update, LedgerUpdate::Repaired { view_version, .. }
+            if view_version != self.state.membership.version);
+        if !is_outdated || self.format_version < 4 {
+            self.state.edit_disk_ledger(self.records, |ledger| ledger.apply_update(update))?;
+        }
         Ok(())
     }
 }

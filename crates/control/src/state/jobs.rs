@@ -45,16 +45,9 @@ impl State {
     }
 
     /// All pending changes of the voters, or else a part of them that is permitted now.
-    /// A member that has not handed off its replicas is removed only if `is_lost` holds for it.
-    pub fn find_permitted_transition(
-        &self,
-        is_lost: impl Fn(NodeIndex) -> bool,
-    ) -> Option<Transition> {
+    pub fn find_permitted_transition(&self) -> Option<Transition> {
         let mut pending = self.membership.get_pending_transition();
-        pending.removed.retain(|node| {
-            let member = &self.membership.members[node];
-            member.is_drained || member.is_learner() || is_lost(*node)
-        });
+        pending.removed.retain(|node| self.is_removable(*node));
         let mut swaps = pending.promoted.clone();
         swaps.retain(|index| self.membership.members[index].voting_incarnation.is_some());
         let candidates = [
@@ -65,6 +58,20 @@ impl State {
         ];
         let mut candidates = candidates.into_iter().filter(|item| *item != Transition::default());
         candidates.find(|transition| self.permits_transition(transition))
+    }
+
+    /// A handoff moves replicas to a new voter, whose replacement must then wait for the job too.
+    pub(super) fn cover_promoted_disks(&mut self) {
+        let membership = self.membership.clone();
+        let promoted = membership.transition.iter().flat_map(|transition| &transition.promoted);
+        let new_disks = Vec::from_iter(promoted.map(|n| (*n, membership.members[n].incarnation)));
+        for job in Arc::make_mut(&mut self.unfinished_jobs).values_mut() {
+            if let Some(Coverage::Replicas { disks }) = &mut Arc::make_mut(job).coverage {
+                disks.extend(&new_disks);
+                disks.sort_unstable();
+                disks.dedup();
+            }
+        }
     }
 
     fn is_coverage_valid(&self, coverage: &Coverage) -> bool {

@@ -5,9 +5,12 @@
 
 use crate::entry::{Applicant, Transition};
 use crate::{NodeDescriptor, Rejection};
-use hashfold_model::{DiskId, Member, MemberRole, NodeIndex};
+use hashfold_model::{DiskId, Member, MemberRole, NodeIndex, REPLICA_COUNT};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// In a smaller cluster, a handoff needs only the holders that there are.
+const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -210,6 +213,27 @@ impl Membership {
                 self.removed.insert(index, (member.incarnation, member.disk_nonce));
             }
         }
+    }
+
+    /// Rejects a drain of `node` that could never end, and would block the other drains too. Drained
+    /// members that stay must also be no majority, which could execute no step.
+    pub(super) fn check_remaining_holders(
+        &self,
+        node: NodeIndex,
+        is_leaving: bool,
+    ) -> Result<(), Rejection> {
+        let member_count = self.members.len();
+        let min_count = REPLICA_COUNT.max(if is_leaving { 0 } else { member_count.div_ceil(2) });
+        if self.members.get(&node).is_some_and(|member| !member.is_draining)
+            && member_count >= MIN_PRODUCTION_MEMBER_COUNT
+            && self.members.values().filter(|member| !member.is_draining).count() <= min_count
+        {
+            return Err(Rejection::InvalidCommand(format!(
+                "without node {node}, fewer than {min_count} nodes would remain for replicas and \
+                 steps; first add a node, or finish the removal of a draining one"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn drain_member(

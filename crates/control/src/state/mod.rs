@@ -6,6 +6,7 @@
 //! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
 
 mod disk_ledger;
+mod drains;
 mod jobs;
 mod membership;
 #[cfg(test)]
@@ -21,6 +22,7 @@ mod version_1;
 mod version_2;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
+pub use drains::{DrainState, MembershipCommand};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
@@ -62,6 +64,8 @@ pub struct State {
     pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
     /// `None` in an upgraded cluster until its first confirmation, so earlier entries never change it.
     pub stability: Option<Arc<Stability>>,
+    /// Kept after a removal, so that no generation repeats at an index.
+    pub drains: Arc<BTreeMap<NodeIndex, DrainState>>,
     pub protection_counts: Arc<BTreeMap<TenantId, u64>>,
 }
 
@@ -154,13 +158,24 @@ impl State {
             Payload::Liveness { down, up } => self.edit_membership().set_liveness(&down, &up),
             Payload::Admit(applicants) => self.edit_membership().admit_learners(applicants),
             Payload::BeginTransition(transition) => {
-                if self.permits_transition(&transition) {
+                let has_evidence = entry.get_format_version() < 4
+                    || transition.removed.iter().all(|node| self.is_removable(*node));
+                if has_evidence && self.permits_transition(&transition) {
                     self.edit_membership().transition = Some(transition);
                 }
             }
-            Payload::EndTransition => self.edit_membership().end_transition(),
+            Payload::EndTransition => {
+                if entry.get_format_version() >= 4 {
+                    self.cover_promoted_disks();
+                }
+                self.edit_membership().end_transition();
+            }
         }
         if self.membership.version == log_index {
+            if entry.get_format_version() >= 4 {
+                self.clear_outdated_drain_marks(&previous_membership);
+                self.record_new_holders(&previous_membership, records)?;
+            }
             self.record_member_changes(&previous_membership);
             self.reassign_jobs();
         }
@@ -232,6 +247,9 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::Drain { node } | Command::Remove { node } => {
                 let is_removal = matches!(command, Command::Remove { .. });
+                if self.format_version >= 4 {
+                    self.state.membership.check_remaining_holders(node, is_removal)?;
+                }
                 self.state.edit_membership().drain_member(node, is_removal)?;
                 if self.format_version >= 3 {
                     self.state.placement_log_index = self.log_index;
@@ -244,7 +262,11 @@ impl<R: Records> Transaction<'_, R> {
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;
                 member.is_drained = member.is_draining;
+                if self.format_version >= 4 {
+                    self.state.mark_drained(node);
+                }
             }
+            Command::Membership(command) => self.state.apply_membership_command(command)?,
             Command::BeginDeletion { tenant, job_count, items } => {
                 self.state.begin_deletion(tenant, job_count, items)?;
             }

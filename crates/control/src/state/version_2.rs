@@ -45,6 +45,7 @@ impl From<StateV2> for State {
             placement_log_index: state.placement_log_index,
             provisional_queues: state.provisional_queues,
             stability: None,
+            drains: Arc::default(),
             protection_counts: Arc::default(),
         }
     }

@@ -1,7 +1,7 @@
 //! Nodes that join, leave, or return with an empty or an old disk.
 
 use crate::harness::*;
-use hashfold_control::{Command, ControlError, Coverage, Rejection};
+use hashfold_control::{Command, ControlError, Coverage, MembershipCommand, Rejection};
 use hashfold_model::{MemberRole, NodeIndex};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -206,13 +206,94 @@ async fn node_that_missed_a_change_of_the_voters_completes_a_majority() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leaving_node_is_removed_without_a_hand_off_only_after_a_long_silence() {
+async fn leaving_node_that_is_down_is_removed_only_once_it_is_marked() {
     let mut cluster = Cluster::start(5).await;
     cluster.crash_node(4);
     cluster.propose(0, Command::Remove { node: 4 }).await.unwrap();
-    let elapsed =
-        wait_until("node 4 is removed", || cluster.get_view(0).members().len() == 4).await;
-    assert!(elapsed > Duration::from_secs(10), "{elapsed:?}");
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(cluster.get_view(0).members().len(), 5);
+    cluster.propose(0, Command::MarkDrained { node: 4 }).await.unwrap();
+    wait_until("node 4 is removed", || cluster.get_view(0).members().len() == 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clearing_a_drain_mark_also_voids_a_delayed_one() {
+    let cluster = Cluster::start(6).await;
+    let control = cluster.get_control(0);
+    let create_mark = |generation| {
+        let precondition = MembershipCommand::ExpectDrainGeneration { node: 5, generation };
+        Command::Batch(vec![Command::Membership(precondition), Command::MarkDrained { node: 5 }])
+    };
+    let get_generation = || control.find_drain_state((5, 0)).unwrap().generation;
+    control.propose(Command::Drain { node: 5 }).await.unwrap();
+    let delayed_mark = create_mark(get_generation());
+    control.propose(delayed_mark.clone()).await.unwrap();
+    let clearing = Command::Membership(MembershipCommand::ClearDrained { disk: (5, 0) });
+    control.propose(clearing.clone()).await.unwrap();
+    assert_eq!(control.propose(delayed_mark).await, Err(Rejection::StaleMembership.into()));
+    control.propose(Command::Remove { node: 5 }).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(control.get_voters().len(), 6);
+
+    control.propose(create_mark(get_generation())).await.unwrap();
+    wait_until("node 5 is removed", || control.get_voters().len() == 5).await;
+    assert_eq!(control.propose(clearing).await, Err(Rejection::StaleMembership.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_that_would_leave_two_holders_is_rejected() {
+    let cluster = Cluster::start(5).await;
+    for node in [4, 3, 3] {
+        cluster.propose(0, Command::Remove { node }).await.unwrap();
+    }
+    for command in [Command::Drain { node: 2 }, Command::Remove { node: 2 }] {
+        let refusal = cluster.propose(0, command).await;
+        assert!(matches!(refusal, Err(ControlError::Rejected(Rejection::InvalidCommand(_)))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_can_be_removed_but_not_only_drained() {
+    let cluster = Cluster::start(7).await;
+    for node in 4..7 {
+        cluster.propose(0, Command::Drain { node }).await.unwrap();
+    }
+    let refusal = cluster.propose(0, Command::Drain { node: 3 }).await;
+    assert!(matches!(refusal, Err(ControlError::Rejected(Rejection::InvalidCommand(_)))));
+    cluster.propose(0, Command::Remove { node: 3 }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_down_before_the_first_repair_are_in_the_ledger() {
+    let mut cluster = Cluster::start(7).await;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    wait_until("node 6 is down", || !cluster.get_view(0).is_up(6)).await;
+    cluster.start_node(7).await;
+    wait_until("node 7 votes", || cluster.get_control(0).get_voters().len() == 8).await;
+    let ledger = cluster.get_control(0).get_disk_ledger().unwrap();
+    assert!(ledger.iterate_disks().map(|disk| disk.index).eq(0..8), "{ledger:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_of_a_promoted_disk_waits_for_a_job_without_packs() {
+    let mut cluster = Cluster::start(5).await;
+    let control = cluster.get_control(0).clone();
+    let coverage = Coverage::Replicas { disks: control.get_voters() };
+    let precondition =
+        MembershipCommand::ExpectPlacement { log_index: control.get_placement_log_index() };
+    control.propose(create_start(1, 0, Some(coverage.clone()))).await.unwrap();
+    cluster.start_node(5).await;
+    wait_until("node 5 votes", || control.get_voters().len() == 6).await;
+    let acceptance = Command::Accept { job: derive_job(1), coverage };
+    let delayed_acceptance = Command::Batch(vec![Command::Membership(precondition), acceptance]);
+    assert_eq!(control.propose(delayed_acceptance).await, Err(Rejection::StaleMembership.into()));
+
+    cluster.crash_node(5);
+    cluster.disks[&5].wipe();
+    cluster.start_node(5).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(control.list_blocking_jobs(), [derive_job(1)]);
+    assert_eq!(control.get_voters()[5], (5, 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use super::types::JobSettings;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
-use hashfold_control::{Attachment, Command, JobEntry};
+use hashfold_control::{Attachment, Command, JobEntry, MembershipCommand};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Member, Set, TenantId};
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ impl Jobs {
         }
     }
 
-    /// A handoff moves replicas to a new voter, whose replacement must then wait for the job too.
+    /// True after a promotion in an entry before format 4, which did not extend the coverage.
     fn lacks_replica_holder(&self, coverage: &Coverage) -> bool {
         let Coverage::Replicas { disks } = coverage else { return false };
         let is_new =
@@ -95,12 +95,18 @@ impl Jobs {
         }
         let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
         let request = CoverJob { tenant: entry.spec.tenant, hashes, previous_coverage, priority };
+        let log_index = self.control.get_placement_log_index();
         let result = self.archive.cover_job(request).await;
         if let Err(ArchiveError::Missing(hash)) = result {
             self.storage.restore_job_objects(entry.id, &[hash]).await;
         }
         let coverage = result.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        self.control.propose(Command::Accept { job: entry.id, coverage }).await?;
+        // Replicas may have moved to a disk that was promoted since, which `coverage` does not list.
+        let precondition = matches!(coverage, Coverage::Replicas { .. })
+            .then_some(Command::Membership(MembershipCommand::ExpectPlacement { log_index }));
+        let commands =
+            precondition.into_iter().chain([Command::Accept { job: entry.id, coverage }]);
+        self.control.propose(Command::Batch(commands.collect())).await?;
         Ok(())
     }
 }

@@ -28,6 +28,8 @@ pub struct HealthReport {
     pub lost_segment_count: u64,
     /// The first of the objects that `missing_object_count` counts.
     pub missing_hashes: Vec<Hash>,
+    /// The operator has not acknowledged the loss of all of those objects.
+    pub has_unacknowledged_objects: bool,
     pub free_bytes: Option<u64>,
     pub busy_slot_count: u32,
     pub runnable_step_count: u64,
@@ -40,8 +42,10 @@ pub struct HealthSurvey {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetHealth {
-    expedites_repairs: bool,
+pub(crate) enum GetHealth {
+    Only,
+    ExpediteRepairs,
+    AcknowledgeMissingObjects,
 }
 
 impl Rpc for GetHealth {
@@ -94,6 +98,7 @@ impl Node {
                 .map_or(0, |losses| losses.count_unreachable_segments()),
             lost_segment_count: losses.map_or(0, |losses| losses.count_unacknowledged_segments()),
             missing_hashes: missing_objects.into_iter().map(|(hash, _)| hash).collect(),
+            has_unacknowledged_objects: self.replication.has_unacknowledged_objects(),
             free_bytes: self.disk.get_free_bytes(),
             busy_slot_count: load.busy_slot_count,
             runnable_step_count: load.runnable_step_count,
@@ -101,8 +106,12 @@ impl Node {
     }
 
     pub(crate) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
-        if request.expedites_repairs {
-            self.replication.expedite_repairs();
+        match request {
+            GetHealth::Only => {}
+            GetHealth::ExpediteRepairs => self.replication.expedite_repairs(),
+            GetHealth::AcknowledgeMissingObjects => {
+                self.replication.acknowledge_missing_objects().await
+            }
         }
         self.get_health_report()
     }
@@ -111,12 +120,17 @@ impl Node {
 impl Maintenance {
     /// Asks every member that is up.
     pub async fn survey_health(&self) -> HealthSurvey {
-        self.collect_reports(|| GetHealth { expedites_repairs: false }).await
+        self.collect_reports(|| GetHealth::Only).await
     }
 
     /// Like [`Self::survey_health`], for a caller that waits until repair is complete.
     pub(super) async fn survey_and_expedite_repairs(&self) -> HealthSurvey {
-        self.collect_reports(|| GetHealth { expedites_repairs: true }).await
+        self.collect_reports(|| GetHealth::ExpediteRepairs).await
+    }
+
+    /// The objects of a node that does not answer keep blocking `ok-to-stop`.
+    pub(super) async fn acknowledge_missing_objects(&self) {
+        self.collect_reports(|| GetHealth::AcknowledgeMissingObjects).await;
     }
 
     async fn collect_reports(&self, create_request: fn() -> GetHealth) -> HealthSurvey {

@@ -1,13 +1,13 @@
 //! Compares the members with the control log's [`DiskLedger`], and keeps that ledger current.
 //!
 //! A segment of the ring is lost if all disks that held it at the last complete repair are gone.
-//! The same holds for the ring with the disks that were added since. Its data may have been copied
+//! The same holds for a ring with disks that were added since. Its data may have been copied
 //! in between, so the verdict errs only toward reporting a loss.
 
 use super::HealthSurvey;
 use super::Maintenance;
 use hashfold_control::{Command, ControlError, DiskLedger, HolderDisk, LedgerUpdate};
-use hashfold_model::{ClusterView, Member, NodeIndex, Position, REPLICA_COUNT, Set};
+use hashfold_model::{ClusterView, Member, MemberRole, NodeIndex, Position, REPLICA_COUNT, Set};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -35,12 +35,7 @@ pub(crate) struct Losses {
 pub(crate) struct LossCache(Mutex<Option<Arc<Losses>>>);
 
 fn list_holders(view: &ClusterView) -> Vec<HolderDisk> {
-    let convert = |Member { index, incarnation, failure_domain, .. }: &Member| HolderDisk {
-        index: *index,
-        incarnation: *incarnation,
-        failure_domain: failure_domain.clone(),
-    };
-    view.members().iter().filter(|member| member.can_hold_replicas()).map(convert).collect()
+    view.members().iter().filter(|member| member.can_hold_replicas()).map(Into::into).collect()
 }
 
 fn create_ring<'a>(disks: impl Iterator<Item = &'a HolderDisk>) -> ClusterView {
@@ -50,24 +45,31 @@ fn create_ring<'a>(disks: impl Iterator<Item = &'a HolderDisk>) -> ClusterView {
     };
     let mut members: Vec<_> = disks.map(convert).collect();
     members.sort_by_key(|member| member.index);
+    members.dedup_by_key(|member| member.index);
     ClusterView::new(0, members)
 }
 
-/// The segments of which every holder satisfies `is_absent`, with or without the added holders.
+/// The segments whose holders all satisfy `is_absent`, with any of the added holders.
 fn find_segments(ledger: &DiskLedger, is_absent: impl Fn(&HolderDisk) -> bool) -> Vec<Segment> {
     let absent = ledger.iterate_disks().filter(|disk| is_absent(disk));
     let absent_nodes: Set<_> = absent.map(|disk| disk.index).collect();
-    if absent_nodes.is_empty() || absent_nodes.len() < REPLICA_COUNT.min(ledger.holders.len()) {
+    let holders = if ledger.view_version == 0 { &ledger.added_holders } else { &ledger.holders };
+    if absent_nodes.is_empty() || absent_nodes.len() < REPLICA_COUNT.min(holders.len()) {
         return Vec::new();
     }
-    // The second ring has every boundary of the first.
-    let rings = [create_ring(ledger.holders.iter()), create_ring(ledger.iterate_disks())];
-    let get_next = |(_, last): &Segment| Some(rings[1].get_segment_bounds(last.checked_add(1)?));
+    // The last ring has every boundary. In the second, the added holders that remain were down.
+    let absent_disks = ledger.iterate_disks().filter(|disk| is_absent(disk));
+    let rings = [
+        create_ring(holders.iter()),
+        create_ring(holders.iter().chain(absent_disks)),
+        create_ring(ledger.iterate_disks()),
+    ];
+    let get_next = |(_, last): &Segment| Some(rings[2].get_segment_bounds(last.checked_add(1)?));
     let has_no_holder = |(first, _): &Segment| {
         let is_absent = |node: &NodeIndex| absent_nodes.contains(node);
         rings.iter().any(|ring| ring.select_holders(*first).iter().all(is_absent))
     };
-    std::iter::successors(Some(rings[1].get_segment_bounds(0)), get_next)
+    std::iter::successors(Some(rings[2].get_segment_bounds(0)), get_next)
         .filter(has_no_holder)
         .collect()
 }
@@ -139,7 +141,7 @@ impl Losses {
 
 impl HealthSurvey {
     /// Whether every member that is up has copied its data to the holders in the surveyed view.
-    fn is_repair_complete(&self) -> bool {
+    pub(super) fn is_repair_complete(&self) -> bool {
         self.view.members().iter().filter(|member| member.is_up).all(|member| {
             self.reports.get(&member.index).is_some_and(|report| {
                 report.is_ready
@@ -162,13 +164,16 @@ impl Maintenance {
         Some(cache.get_or_insert_with(|| Arc::new(Losses::new(view, ledger))).clone())
     }
 
-    /// Resets `lost_segment_count`, for the losses whose repair is complete.
+    /// Resets `lost_segment_count`, for the losses whose repair is complete. It also gives up the
+    /// leaving members that are down, whose removal may then be a further loss.
     pub async fn acknowledge_loss(&self) -> Result<(), ControlError> {
         self.control.wait_for_read_barrier().await?;
         let losses = self.find_losses().ok_or(ControlError::Unavailable)?;
+        self.mark_members(self.control.list_blocked_removals()).await?;
         if !losses.new_lost_segments.is_empty() {
             return Err(ControlError::Unavailable);
         }
+        self.acknowledge_missing_objects().await;
         let segment_count = losses.ledger.lost_segments.len() as u64;
         let update = LedgerUpdate::Acknowledged { segment_count };
         self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
@@ -186,29 +191,6 @@ impl Maintenance {
         }
     }
 
-    /// Records new holders without waiting for their repair, since writes use them at once.
-    pub(super) async fn record_added_holders(self) {
-        let mut views = self.view.clone();
-        loop {
-            self.control.wait_until_ready().await;
-            views.mark_unchanged();
-            if self.control.get_status().leader == Some(self.index)
-                && let Ok(ledger @ DiskLedger { view_version: 1.., .. }) =
-                    self.control.get_disk_ledger()
-            {
-                let known_nodes: Set<_> = ledger.iterate_disks().map(|disk| disk.index).collect();
-                let mut holders = list_holders(&self.get_view());
-                holders.retain(|disk| !known_nodes.contains(&disk.index));
-                if !holders.is_empty() {
-                    let update = LedgerUpdate::Added { holders };
-                    self.control.propose(Command::UpdateDiskLedger(update)).await.ok();
-                }
-            }
-            // The timeout covers a change of the leader, and a proposal that failed.
-            _ = tokio::time::timeout(self.get_survey_interval(), views.changed()).await;
-        }
-    }
-
     pub(super) fn get_survey_interval(&self) -> Duration {
         MIN_SURVEY_INTERVAL.max(SURVEY_INTERVAL_PER_NODE * self.get_view().members().len() as u32)
     }
@@ -221,7 +203,14 @@ impl Maintenance {
         // Without a ledger, no loss would be noticed at all. But a replacement disk in the ledger
         // counts as a holder of its segments, so it must be filled first.
         let has_replacement = losses.view.members().iter().any(|member| member.incarnation > 0);
-        if losses.ledger.view_version > 0 || has_replacement {
+        let voters = losses.view.members().iter().filter(|m| m.role == MemberRole::Voter);
+        let has_down_voter = voters.clone().any(|member| !member.is_up);
+        // After an upgrade from a release without a ledger, their data is not repaired yet.
+        if has_down_voter && losses.ledger == DiskLedger::default() {
+            let update = LedgerUpdate::Added { holders: voters.map(Into::into).collect() };
+            return self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop);
+        }
+        if losses.ledger.view_version > 0 || has_replacement || has_down_voter {
             let survey = self.survey_and_expedite_repairs().await;
             if survey.view.version() != losses.view.version() || !survey.is_repair_complete() {
                 return Ok(());
@@ -239,5 +228,30 @@ impl Maintenance {
             lost_segments,
         };
         self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_disks(indexes: std::ops::Range<NodeIndex>) -> Vec<HolderDisk> {
+        indexes.map(|index| HolderDisk::from(&Member::new_voter(index))).collect()
+    }
+
+    #[test]
+    fn a_segment_is_lost_if_it_was_while_some_added_holders_were_absent() {
+        let (holders, added_holders) = (create_disks(0..5), create_disks(5..9));
+        let ledger = DiskLedger { view_version: 1, holders, added_holders, ..Default::default() };
+        let lost_nodes = [0, 5, 6];
+        let segments = find_segments(&ledger, |disk| lost_nodes.contains(&disk.index));
+        for member_count in 7..=9 {
+            let ring = create_ring(create_disks(0..member_count).iter());
+            for position in (0..4096).map(|step| step << 52) {
+                let is_lost = ring.select_holders(position).iter().all(|n| lost_nodes.contains(n));
+                let contains = |(first, last): &Segment| (*first..=*last).contains(&position);
+                assert!(!is_lost || segments.iter().any(contains), "position = {position}");
+            }
+        }
     }
 }

@@ -1,19 +1,17 @@
 //! What an operator must know before stopping a node: the health of all nodes, and what is lost.
 
+mod drains;
 mod health;
 mod losses;
 mod placement;
 mod stopping;
 
+pub(crate) use drains::LoggedDrainMark;
 pub use health::{HealthReport, HealthSurvey};
 
 use crate::Services;
 use crate::component::{Component, deref_to_services};
-use hashfold_control::{Command, LedgerUpdate};
 use losses::LossCache;
-use std::time::Duration;
-
-const DRAIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Follows the health of the nodes, and the loss of their disks.
 pub type Maintenance = Component<MaintenanceParts>;
@@ -32,21 +30,9 @@ impl Maintenance {
             losses: LossCache::default(),
         });
         services.tasks.spawn(maintenance.clone().announce_drains());
+        services.tasks.spawn(maintenance.clone().mark_repaired_members());
         services.tasks.spawn(maintenance.clone().confirm_placements());
         services.tasks.spawn(maintenance.clone().maintain_disk_ledger());
-        services.tasks.spawn(maintenance.clone().record_added_holders());
         maintenance
-    }
-
-    /// Lets the control log remove this node once it has handed over its replicas.
-    async fn announce_drains(self) {
-        loop {
-            self.replication.wait_until_drained().await;
-            let (index, incarnation) = (self.index, self.control.get_status().incarnation);
-            let handoff = Command::UpdateDiskLedger(LedgerUpdate::HandedOff { index, incarnation });
-            let batch = Command::Batch(vec![handoff, Command::MarkDrained { node: index }]);
-            self.control.propose(batch).await.ok();
-            tokio::time::sleep(DRAIN_ANNOUNCEMENT_INTERVAL).await;
-        }
     }
 }

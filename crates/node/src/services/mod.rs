@@ -7,6 +7,7 @@ pub(crate) use parts::PendingParts;
 
 use crate::component::Component;
 use crate::jobs::LoggedTombstones;
+use crate::maintenance::LoggedDrainMark;
 use crate::worker::Loans;
 use crate::{NodeOptions, StartError};
 use hashfold_archive::{Archive, ArchiveOptions};
@@ -64,8 +65,15 @@ impl Services {
             Box::pin(async move { control.wait_for_read_barrier().await.is_ok() })
         }));
         let tombstones = Some(Arc::new(LoggedTombstones(control.clone())) as _);
+        let index = transport.get_local_index();
+        let drain_mark = Some(Arc::new(LoggedDrainMark { control: control.clone(), index }) as _);
         let replication = Replication::start(
-            ReplicationOptions { read_barrier, tombstones, ..options.replication.clone() },
+            ReplicationOptions {
+                read_barrier,
+                tombstones,
+                drain_mark,
+                ..options.replication.clone()
+            },
             disk.clone(),
             Arc::new(store.clone()),
             transport.clone(),

@@ -338,3 +338,84 @@ async fn a_job_without_packs_is_accepted_again_for_a_disk_that_is_promoted() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_object_blocks_a_stop_until_its_loss_is_acknowledged() {
+    let mut cluster = Cluster::start(5).await;
+    let (_, hash) = upload_inputs(&mut cluster, 1).await[0];
+    cluster.nodes.values().for_each(|node| node.store().remove_objects(&[hash]).unwrap());
+    for is_acknowledged in [false, true] {
+        sleep(Duration::from_secs(10)).await;
+        for node in 0..5 {
+            cluster.crash_node(node);
+            cluster.start_node(node).await;
+        }
+        cluster.wait_until_ready().await;
+        wait_until_repaired(&cluster).await;
+        let blockers = list_blockers(&cluster, None).await;
+        assert_eq!(blockers.contains("have no copy"), !is_acknowledged, "{blockers}");
+        cluster.get_gateway().maintenance.acknowledge_loss().await.unwrap();
+        wait_until_ok_to_stop(&cluster, None).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_of_a_finished_job_survive_the_removal_of_all_their_nodes() {
+    let mut cluster = Cluster::start(7).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    run_accepted_job(&mut cluster, &inputs).await;
+    for _ in 0..7 {
+        cluster.add_node().await;
+    }
+    wait_until_ok_to_stop(&cluster, None).await;
+    let control = cluster.nodes[&7].control().clone();
+    let removals = (0..7).map(|node| hashfold_control::Command::Remove { node });
+    control.propose(hashfold_control::Command::Batch(removals.collect())).await.unwrap();
+    wait_until("seven voters", async || control.get_voters().len() == 7).await;
+    (0..7).for_each(|node| cluster.destroy_node(node));
+
+    [8, 10, 12].into_iter().for_each(|node| cluster.destroy_node(node));
+    assert!(inputs.iter().any(|(_, hash)| count_copies(&cluster, hash) == 0));
+    let storage = &cluster.nodes[&7].storage;
+    let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
+    wait_until("the inputs are restored", async || {
+        let locations = storage.locate_or_restore_objects(TENANT, &hashes).await;
+        let locations: Vec<_> = locations.into_iter().flatten().collect();
+        locations.len() == hashes.len()
+            && storage.fetch_or_restore_objects(TENANT, &locations).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_with_a_full_disk_is_removed_after_repair() {
+    let mut cluster = Cluster::start(6).await;
+    let inputs = upload_inputs(&mut cluster, 100).await;
+    cluster.get_disk(5).fail_next_syncs(u32::MAX);
+    cluster.get_disk(5).set_capacity(Some(0));
+    let control = cluster.get_gateway().control().clone();
+    control.propose(hashfold_control::Command::Remove { node: 5 }).await.unwrap();
+    wait_until("five voters", async || control.get_voters().len() == 5).await;
+    cluster.destroy_node(5);
+    assert!(inputs.iter().all(|(_, hash)| count_copies(&cluster, hash) >= 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_dead_nodes_are_removed_only_once_the_loss_is_acknowledged() {
+    let mut cluster = Cluster::start(8).await;
+    upload_inputs(&mut cluster, 100).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    (5..8).for_each(|node| cluster.destroy_node(node));
+    let gateway = cluster.get_gateway();
+    wait_until("a leader", async || gateway.control().wait_for_read_barrier().await.is_ok()).await;
+    for node in 5..8 {
+        gateway.control().propose(hashfold_control::Command::Remove { node }).await.unwrap();
+    }
+    sleep(WAIT_TIMEOUT).await;
+    assert_eq!(gateway.control().get_voters().len(), 8);
+
+    gateway.maintenance.acknowledge_loss().await.unwrap();
+    wait_until("five voters", async || gateway.control().get_voters().len() == 5).await;
+    wait_until_repaired(&cluster).await;
+    assert!(list_blockers(&cluster, None).await.contains("lost all their holders"));
+}

@@ -233,9 +233,7 @@ impl State {
 
     /// Returns the offsets of the offers for which this node has no synced copy afterwards.
     async fn store_replicas(self: &Arc<Self>, offers: Vec<VerifiedOffer>) -> Option<Vec<u32>> {
-        if !self.is_voter() {
-            return None;
-        }
+        let _write = self.begin_write().await?;
         self.collector.cancel_marks(offers.iter().filter_map(VerifiedOffer::get_hash)).await;
         let mut rejected_offsets = Vec::new();
         let mut objects = Vec::new();

@@ -47,9 +47,7 @@ async fn handle_write(
     _sender: NodeIndex,
     request: WriteRecords,
 ) -> Option<PackedEntries> {
-    if !state.is_voter() {
-        return None;
-    }
+    let _write = state.begin_write().await?;
     let table = request.table;
     let merge = match table {
         TableId::Steps => merge_records::<StepRecord>,

@@ -22,6 +22,13 @@ const CHECKING_COST_BYTES: u64 = 256;
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RECHECK_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
 
+/// An object without a reachable copy.
+pub struct MissingObject {
+    tenants: Vec<TenantId>,
+    /// Its record names no holders, so the acknowledgement survives restarts and handoffs.
+    is_acknowledged: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Availability {
     Stored,
@@ -131,7 +138,9 @@ impl State {
             if result == Availability::Stored {
                 missing_objects.remove(&hash);
             } else {
-                missing_objects.insert(hash, self.list_tenants(hash, &record));
+                let tenants = self.list_tenants(hash, &record);
+                let is_acknowledged = record.placement.holders.is_empty();
+                missing_objects.insert(hash, MissingObject { tenants, is_acknowledged });
                 self.repair.recheck_request.notify_one();
             }
         }
@@ -196,7 +205,36 @@ impl Replication {
     /// The objects without a reachable copy whose records this node holds, with their tenants.
     pub fn list_missing_objects(&self, limit: usize) -> Vec<(Hash, Vec<TenantId>)> {
         let missing_objects = self.state.repair.missing_objects.lock();
-        missing_objects.iter().take(limit).map(|(hash, tenants)| (*hash, tenants.clone())).collect()
+        missing_objects
+            .iter()
+            .take(limit)
+            .map(|(hash, item)| (*hash, item.tenants.clone()))
+            .collect()
+    }
+
+    pub fn has_unacknowledged_objects(&self) -> bool {
+        self.state.repair.missing_objects.lock().values().any(|item| !item.is_acknowledged)
+    }
+
+    /// Clears the holders in the records of the missing objects. A copy that turns up restores them.
+    pub async fn acknowledge_missing_objects(&self) {
+        let state = &self.state;
+        let hashes: Vec<Hash> = state.repair.missing_objects.lock().keys().copied().collect();
+        for hashes in hashes.chunks(PAGE_RECORD_COUNT) {
+            let results = state.find_object_records(None, hashes, GrantState::HeldForRoot).await;
+            let found = hashes.iter().zip(results).filter_map(|(hash, r)| Some((*hash, r.ok()?)));
+            let mut records: Vec<_> = found.collect();
+            let mut results = state.probe_copies(&records).await.into_iter();
+            records.retain(|_| results.next() == Some(Availability::Lost));
+            for (_, ObjectRecord { placement, .. }) in &mut records {
+                let increment = u32::from(!placement.holders.is_empty());
+                placement.generation = placement.generation.saturating_add(increment);
+                placement.holders.clear();
+            }
+            if state.write_records(records.clone()).await.is_ok() {
+                state.check_records(records).await;
+            }
+        }
     }
 
     /// Those of `hashes` that have a record, and of which every node that could have a copy has

@@ -29,7 +29,7 @@ use crate::records::TableId;
 use crate::state::State;
 use crate::{Health, TransferMeter};
 use changes::{Cause, Changes};
-use hashfold_model::{Hash, Map, MemberRole, NodeIndex, TenantId};
+use hashfold_model::{Hash, Map, MemberRole, NodeIndex};
 use pacer::Pacer;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -61,8 +61,7 @@ pub struct RepairState {
     placed_view_version: AtomicU64,
     /// Has a further reference for each request for a repair that a neighbour has not received.
     pending_requests: Arc<()>,
-    /// Objects without a reachable copy, with their tenants.
-    missing_objects: Mutex<BTreeMap<Hash, Vec<TenantId>>>,
+    missing_objects: Mutex<BTreeMap<Hash, missing::MissingObject>>,
     recheck_request: Notify,
     /// The number of live `DropMarks` for each object.
     mark_counts: Mutex<Map<Hash, u32>>,

@@ -35,7 +35,7 @@ type AuditResult = Result<(), (Promise, String)>;
 impl Audit {
     /// Whether at most two nodes failed, so that P1 covers the results returned before.
     fn keeps_replicas(&self) -> bool {
-        self.loss.failure_count + self.injector.count_undrained_removals() < REPLICA_COUNT
+        self.loss.failure_count < REPLICA_COUNT
     }
 
     /// Whether every ready node has marked `nodes` down.

@@ -418,15 +418,6 @@ impl FaultInjector {
         cluster.destroy_machines(&removed, StopKind::Kill).await;
         self.damaged_nodes.retain(|index, _| !removed.contains(index));
     }
-
-    /// A node that is removed while it is down hands over nothing, which is one more failure.
-    pub fn count_undrained_removals(&self) -> usize {
-        let Some(observer) = self.cluster.find_most_current_node() else { return 0 };
-        let view = observer.control().subscribe_view().borrow().clone();
-        let removed = self.leaving_nodes.iter().filter(|index| view.find_member(**index).is_none());
-        let nodes = removed.filter_map(|index| self.cluster.find_node(*index));
-        nodes.filter(|node| node.store().get_usage().durable_count > 0).count()
-    }
 }
 
 /// By the node's own account.

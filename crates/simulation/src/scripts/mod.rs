@@ -4,11 +4,15 @@
 
 mod full_disks;
 mod growth;
+mod interrupted_removal;
 mod literal_inputs;
+mod removals;
+mod repair_beside_full_disk;
 mod repeated_deletion;
 mod shared_entries;
 mod successive_failures;
 mod two_outages;
+mod writes_after_drain;
 
 use crate::checker::{Promise, QueryKind};
 use crate::client::{Client, Result, describe_error};
@@ -60,6 +64,9 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::RepeatedDeletion => create_script().run_repeated_deletion().await,
         Scenario::TwoOutages => create_script().run_two_outages().await,
         Scenario::SuccessiveFailures => create_script().run_successive_failures().await,
+        Scenario::InterruptedRemoval => create_script().run_interrupted_removal().await,
+        Scenario::WritesAfterDrain => create_script().run_writes_after_drain().await,
+        Scenario::RepairBesideFullDisk => create_script().run_repair_beside_full_disk().await,
         _ => return false,
     };
     if let Err(description) = result {

@@ -57,3 +57,18 @@ fn removals_succeed_in_a_large_cluster_whose_nodes_have_failed_in_turn() {
 fn deletion_frees_space_after_uploads_have_filled_every_disk() {
     check_seeds(Scenario::FullDisks, 4);
 }
+
+#[test]
+fn a_power_loss_during_three_removals_loses_nothing() {
+    check_seeds(Scenario::InterruptedRemoval, 12);
+}
+
+#[test]
+fn drained_nodes_hand_off_later_uploads_before_they_leave() {
+    check_seeds(Scenario::WritesAfterDrain, 12);
+}
+
+#[test]
+fn repair_ends_beside_a_disk_that_stays_full() {
+    check_seeds(Scenario::RepairBesideFullDisk, 6);
+}
