@@ -11,9 +11,9 @@ use crate::graph_file::{
     DataLine, FileLayout, GraphFile, MAX_FILE_BYTES, MIN_PREFIXED_FILE_BYTES, Retention,
     read_prefix,
 };
-use crate::{Client, ClientError, LocalObject, Result, validate_output_names};
+use crate::{Client, ClientError, LocalObject, Result, Source, validate_output_names};
 use bytes::Bytes;
-use hashfold_model::{Graph, GraphDelta, Hash, JobId, Kind, MIN_BASE_STEP_COUNT, Set};
+use hashfold_model::{Graph, GraphDelta, Hash, JobId, Kind, MIN_BASE_STEP_COUNT, Set, Tree};
 use hyper::Method;
 use std::fs::File;
 use std::io;
@@ -103,8 +103,7 @@ impl Submission<'_> {
     ) -> Result<Vec<Hash>> {
         let uploader = self.client.for_job_inputs();
         let (hashes, mut objects) = uploader.hash_files(file, directory).await?;
-        // The description omits a file that no step names, so no release would remove it.
-        objects.retain(|object| object.consumer.is_some());
+        discard_unused_objects(file, &mut objects);
         self.deferred_objects.clear();
         if let Some(cache) =
             self.client.base_cache.as_ref().filter(|_| hashes.len() > MAX_UNPARSED_FILE_COUNT)
@@ -277,6 +276,24 @@ impl Submission<'_> {
         };
         tokio::join!(self.client.poll_job(report, self.milestone), committing).0
     }
+}
+
+/// Discards the objects that no step reaches through a `file` or `hash` line. The description omits
+/// them, so no release would remove them. Each tree of `objects` must follow its entries.
+fn discard_unused_objects(file: &GraphFile<'_>, objects: &mut Vec<LocalObject>) {
+    if objects.iter().all(|object| object.consumer.is_some()) {
+        return;
+    }
+    let mut used_hashes = Set::from_iter(file.list_consumed_hashes());
+    for LocalObject { handle, source, .. } in objects.iter().rev() {
+        if let (Kind::Tree, Source::Memory(bytes)) = (handle.kind, source)
+            && used_hashes.contains(&handle.hash)
+        {
+            let tree = Tree::decode(bytes).expect("the client has encoded the tree");
+            used_hashes.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+        }
+    }
+    objects.retain(|object| object.consumer.is_some() || used_hashes.contains(&object.handle.hash));
 }
 
 /// Returns the file with its size. A pipe can be read only once, so it is left to the parser.

@@ -2,7 +2,7 @@
 
 use crate::common::graph::GraphText;
 use crate::common::{Cluster, get_count, get_text, hash_blob, wait_until};
-use hashfold_model::MIN_BASE_STEP_COUNT;
+use hashfold_model::{MIN_BASE_STEP_COUNT, Object, Tree, TreeEntry};
 use serde_json::json;
 
 /// Sums the lines `stored` and `local`, a copy of `stored`, and `count` constants.
@@ -179,4 +179,25 @@ fn a_file_that_no_step_names_does_not_outlast_its_job() {
         cluster.expect_success(&["release", get_text(summary, "job")]);
         cluster.run_command(&["get", &hash_blob(content)]).expect_invalid_input(&["not found"]);
     }
+}
+
+#[test]
+fn a_file_line_provides_what_steps_name_only_by_hash() {
+    let cluster = Cluster::start(1);
+    for name in ["file", "directory/entry", "directory/inner/nested", "directory/unused"] {
+        cluster.workspace.write_file(name, name);
+    }
+    let handle = Object::from_blob("directory/inner/nested").handle();
+    let inner = Tree::new(vec![TreeEntry { name: "nested".into(), handle }]).unwrap();
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "file", "file": "file"}));
+    graph.add_line(json!({"name": "directory", "file": "directory"}));
+    graph.add_line(json!({"name": "a", "hash": hash_blob("file")}));
+    graph.add_line(json!({"name": "b", "hash": hash_blob("directory/entry")}));
+    graph.add_line(json!({"name": "inner", "hash": Object::from_tree(&inner).handle().hash}));
+    graph.add_line(json!({"name": "c", "select": "inner", "path": "nested"}));
+    graph.add_step("out", "checksum", &["a", "b", "c"]).write_file(&cluster.workspace, "g.jsonl");
+    cluster.expect_success(&["run", "g.jsonl"]);
+    let unused = hash_blob("directory/unused");
+    cluster.run_command(&["get", &unused]).expect_invalid_input(&["not found"]);
 }
