@@ -1,11 +1,13 @@
 //! Makes results durable: every object that they reach is confirmed on three voters, and granted.
 
+use super::replicas::Source;
 use super::upload::group_by_height;
 use super::{Grant, GrantState, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::transfer::estimate_length;
 use crate::{LocateError, PersistError, TransferMeter, state::State};
 use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position, TenantId};
+use hashfold_store::is_large_blob;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -115,21 +117,36 @@ impl State {
             indexes.iter().map(|i| self.store.pin(objects[*i].handle.hash)).collect();
         let downloads = indexes.iter().map(|index| locations[*index].clone()).collect();
         let fetched = self.fetch_objects(downloads, &TransferMeter::default()).await;
-        let indexes: Vec<usize> = indexes
-            .into_iter()
-            .zip(fetched)
-            .filter(|(_, result)| result.is_ok())
-            .map(|(i, _)| i)
-            .collect();
-        let offers = indexes
-            .iter()
-            .map(|i| Offer::from_local_store(objects[*i].handle, replicas[*i].position));
-        let acknowledgements = self.replicate_objects(offers.collect()).await;
+        let (mut offers, mut unfetched_indexes) = (Vec::new(), Vec::new());
+        for (index, result) in indexes.into_iter().zip(fetched) {
+            let handle = objects[index].handle;
+            if result.is_ok() {
+                offers.push((index, Offer::from_local_store(handle, replicas[index].position)));
+            } else if is_large_blob(&handle) && !self.store.has_space_for(handle.size) {
+                unfetched_indexes.push(index);
+            }
+        }
+        // The holders fetch a blob that does not fit on this node's disk from its sources.
+        if !unfetched_indexes.is_empty() {
+            let hashes = Vec::from_iter(unfetched_indexes.iter().map(|i| objects[*i].handle.hash));
+            let sources = self.search_every_node(&hashes).await;
+            for (index, nodes) in unfetched_indexes.into_iter().zip(sources) {
+                if !nodes.is_empty() {
+                    let (handle, position) = (objects[index].handle, replicas[index].position);
+                    offers.push((index, Offer::from_nodes(handle, position, nodes)));
+                }
+            }
+        }
+        let (indexes, offers): (Vec<usize>, Vec<Offer>) = offers.into_iter().unzip();
+        let offers: Arc<[Offer]> = offers.into();
+        let acknowledgements = self.replicate_objects(offers.clone()).await;
         for (offset, index) in indexes.into_iter().enumerate() {
             // The local copy is gone if reading it revealed corruption.
             if let Some(holders) = acknowledgements.get_holders(offset) {
                 replicas[index].holders = Ok(holders.clone());
-            } else if self.store.find_handle(&objects[index].handle.hash).is_some() {
+            } else if matches!(offers[offset].source, Source::Nodes(_))
+                || self.store.find_handle(&objects[index].handle.hash).is_some()
+            {
                 replicas[index].holders = Err(PersistError::Unavailable);
             }
         }

@@ -286,6 +286,19 @@ async fn a_stream_goes_to_substitutes_if_no_holder_has_space_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_persists_a_blob_that_fits_neither_its_disk_nor_its_memory_cache() {
+    let cluster = TestCluster::start(5);
+    cluster.get_node(0).disk.set_capacity(Some(16 << 20));
+    let blob = create_blob(0, 40 << 20);
+    cluster.get_node(3).store.insert_cached(blob.clone());
+    let (replication, grant) = (cluster.get_replication(0), Grant::for_root(TENANT, 0));
+    let results = replication.persist_objects(grant, vec![create_location(&blob, &[3])]).await;
+    assert_eq!(results, [Ok(())]);
+    let holders = cluster.list_object_holders(&blob.handle().hash);
+    assert!(holders.len() == 3 && !holders.contains(&0), "{holders:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn persisting_covers_the_closure_wherever_its_parts_are_cached() {
     let mut cluster = TestCluster::start(7);
     let blobs = [create_blob(0, 10), create_blob(1, 100_000), create_blob(2, 3 << 20)];
