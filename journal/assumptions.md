@@ -75,9 +75,8 @@ store's errors, so the mapping from the two `errno` values comes from reading al
 | One unreadable sector, even in the padding, emptied a log. | Recovery discarded the bytes that it had read. | It keeps them, and still reports a loss. Our first fix did not in the last commit, which a review caught. |
 | A damaged control table could look intact. | A crash during its removal could keep the files and drop the loss marker. | The marker goes last, after a sync. |
 
-Left as they are: a node under `RLIMIT_FSIZE` dies of `SIGXFSZ`, which is a crash like any other. A table
-whose log is truncated while it runs may refuse writes until a restart. A log whose inode is damaged
-stops the start. ext4 indexes about 250,000 directory blocks without `large_dir`, which we estimate at
+Left as they are: a table whose log is truncated while it runs may refuse writes until a restart.
+ext4 indexes about 250,000 directory blocks without `large_dir`, which we estimate at
 3 to 6 million blob names; `docs/storage.md` says so.
 
 - **Newer libraries.** The Python tests pass on CPython 3.14 with zarr 3.5, NumPy 2.6 and xarray 2026.12.

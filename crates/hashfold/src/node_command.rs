@@ -255,6 +255,8 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let Configuration { index, host, listen_address, data_directory, .. } = configuration;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // With a handler, a write beyond `RLIMIT_FSIZE` fails instead of killing the node.
+    let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     let directory = CredentialsDirectory(configuration.credentials.clone());
     let credentials = Credentials {
         ca_certificate_pem: directory.read_file(CredentialsDirectory::CA_CERTIFICATE)?,

@@ -14,7 +14,7 @@ mod table;
 
 pub use disk::{
     Disk, DiskFile, DiskSnapshot, DiskSpace, RealDisk, SimulatedDisk, compute_reserve_bytes,
-    remove_files,
+    is_metadata_error, remove_files,
 };
 pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};

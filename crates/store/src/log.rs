@@ -187,7 +187,11 @@ impl Log {
     pub fn open(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> Result<(Self, LogRecovery)> {
         let file_name = format!("{name}.log");
         TemporaryFile::remove_all(&*disk, &format!("{file_name}."))?;
-        let file = disk.open_file(&file_name)?;
+        // An empty file has no header, and so reads as a log that has lost its data.
+        let file = match ignore_corruption(disk.open_file(&file_name))? {
+            Some(file) => file,
+            None => Some(disk.create_file(&file_name)?),
+        };
         let is_new = file.is_none();
         let (mut writer, records) = match file {
             Some(file) => Writer::recover(file)?,

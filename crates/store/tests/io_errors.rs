@@ -210,3 +210,38 @@ async fn a_damaged_table_whose_removal_is_interrupted_never_looks_intact() {
         assert!(table.is_new() || table.has_lost_data(), "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_whose_inode_is_damaged_is_replaced_and_reports_data_loss() {
+    let mut process = Process::new(0);
+    let (log, _) = Log::open(process.share_disk(), "test", &process.tasks).unwrap();
+    log.append(b"lost");
+    log.sync().await.unwrap();
+    process.restart(false);
+    let faults = Faults { has_damaged_inode: true, ..Faults::default() };
+    let disk = Arc::new(FaultyDisk(process.disk.clone(), faults));
+    let (log, recovery) = Log::open(disk, "test", &process.tasks).unwrap();
+    assert_eq!((recovery.records.len(), recovery.has_lost_data, recovery.is_new), (0, true, false));
+    log.append(b"kept");
+    log.sync().await.unwrap();
+    process.restart(true);
+    let (_, recovery) = Log::open(process.share_disk(), "test", &process.tasks).unwrap();
+    assert_eq!((recovery.records, recovery.has_lost_data), (vec!["kept".into()], true));
+}
+
+#[test]
+fn the_latest_replacement_of_a_damaged_inode_takes_its_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |entry, text| std::fs::write(directory.path().join(entry), text).unwrap();
+    write_file("test.log", "first");
+    write_file("test.log~2", "second");
+    write_file("test.log~10", "third");
+    let disk = hashfold_store::RealDisk::open(directory.path()).unwrap();
+    assert_eq!(disk.list_files("test.").unwrap(), ["log"]);
+    assert_eq!(disk.open_file("test.log").unwrap().unwrap().read_range(0, 5).unwrap(), b"third");
+    disk.create_file("new").unwrap().write_at(0, b"fourth").unwrap();
+    disk.rename_file("new", "test.log").unwrap();
+    assert_eq!(std::fs::read(directory.path().join("test.log~10")).unwrap(), b"fourth");
+    disk.remove_file("test.log").unwrap();
+    assert!(disk.list_files("test.").unwrap().is_empty());
+}

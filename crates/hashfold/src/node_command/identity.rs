@@ -25,7 +25,15 @@ pub fn claim_data_directory(path: &Path, index: NodeIndex, ca_certificate_pem: &
     });
     let Some(found) = found else {
         let contents = serde_json::to_vec(&(&expected, expected.compute_checksum()))?;
-        return write_private_file(&file, &contents).context("cannot write to the data directory");
+        let result = write_private_file(&file, &contents);
+        // The name of a damaged inode cannot be reused until `fsck` has run.
+        if let Err(error) = std::fs::symlink_metadata(&file)
+            && hashfold_store::is_metadata_error(&error)
+        {
+            tracing::warn!(?file, %error, "cannot check the data directory's identity; run fsck");
+            return Ok(());
+        }
+        return result.context("cannot write to the data directory");
     };
     let path = path.display();
     ensure!(found.cluster == expected.cluster, "data directory {path} belongs to another cluster");

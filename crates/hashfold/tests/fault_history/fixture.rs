@@ -4,7 +4,7 @@ use crate::common::{CommandOutput, Workspace, run_command, send_request, wait_fo
 use crate::network::{API_PORT, Network, PEER_PORT};
 use hashfold_client::{ClientOptions, CredentialsDirectory};
 use hashfold_history::{AuditScope, Recorder, check_history};
-use nix::sys::signal::{SigHandler, Signal, kill, signal};
+use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, prlimit};
@@ -35,8 +35,6 @@ pub struct Fixture {
 impl Fixture {
     /// Starts no node.
     pub fn create(node_count: usize, seed: u64) -> Self {
-        // SAFETY: ignoring a signal installs no handler. Nodes inherit it for `limit_file_size`.
-        unsafe { signal(Signal::SIGXFSZ, SigHandler::SigIgn) }.unwrap();
         let (workspace, network) = (Workspace::create(), Network::start(node_count));
         workspace.run_command(&["cluster", "create-credentials", "credentials"]).expect_status(0);
         let credentials = CredentialsDirectory(workspace.get_path("credentials"));

@@ -4,13 +4,14 @@
 //! change after the last [`Disk::sync_directory`], independently. After a failed sync the unsynced
 //! bytes may never reach the disk, even if a later sync succeeds, unless they are written again.
 
+mod generations;
 #[cfg(target_os = "linux")]
 mod page_cache;
 mod real;
 mod simulated;
 mod space;
 
-pub use real::RealDisk;
+pub use real::{RealDisk, is_metadata_error};
 pub use simulated::{DiskSnapshot, SimulatedDisk};
 pub(crate) use space::write_outside_reserve;
 pub use space::{DiskSpace, compute_reserve_bytes};

@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_types, reason = "the simulation replaces this Disk")]
 
+use super::generations::Generations;
 #[cfg(target_os = "linux")]
 use super::page_cache;
 use super::{Disk, DiskFile, DiskSpace};
@@ -25,6 +26,7 @@ pub struct RealDisk {
     /// Holds the exclusive lock.
     directory: File,
     pending_bytes: AtomicU64,
+    generations: Generations,
 }
 
 impl RealDisk {
@@ -39,7 +41,8 @@ impl RealDisk {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
             Err(TryLockError::Error(error)) => return Err(convert(error)),
         }
-        let disk = Self { path, directory, pending_bytes: AtomicU64::new(0) };
+        let generations = Generations::from_entries(&list_entries(&path).map_err(convert)?);
+        let disk = Self { path, directory, pending_bytes: AtomicU64::new(0), generations };
         disk.check_format()?;
         Ok(disk)
     }
@@ -64,6 +67,10 @@ impl RealDisk {
         }
     }
 
+    fn get_file_path(&self, name: &str) -> PathBuf {
+        self.path.join(self.generations.format_entry(name))
+    }
+
     fn convert_error(&self, name: &str, error: io::Error) -> Error {
         Error::from_io(&self.path.join(name).to_string_lossy(), error)
     }
@@ -71,18 +78,23 @@ impl RealDisk {
     fn open_with(&self, name: &str, is_new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create_new(is_new).mode(0o600);
-        let file = options.open(self.path.join(name))?;
+        let file = options.open(self.get_file_path(name))?;
         Ok(Arc::new(RealFile { file, direct_file: OnceLock::new(), name: name.to_owned() }))
     }
 }
 
 /// ext4 and XFS report a bad metadata checksum as `EBADMSG`, and an invalid structure as `EUCLEAN`.
-fn is_metadata_error(error: &io::Error) -> bool {
+pub fn is_metadata_error(error: &io::Error) -> bool {
     match error.raw_os_error() {
         #[cfg(target_os = "linux")]
         Some(libc::EUCLEAN) => true,
         code => code == Some(libc::EBADMSG),
     }
+}
+
+fn list_entries(path: &Path) -> io::Result<Vec<String>> {
+    let entries = fs::read_dir(path)?;
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
 /// Creates `path` and its missing ancestors, and syncs their directory entries.
@@ -120,24 +132,31 @@ impl Disk for RealDisk {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> Result<()> {
-        fs::rename(self.path.join(old_name), self.path.join(new_name))
+        let target = fs::symlink_metadata(self.get_file_path(new_name));
+        if target.is_err_and(|error| is_metadata_error(&error)) {
+            self.generations.abandon_entry(new_name);
+        }
+        fs::rename(self.get_file_path(old_name), self.get_file_path(new_name))
             .map_err(|error| self.convert_error(old_name, error))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {
-        match fs::remove_file(self.path.join(name)) {
+        match fs::remove_file(self.get_file_path(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) if is_metadata_error(&error) => {
+                tracing::warn!(name, %error, "a file with a damaged inode remains; run fsck");
+                self.generations.abandon_entry(name);
+                Ok(())
+            }
             result => result.map_err(|error| self.convert_error(name, error)),
         }
     }
 
     fn list_files(&self, prefix: &str) -> Result<Vec<String>> {
-        let convert = |error| self.convert_error("", error);
-        let mut suffixes = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(convert)? {
-            let name = entry.map_err(convert)?.file_name();
-            suffixes.extend(name.to_string_lossy().strip_prefix(prefix).map(str::to_owned));
-        }
+        let entries = list_entries(&self.path).map_err(|error| self.convert_error("", error))?;
+        let names = entries.iter().filter_map(|entry| self.generations.find_name(entry));
+        let mut suffixes =
+            Vec::from_iter(names.filter_map(|name| Some(name.strip_prefix(prefix)?.to_owned())));
         suffixes.sort_unstable();
         Ok(suffixes)
     }
