@@ -29,6 +29,13 @@ impl Maintenance {
             }
         }
         blockers.extend(list_loss_blockers(&survey));
+        let executors = Vec::from_iter(survey.view.members().iter().filter(|m| m.can_execute()));
+        if let [Member { index, .. }] = executors[..]
+            && target.is_none_or(|target| target == *index)
+            && !self.control.list_unfinished_jobs().is_empty()
+        {
+            blockers.push(format!("only node {index} can execute the steps of unfinished jobs"));
+        }
         if let Some(node) = survey.view.stability().iterate_lost_nodes().next() {
             blockers
                 .push(format!("the records of the lost disk of node {node} are not repaired yet"));

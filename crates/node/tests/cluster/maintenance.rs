@@ -419,3 +419,21 @@ async fn three_dead_nodes_are_removed_only_once_the_loss_is_acknowledged() {
     wait_until_repaired(&cluster).await;
     assert!(list_blockers(&cluster, None).await.contains("lost all their holders"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_only_node_with_slots_may_not_stop_while_a_job_is_unfinished() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| {
+        let descriptor = &mut options.control.descriptor;
+        descriptor.slot_count = u32::from(descriptor.address == "node-4:1");
+    })
+    .await;
+    wait_until_ok_to_stop(&cluster, Some(4)).await;
+    set_refusal(&engines, |_| true);
+    let lines = [cluster.upload_module("toolbox").await, create_step("a", "toolbox", "echo", &[])];
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    wait_until_ok_to_stop(&cluster, Some(3)).await;
+    for target in [Some(4), None] {
+        assert!(list_blockers(&cluster, target).await.contains("only node 4 can execute"));
+    }
+}
