@@ -10,7 +10,7 @@ use crate::standard_output::{SpillOptions, StandardOutput};
 use crate::wasi::{DescriptorTable, Errno};
 use hashfold_model::{
     Abort, Application, Completion, Failure, Handle, Hash, Host, Map, Object, Outcome, Request,
-    ResultMode, Tree, UNRESERVED_MEMORY_BYTES, Value,
+    ResultMode, Set, Tree, UNRESERVED_MEMORY_BYTES, Value,
 };
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,6 +19,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const LOG_BYTES: usize = 8 << 10;
 /// What the host needs to index and keep a stored object, besides its bytes.
 const OBJECT_OVERHEAD_BYTES: u64 = 512;
+/// The host keeps an equal object once, with a reference for each call.
+const REPEATED_OBJECT_BYTES: u64 = 128;
 
 /// Why a host call did not succeed.
 #[derive(Debug)]
@@ -83,6 +85,7 @@ pub struct Resources<'a> {
     pub read_ahead_bytes: Arc<AtomicU64>,
     /// The decoded trees of the directories that the procedure has entered.
     mounted_trees: Map<Hash, Arc<Tree>>,
+    stored_hashes: Set<Hash>,
     reserved_bytes: u64,
 }
 
@@ -164,7 +167,12 @@ impl Resources<'_> {
 
     pub fn store_object(&mut self, object: Object) -> Result<Handle, Abort> {
         let handle = object.handle();
-        self.allocate_unmetered_bytes(OBJECT_OVERHEAD_BYTES)?;
+        let is_new = self.stored_hashes.insert(handle.hash);
+        self.allocate_unmetered_bytes(if is_new {
+            OBJECT_OVERHEAD_BYTES
+        } else {
+            REPEATED_OBJECT_BYTES
+        })?;
         self.host.store_object(object)?;
         Ok(handle)
     }
@@ -205,6 +213,7 @@ impl<'a> Process<'a> {
                 unmetered_bytes: 0,
                 read_ahead_bytes: Arc::default(),
                 mounted_trees: Map::default(),
+                stored_hashes: Set::default(),
                 reserved_bytes: UNRESERVED_MEMORY_BYTES,
             },
             file_system: FileSystem::new(),

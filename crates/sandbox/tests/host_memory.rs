@@ -240,6 +240,12 @@ fn many_small_objects_are_reserved_with_their_overhead() {
 }
 
 #[test]
+fn repeated_object_reserves_its_overhead_once() {
+    let select = "(drop (call $slice (i32.const 1) (i64.const 0) (i64.const 1)))";
+    expect_value(&execute_within_budget(&mut create_step(1 << 18, select, "")));
+}
+
+#[test]
 fn open_descriptors_keep_a_bounded_part_of_their_chunks() {
     const DESCRIPTOR_COUNT: u32 = 500;
     let blob: Vec<u8> = (0..2 * CHUNK_BYTES).map(|index| (index % 251) as u8).collect();

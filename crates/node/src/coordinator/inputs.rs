@@ -6,7 +6,7 @@ use super::lazy_limits::LazyLimits;
 use crate::billing::Payments;
 use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
-use hashfold_model::{DiagnosticBudget, Graph, Hash, Location, Map, Object, StepIndex};
+use hashfold_model::{DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
 use hashfold_scheduler::{Progress, RecordSummary, RunContext, Topology, mark_ancestors};
 use std::{sync::Arc, time::Duration};
@@ -231,7 +231,11 @@ impl RunDriver {
             context.depth == 0 && self.location_attempt_count > MAX_UNCHECKED_ATTEMPT_COUNT;
         self.is_locating = true;
         self.progress.start_locating();
-        for hash in &missing {
+        // The cache may have no room for the literals that one step fetches.
+        let literals = graph.literals().iter().filter(|_| self.pins.is_empty());
+        let literal_hashes: Vec<Hash> =
+            literals.map(|bytes| Kind::Blob.hash_bytes(bytes)).collect();
+        for hash in missing.iter().chain(&literal_hashes) {
             self.pins.entry(*hash).or_insert_with(|| coordinator.store.pin(*hash));
         }
         self.spawn_event(async move {

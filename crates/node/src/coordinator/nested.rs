@@ -79,17 +79,20 @@ impl Coordinator {
         }
     }
 
-    /// Adds the length of the encoding to `total_bytes`, and checks that sum before decoding.
+    /// Adds the length of the encoding to `total_bytes`, and checks that sum before decoding. A step
+    /// with unbounded `limits` has finished before, and must stay verifiable.
     pub(crate) async fn load_thunk(
         &self,
         hash: Hash,
         hints: &NodeList,
         meter: &TransferMeter,
-        total_bytes: &AtomicUsize,
+        (limits, total_bytes): (Limits, &AtomicUsize),
     ) -> Result<Thunk, Stop> {
         let object = self.load_cached_object(hash, hints, meter).await?;
         let length = object.bytes().len();
-        self.check_thunk_memory(total_bytes.fetch_add(length, Ordering::Relaxed) + length)?;
+        if !limits.is_unbounded() {
+            self.check_thunk_memory(total_bytes.fetch_add(length, Ordering::Relaxed) + length)?;
+        }
         Thunk::decode(object.bytes()).map_err(|_| Stop::Missing(hash))
     }
 
@@ -120,7 +123,9 @@ impl Coordinator {
             level.sort_unstable();
             level.dedup();
             let hints = &request.context.thunk_holders;
-            let load = |hash: &Hash| self.load_thunk(*hash, hints, &request.meter, &total_bytes);
+            let load = |hash: &Hash| {
+                self.load_thunk(*hash, hints, &request.meter, (request.limits, &total_bytes))
+            };
             let loaded = join_all(level.iter().map(load)).await;
             let mut next_level = Vec::new();
             for (hash, thunk) in level.into_iter().zip(loaded) {

@@ -241,8 +241,10 @@ impl Worker {
         hash: Hash,
     ) -> Result<Resumption, Stop> {
         let (hints, meter) = (&task.run.context.thunk_holders, &task.run.meter);
-        let Thunk { operation, arguments } =
-            self.coordinator.load_thunk(hash, hints, meter, &Default::default()).await?;
+        let Thunk { operation, arguments } = self
+            .coordinator
+            .load_thunk(hash, hints, meter, (task.limits, &Default::default()))
+            .await?;
         let described = self.coordinator.load_lazy_limits(&task.run.context, task.limits, meter);
         if let Some(limits) = described.await?.find_limits(&hash) {
             continuation.limits = limits;

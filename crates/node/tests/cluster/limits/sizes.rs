@@ -219,3 +219,38 @@ async fn admitted_graph_is_still_evaluated_and_verified_under_a_lower_memory_lim
         assert!(matches!(answer.unwrap().status, AnswerStatus::Ok(_)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn step_with_an_outcome_is_verified_beyond_the_limit_on_awaited_thunks() {
+    static GRAPH_MEMORY_BYTES: AtomicU64 = AtomicU64::new(1 << 30);
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        options.graph_memory_bytes = GRAPH_MEMORY_BYTES.load(Ordering::Relaxed);
+    })
+    .await;
+    let module = cluster.upload_module("recursion").await;
+    let lines = [module, create_step("sum", "recursion", "await-all 100", &[])];
+    let computation = cluster.run_checked(&lines).await.outputs[0].computation;
+    GRAPH_MEMORY_BYTES.store(1000, Ordering::Relaxed);
+    for node in 0..3 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    let answer = cluster.get_gateway().jobs.verify_step(TENANT, computation, false).await.unwrap();
+    assert!(answer.get_result().is_some(), "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_whose_literals_exceed_the_caches_finishes() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        (options.memory_cache_bytes, options.disk_cache_bytes) = (8 << 20, 0);
+    })
+    .await;
+    let names: Vec<String> = (0..5000).map(|index| index.to_string()).collect();
+    let create_literal = |name: &String| json!({"name": name, "text": format!("{name:>8000}")});
+    let mut lines: Vec<Value> = names.iter().map(create_literal).collect();
+    let inputs: Vec<&str> = names.iter().map(String::as_str).collect();
+    lines.push(create_step("checksum", "toolbox", "checksum", &inputs));
+    lines.push(cluster.upload_module("toolbox").await);
+    cluster.run_checked(&lines).await;
+}
