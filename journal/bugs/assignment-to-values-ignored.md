@@ -14,12 +14,12 @@ A marker that a script had replaced by NaN still counted as data.
 
 ## Fix
 
-It is read-only for a lazy array. Loading the variable instead would silently move all later work to the client.
+A change to that array now changes the variable; see `values-in-place-operator-refused.md`. Loading the variable instead would silently move all later work to the client.
 
 ## Test
 
-`python/tests/test_edge_cases.py`: `test_assignment_to_temporary_values_is_an_error`.
+`python/tests/test_edge_cases.py`: `test_assignment_to_values_changes_the_variable`.
 
 ## Cost
 
-A script that changes the copy needs `.to_numpy()`.
+A script that needs an independent copy calls `.to_numpy()`.

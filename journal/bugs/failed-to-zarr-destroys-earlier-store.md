@@ -27,5 +27,5 @@ uses a bucket.
 ## Cost
 
 Both stores need space until the commit. Overwritten objects of a bucket are downloaded first, and each written array is listed. A
-client that is killed during the renames, or while it overwrites objects under equal keys (scalars, one-dimensional Zarr v2
+client that is killed between renames (see `terminated-commit-removes-store.md`), or while it overwrites objects under equal keys (scalars, one-dimensional Zarr v2
 arrays, regions), leaves a store that does not open or a partial region until the call is repeated.

@@ -77,6 +77,12 @@ def test_options_choose_what_becomes_of_a_differing_variable(tmp_path: Path) -> 
     assert float(open_parts(tmp_path, *parts, compat="override").gain) == 1
 
 
+@pytest.mark.parametrize("dim", ["variant", "sample"])
+def test_files_may_have_equal_member_labels(tmp_path: Path, dim: str) -> None:
+    part = create_part([0]).expand_dims({dim: [5, 9]})
+    assert open_parts(tmp_path, part, part, concat_dim=dim)[dim].values.tolist() == [5, 9, 5, 9]
+
+
 def test_ensemble_keeps_each_members_labels(tmp_path: Path) -> None:
     parts = [create_part([0, 1]).assign_coords(model=name, height=2) for name in "ab"]
     members = xr.DataArray([4, 7], dims="member")
@@ -207,6 +213,7 @@ def test_override_accepts_rounding_in_every_tile(tmp_path: Path, calendar: Any) 
         ({"calendar": "noleap"}, {"calendar": "365_day"}, True),
         ({}, {"calendar": "proleptic_gregorian"}, True),
         ({}, {"_Unsigned": "false"}, True),
+        ({"_FillValue": -999, "missing_value": -999}, {"_FillValue": -999}, True),
     ],
 )
 def test_undecoded_attributes_must_agree(

@@ -1,6 +1,8 @@
 """Unusual operands, grids and files give xarray's values, or an error."""
 
+import gc
 import operator
+import weakref
 from pathlib import Path
 from typing import Any
 
@@ -97,15 +99,66 @@ def test_any_nonzero_boolean_byte_counts_as_one(tmp_path: Path) -> None:
     assert int(lazy.sum()) == int((lazy == np.True_).sum()) == 3
 
 
-def test_assignment_to_temporary_values_is_an_error(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_variable", [False, True])
+def test_assignment_to_values_changes_the_variable(tmp_path: Path, is_variable: bool) -> None:
     array = write_and_open(tmp_path / "data.nc", np.array([1.0, 2.0]))
-    for item in (array, array.variable):
-        with pytest.raises(ValueError, match="read-only"):
-            item.values[0] = 0
-    series = array.to_series()
-    series.iloc[0] = array.to_numpy()[0] = 0
-    array.load().values[0] = 0
-    assert float(array.sum()) == 2
+    item: Any = array.variable if is_variable else array
+    earlier_copy = item.copy()
+    item.to_numpy()[0] = array.to_series().iloc[0] = 100
+    item.values[item.values < 2] = 5
+    assert float(array.sum()) == 7
+    view = item.values[1:]
+    copies = [item.copy(), item.astype(float), item.round(), array.ffill("x0")]
+    view += 1
+    assert float(array.sum()) == 8
+    view += 1
+    del view
+    assert array.chunks
+    assert array.compute().values.tolist() == [5, 4]
+    item.values *= 2
+    assert float(array.sum()) == 18
+    assert [float(copy.sum()) for copy in (earlier_copy, *copies)] == [3, 7, 7, 7, 7]
+
+
+def test_unchanged_values_are_not_retained(tmp_path: Path) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.array([1.0, np.nan]))
+    expression = array.data.expression
+    values: Any = array.values
+    buffer = weakref.ref(values.base.values)
+    del values
+    gc.collect()
+    assert buffer() is None
+    assert array.data.expression is expression
+
+
+@pytest.mark.parametrize(
+    ("block_length", "operation", "expected"),
+    [
+        (-1, lambda array: array.resample(time="QS").mean(), (4,)),
+        (-1, lambda array: array.resample(time="QS").first(), (4,)),
+        (-1, lambda array: array.to_dataset().resample(time="QS").max().field, (4,)),
+        (-1, lambda array: array.groupby("time.season").mean(), (4,)),
+        (-1, lambda array: array.groupby("time.quarter").quantile(0.5), (4,)),
+        (-1, lambda array: array.roll(time=2), (12,)),
+        (6, lambda array: array.roll(time=2), (6, 6)),
+        (6, lambda array: array.shift(time=2), (6, 6)),
+        (6, lambda array: array.cumsum("time"), (6, 6)),
+        (6, lambda array: array.cumprod("time", skipna=False), (6, 6)),
+        (6, lambda array: array.ffill("time"), (6, 6)),
+        (6, lambda array: array.bfill("time"), (6, 6)),
+    ],
+)
+def test_groups_and_scans_keep_the_requested_blocks(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    block_length: int,
+    operation: Any,
+    expected: Any,
+) -> None:
+    monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
+    times = xr.date_range("2000", periods=12, freq="MS")
+    array = open_copy(tmp_path, xr.DataArray(np.arange(12.0), {"time": times}))
+    assert operation(array.chunk(time=block_length)).map_blocks(abs) == (expected,)
 
 
 def test_names_in_netcdf3_are_utf8(tmp_path: Path) -> None:

@@ -1,8 +1,12 @@
 """A failed, interrupted or repeated write leaves the earlier output or the whole new one."""
 
 import contextlib
+import contextvars
+import functools
 import itertools
+import os
 import shutil
+import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +18,7 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import planner, zarr_output
+from hashfold.arrays import planner, staging, zarr_output
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore
 
@@ -76,7 +80,10 @@ def load_store(store: Any, **options: Any) -> xr.Dataset:
 
 @contextlib.contextmanager
 def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
-    """Fails one change to an output. If the later ones fail too, that is like a killed client."""
+    """Fails one change to an output. If the later ones fail too, that is like a killed client.
+
+    A directory is on a file system without an atomic exchange, which needs the most changes.
+    """
     counter, failed_indexes = itertools.count(), []
 
     def wrap_function(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -90,6 +97,7 @@ def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
         return change_output
 
     with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(staging, "exchange_paths", lambda *_: False)
         for owner, name in ((shutil, "move"), (FsspecStore, "set"), (FsspecStore, "delete")):
             patch.setattr(owner, name, wrap_function(getattr(owner, name)))
         yield failed_indexes
@@ -114,6 +122,22 @@ def test_invalid_encoding_keeps_earlier_output(lazy: xr.Dataset, tmp_path: Path,
     files = read_files(tmp_path)
     with pytest.raises(ValueError, match="unexpected encoding"):
         WRITERS[name](lazy + 1, tmp_path / "output", encoding={"tas": {"unknown": 1}})
+    assert read_files(tmp_path) == files
+
+
+@pytest.mark.parametrize("name", ["Dataset.to_netcdf", "Dataset.to_zarr"])
+def test_failed_dask_variable_keeps_earlier_output(
+    lazy: xr.Dataset, tmp_path: Path, name: str
+) -> None:
+    path, mixed = tmp_path / "output", lazy.compute().assign(pr=SERIES.pr.chunk(time=2))
+    WRITERS[name](mixed, path)
+    xr.testing.assert_equal(
+        xr.load_dataset(path, engine="zarr" if "zarr" in name else None), SERIES
+    )
+    files = read_files(tmp_path)
+    failing = mixed.pr.copy(data=mixed.pr.data.map_blocks(lambda _: 1 // 0, meta=np.zeros((0, 0))))
+    with pytest.raises(ZeroDivisionError):
+        WRITERS[name](mixed.assign(pr=failing), path)
     assert read_files(tmp_path) == files
 
 
@@ -204,6 +228,7 @@ def test_failure_of_any_change_mixes_no_outputs(
 
 def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
     lazy.to_zarr(store, encoding=CHUNK_ENCODING)
+    files = read_files(store)
     for index in itertools.count():
         with (
             fail_changes(index, False) as failed_indexes,
@@ -212,7 +237,7 @@ def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
             (lazy.isel(time=slice(1, 5)) * 0).drop_vars("x").to_zarr(store, region="auto")
         if not failed_indexes:
             break
-        xr.testing.assert_equal(load_store(store), SERIES)
+        assert read_files(store) == files
     written = load_store(store)
     assert written.pr[:, 0].values.tolist() == [100, 0, 0, 0, 0, 110]
     assert not written.pr.attrs["hashfold_computation"]
@@ -247,6 +272,138 @@ def test_append_that_would_corrupt_the_store_is_refused(
     with pytest.raises(hashfold.InvalidInputError, match=message):
         change(lazy.isel(time=[1, 2, 3])).to_zarr(tmp_path / "output", append_dim="time")
     assert read_files(tmp_path) == files
+
+
+def test_overlapping_append_is_refused(lazy: xr.Dataset, store: str) -> None:
+    lazy.isel(time=slice(4)).to_zarr(store)
+    files = read_files(store)
+    with pytest.raises(hashfold.InvalidInputError, match="twice"):
+        lazy.isel(time=slice(3, 6)).to_zarr(store, append_dim="time")
+    assert read_files(store) == files
+
+
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_append_keeps_the_values_of_longer_variables(
+    lazy: xr.Dataset, store: str, has_labels: bool
+) -> None:
+    series, lazy = (item if has_labels else item.drop_vars("time") for item in (SERIES, lazy))
+    series.isel(time=[0, 1]).to_zarr(store)
+    series[["tas"]].isel(time=[2, 3]).to_zarr(store, append_dim="time")
+    files = read_files(store)
+    with pytest.raises(hashfold.InvalidInputError, match="differ in the length"):
+        lazy.isel(time=[4, 5]).to_zarr(store, append_dim="time")
+    assert read_files(store) == files
+    # Without a coordinate, xarray appends to no store whose lengths differ.
+    repair = lazy[["pr"]].drop_vars("time") if has_labels else lazy
+    repair.isel(time=[2, 3]).to_zarr(store, append_dim="time")
+    lazy.isel(time=[4, 5]).to_zarr(store, append_dim="time")
+    xr.testing.assert_equal(load_store(store), series)
+
+
+def test_interrupted_append_of_packed_values_is_repeated(lazy: xr.Dataset, store: str) -> None:
+    packing = {"dtype": "int16", "scale_factor": 0.3, "_FillValue": -1}
+    SERIES.isel(time=[0, 1]).to_zarr(store, encoding={"tas": packing})
+    SERIES[["tas"]].isel(time=[2, 3]).to_zarr(store, append_dim="time")
+    lazy.isel(time=slice(2, 6)).to_zarr(store, append_dim="time")
+    xr.testing.assert_allclose(load_store(store), SERIES, atol=0.2)
+
+
+@pytest.mark.parametrize("year", [1990, 1991])
+def test_replacement_removes_only_abandoned_staging_directories(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, year: int
+) -> None:
+    path, other_path = (tmp_path / f"{'x' * 48}{item}.zarr" for item in (1990, year))
+    (staging.create_staging_directory(path) / "new").mkdir()
+    finish_writes = zarr_output.ZarrWriter.finish_writes
+
+    def replace_and_finish(writer: zarr_output.ZarrWriter) -> None:
+        monkeypatch.undo()
+        contextvars.Context().run((lazy + 1).to_zarr, other_path, mode="w")
+        finish_writes(writer)
+
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", replace_and_finish)
+    lazy.to_zarr(path, mode="w")
+    xr.testing.assert_equal(load_store(path), SERIES)
+    assert set(tmp_path.iterdir()) == {path, other_path}
+
+
+def test_deleted_staging_file_fails_the_write(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    finish_writes = zarr_output.ZarrWriter.finish_writes
+
+    def delete_and_finish(writer: zarr_output.ZarrWriter) -> None:
+        next(tmp_path.glob(".hashfold-*/new/tas/zarr.json")).unlink()
+        finish_writes(writer)
+
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", delete_and_finish)
+    with pytest.raises(hashfold.HashfoldError, match="deleted during the write"):
+        lazy.to_zarr(tmp_path / "output")
+
+
+@pytest.mark.parametrize("name", ["Dataset.to_netcdf", "Dataset.to_zarr"])
+def test_rewritten_output_keeps_its_owner_and_group(
+    lazy: xr.Dataset, tmp_path: Path, name: str
+) -> None:
+    path = tmp_path / "output"
+    WRITERS[name](lazy, path)
+    ids = (4321, 4322) if os.getuid() == 0 else (os.getuid(), max([os.getgid(), *os.getgroups()]))
+    os.chown(path, *ids)
+    path.chmod(0o770)
+    WRITERS[name](lazy + 1, path)
+    status = path.stat()
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (*ids, 0o770)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", [None, "night"])
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_store_is_whole_after_each_rename(
+    lazy: xr.Dataset,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    mode: Any,
+    group: Any,
+    zarr_format: int,
+) -> None:
+    """A client may be killed after any of them."""
+    path, names = tmp_path / "output", ["tas", "pr"] if mode == "w" else ["tas"]
+    SERIES.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    states = []
+
+    def rename_and_load(original: Callable[..., Any], *args: Any) -> Any:
+        result = original(*args)
+        states.append(load_store(path, group=group)[names])
+        return result
+
+    for owner, name in ((shutil, "move"), (staging, "exchange_paths")):
+        monkeypatch.setattr(owner, name, functools.partial(rename_and_load, getattr(owner, name)))
+    (lazy[names] + 1).to_zarr(path, mode=mode, group=group, zarr_format=zarr_format)
+    assert states[-1].equals(SERIES[names] + 1)
+    assert all(state.equals(SERIES[names]) or state.equals(states[-1]) for state in states)
+
+
+def test_termination_signal_waits_for_the_commit(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    SERIES.to_zarr(tmp_path / "output", encoding=CHUNK_ENCODING)
+    states, move = [], shutil.move
+
+    def signal_and_move(*args: Any) -> Any:
+        signal.raise_signal(signal.SIGTERM)
+        return move(*args)
+
+    monkeypatch.setattr(staging, "exchange_paths", lambda *_: False)
+    monkeypatch.setattr(shutil, "move", signal_and_move)
+    handler = signal.signal(
+        signal.SIGTERM, lambda *_: states.append(load_store(tmp_path / "output"))
+    )
+    try:
+        (lazy + 1).to_zarr(tmp_path / "output", mode="a")
+    finally:
+        signal.signal(signal.SIGTERM, handler)
+    assert states
+    assert all(state.equals(SERIES + 1) for state in states)
 
 
 def test_members_with_equal_labels_are_appended(lazy: xr.Dataset, store: str) -> None:

@@ -17,7 +17,7 @@ import pytest
 import xarray as xr
 from fsspec.implementations.memory import MemoryFileSystem
 from hashfold import _native
-from hashfold.arrays import listing, versions, zarr_store
+from hashfold.arrays import kernels, listing, versions, zarr_store
 from hashfold.arrays.storage import StoredFile
 from hashfold.cluster import find_executable
 
@@ -229,6 +229,27 @@ def test_pattern_follows_links_to_directories(tmp_path: Path, pattern: str) -> N
     (tmp_path / "archive/1").symlink_to("../disk")
     (tmp_path / "disk/cycle").symlink_to("../archive")
     assert hashfold.open_dataset(tmp_path / "archive" / pattern).time.values.tolist() == [0, 1]
+
+
+def test_recursive_pattern_matches_each_directory_once(tmp_path: Path) -> None:
+    for time, name in enumerate(["v1", "v2"]):
+        write_step(tmp_path / name / "tas.nc", time)
+    (tmp_path / "latest").symlink_to("v2")
+    (tmp_path / "loop").symlink_to("loop")
+    dataset = hashfold.open_dataset(tmp_path / "**/*.nc", concat_dim="time")
+    assert dataset.time.values.tolist() == [0, 1]
+
+
+def test_pinned_kernels_keep_the_matches_of_their_release(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for time, name in enumerate(["data/A-B", "data/A", "data/.C", "disk"]):
+        write_step(tmp_path / name / "tas.nc", time)
+    hash = hashfold.store_dataset(tmp_path / "data/*/tas.nc")
+    (tmp_path / "data/D").symlink_to("../disk")
+    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
+    for paths, expected in ((hash, [1, 0]), (f"{tmp_path}/data/*/tas.nc", [2, 0, 1])):
+        assert hashfold.open_dataset(paths, concat_dim="time").time.values.tolist() == expected
 
 
 def test_stored_dataset_has_the_paths_and_order_of_its_pattern(tmp_path: Path) -> None:

@@ -19,17 +19,34 @@ def read_variables(store: Any, names: Collection[Hashable]) -> dict[Hashable, xr
     return dict(conventions.decode_cf_variables(variables, {})[0])
 
 
-def remove_incomplete_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
-    """An append that is killed between two arrays' metadata leaves only some of them longer."""
-    dim = store._append_dim
-    stored = {name: item for name, item in store.get_variables().items() if dim in item.dims}
-    lengths = {name: item.sizes[dim] for name, item in stored.items()}
-    if len(set(lengths.values())) < 2:
-        return
-    start = min(lengths.values())
-    if set(lengths.values()) != {start, start + variables[next(iter(stored))].sizes.get(dim, 0)}:
-        raise InvalidInputError(f"the store's variables differ in the length of {dim!r}: {lengths}")
-    for name, item in stored.items():
+def is_prefix(stored: xr.Variable, new: xr.Variable, dim: Hashable) -> bool:
+    """Whether `new`, in the encoding of `stored`, starts with the values of `stored`."""
+    if new.dims != stored.dims:
+        return False
+    new = new.isel({dim: slice(stored.sizes[dim])}).to_base_variable().compute()
+    if new.dtype.kind in "iuf":
+        new.encoding = stored.encoding
+        new.attrs = {key: item for key, item in new.attrs.items() if key not in stored.encoding}
+        new = conventions.decode_cf_variable(None, conventions.encode_cf_variable(new))
+    return bool(new.equals(stored.compute()))
+
+
+def remove_incomplete_append(
+    store: Any, variables: Mapping[Hashable, xr.Variable], lengths: Mapping[Any, int]
+) -> None:
+    """An append that is killed between two arrays' metadata leaves only some of them longer.
+
+    Their extra elements are removed only if `variables` has the same values, so none is lost.
+    """
+    dim, start = store._append_dim, min(lengths.values(), default=0)
+    longer = read_variables(store, [name for name, length in lengths.items() if length > start])
+    for name, item in longer.items():
+        if not is_prefix(item.isel({dim: slice(start, None)}), variables[name], dim):
+            raise InvalidInputError(
+                f"the store's variables differ in the length of {dim!r}: {lengths}; first append "
+                "the data that the shorter ones lack"
+            )
+    for name, item in longer.items():
         store.members[name].resize(tuple((dict(item.sizes) | {dim: start}).values()))
 
 
@@ -58,10 +75,16 @@ def check_appended_variable(
         return
     labels, new_labels = stored.to_index(), new.to_index()
     if name == dim:
-        is_constant = is_numbering(new_labels, dim) and set(labels) == set(new_labels)
-        if len(new_labels) and new_labels.isin(labels).all() and not is_constant:
+        is_stored = new_labels.isin(labels)
+        if is_numbering(new_labels, dim):
+            is_repeated = is_stored.all() and set(labels) != set(new_labels)
+        else:
+            # Labels that repeat within one append, as the times of events do, are no keys.
+            is_repeated = is_stored.any() if new_labels.is_unique else is_stored.all()
+        if len(new_labels) and is_repeated:
+            repeated = new_labels[is_stored]
             raise InvalidInputError(
-                f"the store already has {dim!r} from {new_labels[0]} to {new_labels[-1]}, so this "
+                f"the store already has {dim!r} from {repeated[0]} to {repeated[-1]}, so this "
                 "would append them twice; pass region='auto' instead of append_dim to replace them"
             )
     elif len(labels) == len(new_labels) and not labels.equals(new_labels):
@@ -79,12 +102,17 @@ def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> Non
         name: item.sizes[dim] for name, item in store.get_variables().items() if dim in item.dims
     }
     new_names = {name for name, item in variables.items() if dim in item.dims}
-    if lengths.keys() - new_names or (new_names - lengths.keys() and any(lengths.values())):
+    final_lengths = {
+        lengths.get(name, 0) + (variables[name].sizes[dim] if name in new_names else 0)
+        for name in new_names | lengths.keys()
+    }
+    if len(final_lengths) > 1 and new_names != lengths.keys():
         raise InvalidInputError(
             f"the store has the variables {sorted(lengths)} along {dim!r}, but the appended data "
             f"has {sorted(map(str, new_names))}, so their lengths would differ"
         )
-    remove_incomplete_append(store, variables)
+    if len(final_lengths) > 1:
+        remove_incomplete_append(store, variables, lengths)
     for name, stored in read_variables(store, variables).items():
         check_appended_variable(name, stored, variables[name], dim)
 

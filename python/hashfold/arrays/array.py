@@ -11,9 +11,11 @@ from numpy.typing import DTypeLike, NDArray
 from xarray.core import dtypes
 
 from hashfold.arrays import views
+from hashfold.arrays.exported_values import BufferOwner, ExportedValues
 from hashfold.arrays.expressions import Constant, Elementwise, Expression
 from hashfold.arrays.kernels import has_fifth_revision_rules, is_first_revision
 from hashfold.arrays.planner import Plan
+from hashfold.arrays.results import copy_computation
 from hashfold.client import Client, get_default_client
 from hashfold.errors import UnsupportedOperationError
 
@@ -79,6 +81,13 @@ def replace_masks(value: Any) -> Any:
     return np.where(value.mask, np.nan, value.data.astype(promote_for_nan(value.dtype)))
 
 
+def detach_operand(value: Any) -> Any:
+    """An operation may return its operand, but its result must not share the exported values."""
+    if type(value) in (list, tuple):
+        return type(value)(map(detach_operand, value))
+    return value.copy() if isinstance(value, LazyArray) else value
+
+
 def apply_with_masks(ufunc: np.ufunc, operands: Sequence[Any]) -> Any:
     """The result is NaN wherever `numpy.ma` would mask it."""
     masks: list[Any] = [
@@ -103,21 +112,43 @@ def assign_result(ufunc: np.ufunc) -> Callable[..., Any]:
 
 
 class LazyArray(NDArrayOperatorsMixin):
-    """An immutable array whose values the cluster computes on request."""
+    """An array whose values the cluster computes on request. See `export_values` for changes."""
+
+    exported_values: ExportedValues | None = None
 
     def __init__(self, expression: Expression) -> None:
-        self.expression = expression
+        self._expression = expression
         self.shape = expression.shape
         self.dtype = expression.dtype
         self.ndim = len(self.shape)
         self.size = math.prod(self.shape)
 
     @property
+    def expression(self) -> Expression:
+        if self.exported_values is not None:
+            self.exported_values.report_changes()
+        return self._expression
+
+    def export_values(self, values: NDArray[Any]) -> NDArray[Any]:
+        """Returns a view of this array's computed `values`, changes to which change this array."""
+        owner = BufferOwner(values)
+        self.exported_values = ExportedValues(owner, self._replace_values)
+        view = np.asarray(owner)
+        copy_computation(values, view)
+        return view
+
+    def _replace_values(self, values: NDArray[Any]) -> None:
+        boundaries = self._expression.boundaries
+        self._expression = views.map_axes(
+            Constant(values), range(self.ndim), self.shape, boundaries
+        )
+
+    @property
     def chunks(self) -> tuple[tuple[int, ...], ...]:
-        return tuple(tuple(np.diff(axis).tolist()) for axis in self.expression.boundaries)
+        return tuple(tuple(np.diff(axis).tolist()) for axis in self._expression.boundaries)
 
     def __repr__(self) -> str:
-        block_count = math.prod(len(axis) - 1 for axis in self.expression.boundaries)
+        block_count = math.prod(len(axis) - 1 for axis in self._expression.boundaries)
         return f"hashfold.LazyArray<shape={self.shape}, dtype={self.dtype}, blocks={block_count}>"
 
     def _repr_inline_(self, _max_width: int) -> str:
@@ -165,7 +196,7 @@ class LazyArray(NDArrayOperatorsMixin):
             refuse_operation(f"numpy.{ufunc.__name__}{details}({', '.join(['...', *options])})")
         if any(map(is_masked_array, operands)):
             return apply_with_masks(ufunc, operands)
-        return IMPLEMENTATIONS[ufunc](*operands)
+        return IMPLEMENTATIONS[ufunc](*map(detach_operand, operands))
 
     def __array_function__(
         self, function: Callable[..., Any], _types: Any, arguments: Any, options: Any
@@ -173,7 +204,7 @@ class LazyArray(NDArrayOperatorsMixin):
         if function not in IMPLEMENTATIONS:
             refuse_operation(f"{function.__module__}.{function.__name__}")
         options = {name: replace_masks(value) for name, value in options.items()}
-        return IMPLEMENTATIONS[function](*replace_masks(arguments), **options)
+        return IMPLEMENTATIONS[function](*detach_operand(replace_masks(arguments)), **options)
 
     def __pow__(self, exponent: Any) -> Any:
         """NumPy's operator squares booleans to another dtype than `numpy.power` does."""
@@ -207,9 +238,9 @@ class LazyArray(NDArrayOperatorsMixin):
             dtype = np.dtype(np.float64)
         if not np.can_cast(self.dtype, dtype, casting):
             raise TypeError(f"cannot cast {self.dtype} to {dtype} with casting={casting!r}")
-        return (
-            self if dtype == self.dtype else LazyArray(Elementwise(None, [self.expression], dtype))
-        )
+        if dtype == self.dtype:
+            return self.copy()
+        return LazyArray(Elementwise(None, [self.expression], dtype))
 
     def reshape(self, *shape: Any) -> "LazyArray":
         return LazyArray(views.reshape_axes(self.expression, np.ravel(shape).astype(int).tolist()))
@@ -218,14 +249,17 @@ class LazyArray(NDArrayOperatorsMixin):
         order = np.ravel(axes).astype(int).tolist() if axes else range(self.ndim)[::-1]
         return LazyArray(views.transpose_axes(self.expression, order))
 
-    def copy(self) -> Self:
-        return self
+    def copy(self) -> "LazyArray":
+        return self if self.exported_values is None else LazyArray(self.expression)
 
-    def conj(self) -> Self:
-        return self
+    def conj(self) -> "LazyArray":
+        return self.copy()
 
-    def __deepcopy__(self, _memo: Any) -> Self:
-        return self
+    def __deepcopy__(self, _memo: Any) -> "LazyArray":
+        return self.copy()
+
+    def __reduce__(self) -> Any:
+        return LazyArray, (self.expression,)
 
     @property
     def real(self) -> Self:

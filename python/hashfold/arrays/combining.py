@@ -34,7 +34,7 @@ INTERPRETING_ATTRIBUTES = {
 }
 CALENDAR_ALIASES = {"365_day": "noleap", "366_day": "all_leap", "gregorian": "standard"}
 FIRST_GREGORIAN_YEAR = 1583
-MEMBER_DIM_PATTERN = re.compile("^(ens|number|run)|member|reali[sz]ation")
+MEMBER_DIM_PATTERN = re.compile("^(ens|number|run|sample$|variant)|member|reali[sz]ation")
 # For a time coordinate of one label, which has no step to compare with.
 MAX_TIME_ROUNDING = pd.Timedelta(100, "us")
 # Of the coordinates whose first labels are next to a given one's, on each side.
@@ -94,7 +94,10 @@ def list_interpreting_values(name: Hashable, variable: xr.Variable) -> Iterator[
             continue
         if key in MARKER_ATTRIBUTES and is_dimension:
             continue
-        if key == "calendar":
+        if key == "missing_value":
+            # One that repeats `_FillValue` marks no further value.
+            value = variable.attrs.get(key, variable.attrs.get("_FillValue", default))
+        elif key == "calendar":
             value = find_calendar(variable.attrs)
         elif key == "_Unsigned":
             value = str(variable.attrs.get(key, variable.dtype.kind == "u")).lower()

@@ -37,6 +37,8 @@ class Expression:
 
     # The axes whose boundaries the user has set in this expression.
     requested_axes: tuple[int, ...] = ()
+    # An expression whose requested blocks this one keeps, and its axis for some axes of this one.
+    block_source: tuple["Expression", dict[int, int]] | None = None
 
     def __init__(
         self,

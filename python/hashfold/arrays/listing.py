@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fnmatch
+import functools
 import importlib.util
 import os
 import re
@@ -25,6 +26,7 @@ from hashfold.arrays.file_systems import (
     TreeFileSystem,
     create_bucket_file_system,
 )
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
 from hashfold.client import has_default_client
 from hashfold.errors import (
@@ -139,7 +141,8 @@ def select_names(names: Collection[str], pattern: str) -> list[str]:
     if pattern in names:
         return [pattern]
     matches = fnmatch.filter(names, pattern)
-    return sorted(name for name in matches if pattern[0] == "." or name[0] != ".")
+    matches_hidden = pattern[0] == "." or not has_fifth_revision_rules()
+    return sorted(name for name in matches if matches_hidden or name[0] != ".")
 
 
 def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match]:
@@ -150,7 +153,9 @@ def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match
         path = f"{directory}/{name}"
         try:
             matches.append(Match(LOCAL_FILE_SYSTEM, path, find_local_entry(path)))
-        except FileNotFoundError:
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ELOOP):
+                raise
             # A broken link stands for a file that is lost.
             if is_last and os.path.islink(path):
                 raise
@@ -180,6 +185,27 @@ def is_cycle(path: str) -> bool:
     return os.path.islink(path) and any(parent.samefile(path) for parent in Path(path).parents)
 
 
+def is_searched(match: Match) -> bool:
+    """Whether a pattern continues below `match`. Earlier releases followed no links."""
+    is_local = isinstance(match.file_system, LocalFileSystem)
+    return match.file is None and (
+        has_fifth_revision_rules() or not (is_local and os.path.islink(match.path))
+    )
+
+
+def remove_aliases(matches: Iterable[Match]) -> Iterable[Match]:
+    """Keeps one path to each local directory entry, and prefers the one with the fewest links."""
+    describe_directory = functools.cache(
+        lambda path: (os.path.realpath(path), sum(map(os.path.islink, [path, *Path(path).parents])))
+    )
+    entries: dict[tuple[str, str], list[tuple[int, str, Match]]] = {}
+    for match in matches:
+        directory, name = os.path.split(match.path)
+        real_path, link_count = describe_directory(directory)
+        entries.setdefault((real_path, name), []).append((link_count, match.path, match))
+    return [min(aliases, key=lambda alias: alias[:2])[2] for aliases in entries.values()]
+
+
 def match_components(
     file_system: AbstractFileSystem, directory: str, patterns: list[str]
 ) -> Iterator[Match]:
@@ -187,14 +213,15 @@ def match_components(
     pattern, *rest = patterns
     if pattern == "**":
         yield from match_components(file_system, directory, rest or ["*"])
-        for _, path, file in match_names(file_system, directory, "*", is_last=False):
-            if file is None and not (isinstance(file_system, LocalFileSystem) and is_cycle(path)):
-                yield from match_components(file_system, path, patterns)
+        is_local = isinstance(file_system, LocalFileSystem)
+        for match in match_names(file_system, directory, "*", is_last=False):
+            if is_searched(match) and not (is_local and is_cycle(match.path)):
+                yield from match_components(file_system, match.path, patterns)
         return
     for match in match_names(file_system, directory, pattern, is_last=not rest):
         if not rest:
             yield match
-        elif match.file is None:
+        elif is_searched(match):
             yield from match_components(file_system, match.path, rest)
 
 
@@ -206,7 +233,9 @@ def match_pattern(file_system: AbstractFileSystem, path: str) -> list[Match]:
         return [Match(file_system, path, find_entry(file_system, path))]
     index = next(index for index, item in enumerate(components) if has_magic(item))
     patterns = list(filter(None, components[index:]))
-    matches = match_components(file_system, "/".join(components[:index]), patterns)
+    matches: Iterable[Match] = match_components(file_system, "/".join(components[:index]), patterns)
+    if "**" in patterns and isinstance(file_system, LocalFileSystem):
+        matches = remove_aliases(matches)
     return sorted({match.path: match for match in matches}.values(), key=lambda match: match.path)
 
 
@@ -250,7 +279,9 @@ class Matcher:
         for match in match_pattern(self._trees, path.rstrip("/")):
             matches += [match] if match.file else match_datasets(self._trees, match.path)
         # The order of the pattern that was stored.
-        return sorted(matches, key=lambda match: match.path)
+        return (
+            sorted(matches, key=lambda item: item.path) if has_fifth_revision_rules() else matches
+        )
 
     def find_matches(self, pattern: str) -> list[Match]:
         if HASH_PATTERN.fullmatch(pattern) and not os.path.exists(pattern):

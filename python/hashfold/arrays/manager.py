@@ -67,9 +67,9 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             for axis, current in enumerate(data.expression.boundaries)
         )
         expression = set_boundaries(data.expression, boundaries)
-        expression.requested_axes = tuple(
-            axis for axis in range(data.ndim) if not isinstance(chunks.get(axis), str | None)
-        )
+        axes = [axis for axis in range(data.ndim) if not isinstance(chunks.get(axis), str | None)]
+        # If the boundaries are unchanged, other arrays share the expression and its request.
+        expression.requested_axes = tuple({*expression.requested_axes, *axes})
         return LazyArray(expression)
 
     def compute(

@@ -52,6 +52,20 @@ def has_dask_arrays(item: Any) -> bool:
     return any(variable.chunks and not is_lazy(variable) for variable in list_all_variables(item))
 
 
+def is_deferred(item: Any, options: Mapping[str, Any]) -> bool:
+    """Whether Dask writes some variables of `item` after the call has returned."""
+    return has_dask_arrays(item) and not options.get("compute", True)
+
+
+def needs_dask_workers(item: Any) -> bool:
+    """Other processes cannot write to a staged Zarr store."""
+    if not has_dask_arrays(item):
+        return False
+    import dask
+
+    return dask.config.get("scheduler", None) in ("dask.distributed", "distributed")
+
+
 def label_variables(item: Any, computed: Any, computations: list[str | None]) -> Any:
     """A copy of `computed`, with the computation hashes and the blocks of `item` as its chunks."""
     computed = computed.copy(deep=False)
@@ -150,7 +164,7 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
     options = bind_options(original, item, *args, **options)
     computed = compute_object(item, compute_into_memory)
     key = "filepath" if isinstance(item, xr.DataTree) else "path"
-    if options.get(key) is None or has_dask_arrays(computed):
+    if options.get(key) is None or is_deferred(computed, options):
         return original(computed, **options)
     with (
         stage_netcdf_files([options[key]], options.get("mode", "w")) as [target],
@@ -321,7 +335,7 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
     is_streamed = lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
-    if has_dask_arrays(computed) and not is_streamed:
+    if not is_streamed and (is_deferred(computed, options) or needs_dask_workers(computed)):
         return original(computed, **options)
 
     # The staged changes are known only to this process.
@@ -335,14 +349,20 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
         overrides["write_empty_chunks"] = True
     store, path = zarr_output.stage_store(target, storage_options)
     overrides |= {"store": StorePath(store, path) if path else store, "storage_options": None}
+    writer = None
     try:
         direct_url = url if is_streamed else None
         writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
         with set_variable(zarr_output.current_writer, writer):
             result = original(computed, **options | overrides)
         writer.finish_writes()
-    except BaseException:
+    except BaseException as error:
         store.abort_changes()
+        # A deferred signal is raised after the commit, when the earlier attributes are outdated.
+        if writer is not None and isinstance(error, Exception):
+            # An empty attribute claims nothing, so the write's own error is the one to report.
+            with contextlib.suppress(Exception):
+                writer.restore_attributes()
         raise
     store.remove_directory()
     group = result.zarr_group

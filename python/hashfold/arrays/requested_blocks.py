@@ -76,15 +76,45 @@ def derive_request(expression: Expression, requests: list[Request]) -> Request:
     return {}
 
 
+def inherit_blocks(result: Any, source: Any, axes: dict[int, int] | None = None) -> Any:
+    """Gives the new array `result` the requested blocks of `source`, and returns it.
+
+    `axes` maps axes of `result` to those of `source`. By default, they are all the same.
+    """
+    if isinstance(result, LazyArray) and isinstance(source, LazyArray):
+        expression = result.expression
+        if expression is not source.expression and expression.operands:
+            axes = {axis: axis for axis in range(result.ndim)} if axes is None else axes
+            expression.block_source = (source.expression, axes)
+    return result
+
+
+def inherit_request(expression: Expression, requests: dict[Expression, Request]) -> Request:
+    """An axis of another length inherits only the request for a single block."""
+    if expression.block_source is None:
+        return {}
+    source, axes = expression.block_source
+    request = {}
+    for axis, source_axis in axes.items():
+        if (cuts := requests[source].get(source_axis)) is not None:
+            if len(cuts) == 2:
+                request[axis] = np.array([0, expression.shape[axis]])
+            elif cuts[-1] == expression.shape[axis]:
+                request[axis] = cuts
+    return request
+
+
 def find_request(root: Expression) -> Request:
     requests: dict[Expression, Request] = {}
     stack = [root]
     while stack:
         expression = stack[-1]
-        if pending := [item for item in expression.operands if item not in requests]:
+        sources = [*expression.operands, *(expression.block_source or ())[:1]]
+        if pending := [item for item in sources if item not in requests]:
             stack += pending
         elif stack.pop() not in requests:
             derived = derive_request(expression, [requests[item] for item in expression.operands])
+            derived |= inherit_request(expression, requests)
             requests[expression] = derived | {
                 axis: expression.boundaries[axis] for axis in expression.requested_axes
             }

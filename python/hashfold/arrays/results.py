@@ -93,6 +93,12 @@ def record_computation(values: NDArray[Any], computation: str) -> None:
     weakref.finalize(values, _computations.pop, id(values))
 
 
+def copy_computation(values: NDArray[Any], view: NDArray[Any]) -> None:
+    if id(values) in _computations:
+        _computations[id(view)] = _computations[id(values)]
+        weakref.finalize(view, _computations.pop, id(view))
+
+
 def find_computation(values: Any) -> str | None:
     """`None` unless a job returned this very array, and it has not been changed since."""
     computation, values_hash = _computations.get(id(values), (None, None))

@@ -26,6 +26,7 @@ from hashfold.arrays.reductions import (
     reduce_axes,
     register_reduction,
 )
+from hashfold.arrays.requested_blocks import inherit_blocks
 from hashfold.arrays.views import orient_key
 
 
@@ -73,10 +74,18 @@ def accumulate_terms(
     return scan_lines(terms, axis, function, terms.dtype)
 
 
-IMPLEMENTATIONS[np.cumsum] = functools.partial(accumulate_terms, False, False)
-IMPLEMENTATIONS[np.nancumsum] = functools.partial(accumulate_terms, False, True)
-IMPLEMENTATIONS[np.cumprod] = functools.partial(accumulate_terms, True, False)
-IMPLEMENTATIONS[np.nancumprod] = functools.partial(accumulate_terms, True, True)
+def accumulate_in_blocks(
+    is_product: bool, skips_nan: bool, array: Any, *args: Any, **options: Any
+) -> Any:
+    """The result keeps the requested blocks of `array`, as with Dask."""
+    result = accumulate_terms(is_product, skips_nan, array, *args, **options)
+    return inherit_blocks(result, array) if result.shape == array.shape else result
+
+
+IMPLEMENTATIONS[np.cumsum] = functools.partial(accumulate_in_blocks, False, False)
+IMPLEMENTATIONS[np.nancumsum] = functools.partial(accumulate_in_blocks, False, True)
+IMPLEMENTATIONS[np.cumprod] = functools.partial(accumulate_in_blocks, True, False)
+IMPLEMENTATIONS[np.nancumprod] = functools.partial(accumulate_in_blocks, True, True)
 
 
 @register_reduction(np.prod, np.nanprod)

@@ -1,19 +1,28 @@
 """Builds local outputs beside their destinations, so that a failed write changes nothing."""
 
 import contextlib
+import ctypes
 import errno
+import hashlib
 import os
 import shutil
+import signal
 import tempfile
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 STAGING_PREFIX = ".hashfold-"
+TERMINATION_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
+# Linux's values.
+AT_FDCWD = -100
+RENAME_EXCHANGE = 2
 
 
 def get_staging_prefix(path: Path) -> str:
     # The whole name must fit in a directory entry.
-    return f"{STAGING_PREFIX}{path.name[:48]}-"
+    digest = hashlib.sha256(os.fsencode(path)).hexdigest()[:16]
+    return f"{STAGING_PREFIX}{path.name[:48]}-{digest}-"
 
 
 def create_staging_directory(path: Path) -> Path:
@@ -30,12 +39,64 @@ def sync_file(path: Path) -> None:
         os.fsync(stream.fileno())
 
 
+def copy_permissions(source: Path, destination: Path) -> None:
+    """Copies the mode and, as far as this user may, the owner, the group and the ACLs."""
+    status = source.stat()
+    for ids in ((-1, status.st_gid), (status.st_uid, -1)):
+        with contextlib.suppress(OSError):
+            os.chown(destination, *ids)
+    # Only Linux has `listxattr`.
+    with contextlib.suppress(OSError, AttributeError):
+        for name in os.listxattr(source):
+            with contextlib.suppress(OSError):
+                os.setxattr(destination, name, os.getxattr(source, name))
+    shutil.copymode(source, destination)
+
+
+def link_file(source: Path, destination: Path) -> None:
+    """Copies the file if the file system has no hard links."""
+    try:
+        os.link(source, destination)
+    except OSError:
+        shutil.copy2(source, destination)
+
+
+def exchange_paths(first: Path, second: Path) -> bool:
+    """Swaps two directory entries atomically. Returns `False` if the system cannot, as on NFS."""
+    rename = getattr(ctypes.CDLL(None), "renameat2", None)
+    arguments = (AT_FDCWD, os.fsencode(first), AT_FDCWD, os.fsencode(second), RENAME_EXCHANGE)
+    return rename is not None and rename(*arguments) == 0
+
+
+@contextlib.contextmanager
+def defer_termination() -> Iterator[None]:
+    """Delivers `TERMINATION_SIGNALS` after the block. Only the main thread can set handlers."""
+    received_signals: list[int] = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(lambda: [*map(signal.raise_signal, received_signals)])
+        if threading.current_thread() is threading.main_thread():
+            for number in TERMINATION_SIGNALS:
+                # `None` stands for a handler that Python could not restore.
+                if (handler := signal.getsignal(number)) not in (None, signal.SIG_IGN):
+                    stack.callback(signal.signal, number, handler)
+                    signal.signal(number, lambda number, _: received_signals.append(number))
+        yield
+
+
 class Mover:
     """Replaces files and directories by renaming, and can undo that."""
 
     def __init__(self) -> None:
         # Each destination, with the backup of its earlier contents if it had any.
         self._changes: list[tuple[Path, Path | None]] = []
+        self._exchanges: list[tuple[Path, Path]] = []
+
+    def exchange_directory(self, source: Path, path: Path) -> bool:
+        """Returns whether `source` has replaced the directory `path` in one step."""
+        is_exchanged = path.is_dir() and not path.is_symlink() and exchange_paths(source, path)
+        if is_exchanged:
+            self._exchanges.append((source, path))
+        return is_exchanged
 
     def remove_path(self, path: Path, staging_directory: Path) -> None:
         if os.path.lexists(path):
@@ -47,10 +108,7 @@ class Mover:
         """A file that replaces a file is never absent."""
         if source.is_file() and path.is_file():
             backup = staging_directory / f"earlier-{len(self._changes)}-{path.name[:48]}"
-            try:
-                os.link(path, backup)
-            except OSError:
-                shutil.copy2(path, backup)
+            link_file(path, backup)
             self._changes.append((path, backup))
         else:
             self.remove_path(path, staging_directory)
@@ -67,6 +125,10 @@ class Mover:
             elif os.path.lexists(backup):
                 shutil.move(backup, path)
             self._changes.pop()
+        while self._exchanges:
+            if not exchange_paths(*self._exchanges[-1]):
+                raise OSError(f"cannot restore {self._exchanges[-1][1]}")
+            self._exchanges.pop()
 
 
 @contextlib.contextmanager
@@ -88,9 +150,10 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
         for path, staged_path in staged_paths.items():
             sync_file(staged_path)
             if path.exists():
-                shutil.copymode(path, staged_path)
-        for path, staged_path in staged_paths.items():
-            mover.replace_path(staged_path, path, staged_path.parent)
+                copy_permissions(path, staged_path)
+        with defer_termination():
+            for path, staged_path in staged_paths.items():
+                mover.replace_path(staged_path, path, staged_path.parent)
     except BaseException:
         # If this fails too, the backups remain.
         mover.undo_changes()

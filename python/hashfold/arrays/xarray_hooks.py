@@ -28,7 +28,7 @@ from hashfold.arrays.expressions import is_supported_dtype
 from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
 from hashfold.arrays.polynomials import check_rank, fit_coefficients
-from hashfold.arrays.requested_blocks import restore_requested_blocks
+from hashfold.arrays.requested_blocks import inherit_blocks, restore_requested_blocks
 from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
@@ -145,8 +145,41 @@ def unstack_dimension(original: Original, item: Any, dim: Any, *args: Any) -> An
 @install_hook("push", duck_array_ops, missing)
 def fill_forward(original: Original, array: Any, n: int | None, axis: int, **options: Any) -> Any:
     if isinstance(array, LazyArray):
-        return scans.fill_forward(array, n, axis)
+        return inherit_blocks(scans.fill_forward(array.copy(), n, axis), array)
     return original(array, n, axis, **options)
+
+
+def keep_blocks(original: Original, variable: xr.Variable, /, *args: Any, **options: Any) -> Any:
+    """With Dask, the result of a roll or a shift has the blocks of its operand."""
+    result = original(variable, *args, **options)
+    inherit_blocks(result._data, variable._data)
+    return result
+
+
+for _name in ("_roll_one_dim", "_shift_one_dim"):
+    install_hook(_name, xr.Variable)(keep_blocks)
+
+
+@install_hook("quantile", groupby.GroupBy)
+@install_hook("reduce", groupby.DataArrayGroupByBase, groupby.DatasetGroupByBase)
+def reduce_groups(original: Original, groups: Any, /, *args: Any, **options: Any) -> Any:
+    """The groups of one requested block are one block too, as with Dask and flox."""
+    result, source = original(groups, *args, **options), groups._obj
+    if not is_lazy(source):
+        return result
+    is_array = isinstance(source, xr.DataArray)
+    pairs = (
+        [(result, source)]
+        if is_array
+        else [(result[name], source[name]) for name in result if name in source]
+    )
+    group_dims = [groups._group_dim, *(grouper.name for grouper in groups.groupers)]
+    for reduced, operand in pairs:
+        if groups._group_dim in operand.dims:
+            source_axis = operand.get_axis_num(groups._group_dim)
+            axes = {axis: source_axis for axis, dim in enumerate(reduced.dims) if dim in group_dims}
+            inherit_blocks(reduced.variable._data, operand.variable._data, axes)
+    return result
 
 
 @install_hook("chunked_nanfirst", duck_array_ops)
@@ -279,15 +312,24 @@ install_hook("to_numpy", xr.DataArray)(convert_to_numpy)
 
 
 def get_values(original: Original, item: Any) -> Any:
-    """The values of a lazy array are a temporary copy, so an assignment to them must fail."""
+    """As with NumPy, an assignment to the values of a lazy variable changes that variable."""
     is_array = isinstance(item, xr.DataArray)
+    variable = item.variable if is_array else item
+    # xarray itself passes the values on as a copy, such as the data of a DataFrame.
+    is_exported = (
+        isinstance(variable._data, LazyArray)
+        and has_fifth_revision_rules()
+        and not sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
+    )
+    exported = variable._data.exported_values if is_exported else None
+    if exported is not None and (shared_values := exported.get_array()) is not None:
+        return shared_values
     values = convert_to_numpy(original, item) if is_array else original(item)
-    if is_lazy(item.variable if is_array else item):
-        # xarray passes them on as a copy, such as the data of a DataFrame.
-        values.flags.writeable = (
-            sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
-        )
-    return values
+    if not is_exported:
+        return values
+    # Copies of the variable share the earlier object.
+    variable._data = LazyArray(variable._data.expression)
+    return variable._data.export_values(values)
 
 
 for _owner in (xr.DataArray, xr.Variable):

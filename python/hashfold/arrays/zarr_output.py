@@ -18,7 +18,7 @@ from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
 from zarr.codecs import GzipCodec
-from zarr.core.buffer import default_buffer_prototype
+from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import sync
 from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
@@ -31,7 +31,7 @@ from hashfold.arrays.file_systems import create_bucket_file_system
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
-from hashfold.arrays.zarr_staging import StagedDirectory, StagedObjectStore, StagedStore
+from hashfold.arrays.zarr_staging import StagedDirectory, StagedObjectStore, StagedStore, read_value
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
@@ -48,6 +48,14 @@ class Write(NamedTuple):
     target: Any
     # The index in `target` of the expression's first element.
     start: list[int]
+
+
+class Backup(NamedTuple):
+    """The earlier value of a metadata object, and the JSON document that replaces it."""
+
+    key: str
+    value: Buffer
+    replacement: Any
 
 
 def write_json(path: StorePath, value: Any) -> None:
@@ -78,7 +86,9 @@ def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shar
     write_json(path, {"written_regions": [*regions, region]})
 
 
-def set_computation(store: Store, path: str, zarr_format: int, hash: str) -> None:
+def set_computation(
+    store: Store, path: str, zarr_format: int, hash: str, backups: list[Backup] | None = None
+) -> None:
     """Sets the attribute of the array `path`, also in the consolidated metadata.
 
     Zarr would save all the metadata that it has read earlier, and so undo an append.
@@ -89,11 +99,14 @@ def set_computation(store: Store, path: str, zarr_format: int, hash: str) -> Non
         consolidated_keys = ["consolidated_metadata", "metadata", path, "attributes"]
         edits = {f"{path}/zarr.json": ["attributes"], "zarr.json": consolidated_keys}
     for name, keys in edits.items():
-        attributes = document = read_json(StorePath(store, name))
+        stored = read_value(store, name)
+        attributes = document = None if stored is None else json.loads(stored.to_bytes())
         for key in keys:
             attributes = (attributes or {}).get(key)
         if attributes is not None and attributes.get(COMPUTATION_ATTRIBUTE, "") != hash:
             attributes[COMPUTATION_ATTRIBUTE] = hash
+            if backups is not None and stored is not None:
+                backups.append(Backup(name, stored, document))
             write_json(StorePath(store, name), document)
 
 
@@ -200,6 +213,7 @@ class ZarrWriter:
         self.writes_region = False
         # The last arguments of the `set_computation` calls that bypass the staging.
         self.attribute_changes: list[tuple[str, int, str]] = []
+        self._backups: list[Backup] = []
         self._bucket, _, self._prefix = (url or "").removeprefix("s3://").partition("/")
         self._file_system = create_bucket_file_system(storage_options) if url else None
         try:
@@ -227,7 +241,7 @@ class ZarrWriter:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        self.store.prepare_array(target.path)
+        self.store.prepare_array(target.path, source.shape == target.shape)
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
         if isinstance(source, LazyArray) and source.size > 0:
@@ -254,10 +268,18 @@ class ZarrWriter:
                 self._connect_bucket().write_objects(objects)
 
         for path, zarr_format, _ in self.attribute_changes:
-            set_computation(self.store.target, path, zarr_format, "")
+            set_computation(self.store.target, path, zarr_format, "", self._backups)
         self.store.commit_changes(chunk_writes, write_keys)
+        self._backups.clear()
         for change in self.attribute_changes:
             set_computation(self.store.target, *change)
+
+    def restore_attributes(self) -> None:
+        """After the store's changes were undone. Another writer's newer metadata stays."""
+        for key, value, replacement in reversed(self._backups):
+            stored = read_value(self.store.target, key)
+            if stored is not None and stored.to_bytes() == json.dumps(replacement).encode():
+                sync(self.store.target.set(key, value))
 
     def _write_tiles(self, client: Client) -> dict[str, Any]:
         """Returns the chunks that are left for the nodes to write, by key."""

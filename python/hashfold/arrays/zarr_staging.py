@@ -5,12 +5,15 @@ to a `StagedStore`, whose `commit_changes` publishes the chunks first and the me
 """
 
 import contextlib
+import fcntl
 import itertools
+import json
 import os
 import re
 import shutil
 import tempfile
-from collections.abc import AsyncIterator, Callable, Collection, Iterable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -21,7 +24,14 @@ from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, MemoryStore
 
-from hashfold.arrays.staging import Mover, create_staging_directory, get_staging_prefix
+from hashfold.arrays.staging import (
+    Mover,
+    copy_permissions,
+    create_staging_directory,
+    defer_termination,
+    get_staging_prefix,
+    link_file,
+)
 from hashfold.arrays.zarr_store import MANIFEST_PATTERN
 from hashfold.errors import HashfoldError
 
@@ -34,9 +44,13 @@ REQUEST_THREAD_COUNT = 16
 KeyWriter = Callable[[Collection[str]], None]
 
 
-def is_under(key: str, prefixes: Collection[str]) -> bool:
+def list_prefixes(key: str) -> Iterator[str]:
     parts = key.split("/")
-    return any("/".join(parts[:length]) in prefixes for length in range(len(parts) + 1))
+    return ("/".join(parts[:length]) for length in range(len(parts) + 1))
+
+
+def is_under(key: str, prefixes: Collection[str]) -> bool:
+    return any(prefix in prefixes for prefix in list_prefixes(key))
 
 
 def is_manifest(key: str) -> bool:
@@ -64,6 +78,16 @@ def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
     with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
         for _, group in itertools.groupby(keys, rank_key):
             list(pool.map(function, group))
+
+
+@contextlib.contextmanager
+def lock_directory(path: Path, operation: int) -> Iterator[None]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 class StagedStore(Store):
@@ -149,8 +173,8 @@ class StagedStore(Store):
         """The encoding options of the new array `path` that keep it from the earlier one's keys."""
         return {}
 
-    def prepare_array(self, path: str) -> None:
-        """Called before any chunk of the array `path` is written."""
+    def prepare_array(self, path: str, is_whole: bool) -> None:
+        """Called before any chunk of the array `path` is written. `is_whole` is for all chunks."""
 
     def publish_manifests(self) -> None:
         """Called before the streamed chunks are written."""
@@ -190,7 +214,28 @@ class StagedDirectory(StagedStore):
         self._mover = Mover()
         # Opening a `LocalStore` would create its directory.
         target = LocalStore(self._root) if self._root.exists() else MemoryStore()
-        super().__init__(target, create_staging_directory(self._root))
+        self._whole_arrays: set[str] = set()
+        directory = create_staging_directory(self._root)
+        # The lock marks `directory` as in use. It is taken before `directory` has any entry.
+        self._lock = contextlib.ExitStack()
+        with contextlib.suppress(OSError):
+            self._lock.enter_context(lock_directory(directory, fcntl.LOCK_SH))
+        super().__init__(target, directory)
+        if self._root.is_dir():
+            # New files inherit the group and the default ACL from it.
+            copy_permissions(self._root, self._staged.root)
+
+    def prepare_array(self, path: str, is_whole: bool) -> None:
+        if is_whole:
+            self._whole_arrays.add(path)
+
+    def abort_changes(self) -> None:
+        with self._lock:
+            super().abort_changes()
+
+    def remove_directory(self) -> None:
+        with self._lock:
+            super().remove_directory()
 
     def __str__(self) -> str:
         return str(self._root)
@@ -215,29 +260,91 @@ class StagedDirectory(StagedStore):
                 return True
         return False
 
-    def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
-        self._root.parent.mkdir(parents=True, exist_ok=True)
-        if not self._rename_new_store():
-            deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
-            removed_keys = sorted([*self._list_cleared_keys(), *deleted_keys], key=rank_key)
-            # Computed first, so that the store is without its metadata only briefly.
-            moved_keys = sorted(set(map(self._find_moved_key, self._staged_keys)), key=rank_key)
-            for key in reversed(removed_keys):
+    def _complete_replaced_arrays(self) -> list[str]:
+        """Stages the unchanged files of each array that has several chunks, all of them new."""
+        counts = Counter(
+            path
+            for key in self._staged_keys | self._deleted_keys
+            if not is_metadata(key)
+            for path in self._whole_arrays.intersection(list_prefixes(key))
+        )
+        paths = [
+            path
+            for path, count in counts.items()
+            if count > 1 and not self._is_hidden(path) and (self._root / path).is_dir()
+        ]
+        for path in paths:
+            (self._staged.root / path).mkdir(parents=True, exist_ok=True)
+            for key in collect_aiterator(self.target.list_prefix(f"{path}/")):
+                if self._select_store(key) is self.target:
+                    (self._staged.root / key).parent.mkdir(parents=True, exist_ok=True)
+                    link_file(self._root / key, self._staged.root / key)
+            copy_permissions(self._root / path, self._staged.root / path)
+        return paths
+
+    def _exchange_directories(self, prefixes: Iterable[str]) -> list[str]:
+        """Returns those of `prefixes` that the file system has exchanged."""
+        return [
+            prefix
+            for prefix in sorted(prefixes)
+            if self._mover.exchange_directory(self._staged.root / prefix, self._root / prefix)
+        ]
+
+    def _remove_consolidated_metadata(self) -> None:
+        """It would describe the earlier arrays of a replaced group until its own replacement."""
+        if ".zmetadata" in self._staged_keys:
+            self._mover.remove_path(self._root / ".zmetadata", self._directory)
+        path, temporary_path = self._root / "zarr.json", self._directory / "zarr.json"
+        if "zarr.json" in self._staged_keys and path.is_file():
+            document = json.loads(path.read_bytes())
+            if document.pop("consolidated_metadata", None):
+                temporary_path.write_text(json.dumps(document))
+                self._mover.replace_path(temporary_path, path, self._directory)
+
+    def _replace_entries(self, array_paths: list[str]) -> None:
+        prefixes = {*array_paths, *map(self._find_moved_key, self._cleared_prefixes - {""})}
+        deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
+        removed_keys = sorted([*self._list_cleared_keys(), *deleted_keys], key=rank_key)
+        # Computed first, so that the store is without its metadata only briefly.
+        moved_keys = sorted(set(map(self._find_moved_key, self._staged_keys)), key=rank_key)
+        if self._cleared_prefixes and "" not in self._cleared_prefixes:
+            self._remove_consolidated_metadata()
+        exchanged = set(self._exchange_directories(prefixes))
+        for key in reversed(removed_keys):
+            if not is_under(key, exchanged):
                 self._mover.remove_path(self._root / key, self._directory)
-            for key in moved_keys:
+        for key in moved_keys:
+            if not is_under(key, exchanged):
                 (self._root / key).parent.mkdir(parents=True, exist_ok=True)
                 self._mover.replace_path(self._staged.root / key, self._root / key, self._directory)
-        self._mover = Mover()
+
+    def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
+        for key in self._staged_keys:
+            if not (self._staged.root / key).is_file():
+                raise HashfoldError(f"{self._staged.root / key} was deleted during the write")
+        self._root.parent.mkdir(parents=True, exist_ok=True)
+        is_replacement = "" in self._cleared_prefixes
+        array_paths = self._complete_replaced_arrays()
+        with defer_termination():
+            if not (
+                self._rename_new_store() or (is_replacement and self._exchange_directories([""]))
+            ):
+                self._replace_entries(array_paths)
+            self._mover = Mover()
         self.target = LocalStore(self._root)
-        if "" in self._cleared_prefixes:
+        if is_replacement:
             self._remove_abandoned_directories()
 
     def _remove_abandoned_directories(self) -> None:
-        """Those of killed writers. Nothing else can be writing a store that was just replaced."""
+        """Those of killed writers of this store, which have entries but no lock."""
         pattern = re.compile(re.escape(get_staging_prefix(self._root)) + r"\w{8}")
         with contextlib.suppress(OSError):
             for name in filter(pattern.fullmatch, os.listdir(self._root.parent)):
-                shutil.rmtree(self._root.parent / name, ignore_errors=True)
+                path = self._root.parent / name
+                with contextlib.suppress(OSError):
+                    if (path / "new").is_dir():
+                        with lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                            shutil.rmtree(path)
 
     def _undo_changes(self) -> None:
         self._mover.undo_changes()
@@ -310,7 +417,7 @@ class StagedObjectStore(StagedStore):
         encoding_name = "default" if zarr_format == 3 else "v2"
         return {"chunk_key_encoding": {"name": encoding_name, "separator": separator}}
 
-    def prepare_array(self, path: str) -> None:
+    def prepare_array(self, path: str, is_whole: bool) -> None:
         self._list_earlier_keys(path)
 
     def _save_backup(self, key: str) -> None:
