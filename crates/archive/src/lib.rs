@@ -38,8 +38,7 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct ArchiveOptions {
-    /// The wall-clock time at the start. A wrong value costs space or repacking, never a pack
-    /// that an unfinished job needs.
+    /// The wall-clock time at the start. It is only the origin of the pack horizon.
     pub started_at_ms: u64,
     /// A pack expires between half and all of this time after the last job that names it began,
     /// and never before that job ends.

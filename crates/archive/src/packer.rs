@@ -99,6 +99,7 @@ impl State {
         inputs: Vec<Input>,
         priority: Priority,
     ) -> Result<Receipt> {
+        self.initialize_horizon().await?;
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
         let unpacked = self.collect_packed(requirement, inputs, &mut receipt).await?;
         let combines_requests = self.transport.has_relays();
@@ -183,9 +184,7 @@ impl State {
         let mut statuses = self.pack_index.read_statuses(&packs)?;
         statuses.retain(|_, status| requirement.is_met_by(status));
 
-        let half_retention_ms = self.options.retention.as_millis() as u64 / 2;
-        let min_renewed_at_ms = self.get_clock_ms().saturating_sub(half_retention_ms);
-        let min_renewed_at_ms = min_renewed_at_ms.max(self.control.get_pack_horizon_ms());
+        let min_renewed_at_ms = self.get_renewal_time_ms() - self.get_retention_ms() / 2;
         let mut old_packs: Vec<_> =
             statuses.extract_if(|_, status| status.renewed_at_ms < min_renewed_at_ms).collect();
         if !old_packs.is_empty() {

@@ -315,6 +315,7 @@ impl State {
         priority: Priority,
     ) -> Result<Receipt> {
         let requirement = Arc::new(requirement.clone());
+        self.initialize_horizon().await?;
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
         let mut failed_nodes = Set::default();
         for _ in 0..ATTEMPT_COUNT {

@@ -56,15 +56,6 @@ impl State {
         nodes.filter(|node| self.is_available(&view, *node)).collect()
     }
 
-    pub fn get_clock_ms(&self) -> u64 {
-        self.options.started_at_ms + self.started_at.elapsed().as_millis() as u64
-    }
-
-    /// The time with which packs are created or renewed. It is never below the pack horizon.
-    pub fn get_renewal_time_ms(&self) -> u64 {
-        self.get_clock_ms().max(self.control.get_pack_horizon_ms())
-    }
-
     pub fn register<R: Rpc, F: Future<Output = R::Reply> + Send + 'static>(
         self: &Arc<Self>,
         handler: fn(Arc<Self>, R) -> F,

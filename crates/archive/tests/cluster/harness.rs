@@ -49,10 +49,20 @@ pub struct Cluster {
     founder_count: u32,
     founding_permit: Arc<MemoryPermit>,
     started_at: Instant,
+    /// A node's wall clock at the start of the cluster.
+    get_clock_origin_ms: fn(NodeIndex) -> u64,
 }
 
 impl Cluster {
     pub async fn start(node_count: u32, seed: u64) -> Self {
+        Self::start_with_clocks(node_count, seed, |_| 0).await
+    }
+
+    pub async fn start_with_clocks(
+        node_count: u32,
+        seed: u64,
+        get_clock_origin_ms: fn(NodeIndex) -> u64,
+    ) -> Self {
         let mut cluster = Self {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
@@ -61,6 +71,7 @@ impl Cluster {
             founder_count: node_count,
             founding_permit: Arc::default(),
             started_at: Instant::now(),
+            get_clock_origin_ms,
         };
         for node in 0..node_count {
             cluster.start_node(node).await;
@@ -105,7 +116,8 @@ impl Cluster {
             Arc::new(UnusedReporter),
         )
         .unwrap();
-        let started_at_ms = self.started_at.elapsed().as_millis() as u64;
+        let started_at_ms =
+            (self.get_clock_origin_ms)(node) + self.started_at.elapsed().as_millis() as u64;
         let archive = Archive::start(
             ArchiveOptions { started_at_ms, retention: RETENTION, scrub_interval: SCRUB_INTERVAL },
             disk,

@@ -275,6 +275,30 @@ async fn packs_expire_unless_a_job_is_unfinished_or_renews_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn packs_last_for_their_retention_whatever_the_wall_clocks_read() {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    // Node 0 is the first leader, and has the latest or the earliest clock.
+    let clocks: [fn(u32) -> u64; 2] =
+        [|node| u64::from(100 - node) * DAY_MS, |node| u64::from(100 + node) * DAY_MS];
+    for get_clock_origin_ms in clocks {
+        let mut cluster = Cluster::start_with_clocks(7, 0, get_clock_origin_ms).await;
+        sleep(RETENTION / 10).await;
+        let objects = cluster.upload_tree(&SMALL_SIZES).await;
+        let coverage = cluster.accept_job(&objects).await;
+        cluster.finish_job().await;
+        let leader = cluster.get_client().control.get_status().leader.unwrap();
+        cluster.crash_node(leader);
+        sleep(RETENTION / 4).await;
+        cluster.start_node(leader).await;
+        sleep(RETENTION / 2).await;
+        let horizon_ms = cluster.get_client().control.get_pack_horizon_ms();
+        assert!(horizon_ms <= coverage.get_max_pack_horizon_ms());
+        cluster.assert_restorable(&coverage, &objects).await;
+        wait_until("all packs have expired", || cluster.get_fragment_bytes() == 0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_tree_is_packed_only_once_its_fragments_fit_in_memory() {
     let mut cluster = Cluster::start(33, 0).await;
     (17..33).for_each(|node| cluster.crash_node(node));
