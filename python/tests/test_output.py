@@ -487,6 +487,20 @@ def test_opened_store_is_replaced_by_its_own_result(store: str) -> None:
     xr.testing.assert_equal(load_store(store), SERIES + 1)
 
 
+def test_omitted_chunks_of_a_rewritten_array_are_not_lost(lazy: xr.Dataset, store: str) -> None:
+    lazy.to_zarr(store, encoding=CHUNK_ENCODING)
+    (lazy * np.nan).to_zarr(store, mode="a", write_empty_chunks=False)
+    xr.testing.assert_equal(hashfold.open_dataset(store).compute(), SERIES * np.nan)
+
+
+def test_working_directory_is_replaced_in_place(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    lazy.to_zarr(".", mode="w")
+    xr.testing.assert_equal(load_store("."), SERIES)
+
+
 def test_file_url_is_a_local_store(lazy: xr.Dataset, tmp_path: Path) -> None:
     for offset in (0, 1):
         (lazy + offset).to_zarr(f"file://{tmp_path}/output", mode="w")

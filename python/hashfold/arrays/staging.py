@@ -93,7 +93,9 @@ class Mover:
 
     def exchange_directory(self, source: Path, path: Path) -> bool:
         """Returns whether `source` has replaced the directory `path` in one step."""
-        is_exchanged = path.is_dir() and not path.is_symlink() and exchange_paths(source, path)
+        # An exchange would leave this process in the earlier directory, which is then deleted.
+        is_movable = path.is_dir() and not path.is_symlink() and not path.samefile(os.curdir)
+        is_exchanged = is_movable and exchange_paths(source, path)
         if is_exchanged:
             self._exchanges.append((source, path))
         return is_exchanged

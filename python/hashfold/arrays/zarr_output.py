@@ -19,7 +19,7 @@ from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
 from zarr.codecs import GzipCodec
 from zarr.core.buffer import Buffer, default_buffer_prototype
-from zarr.core.sync import sync
+from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
 
@@ -31,7 +31,13 @@ from hashfold.arrays.file_systems import create_bucket_file_system
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
-from hashfold.arrays.zarr_staging import StagedDirectory, StagedObjectStore, StagedStore, read_value
+from hashfold.arrays.zarr_staging import (
+    StagedDirectory,
+    StagedObjectStore,
+    StagedStore,
+    is_manifest,
+    read_value,
+)
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
@@ -84,6 +90,12 @@ def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shar
         digest = _native.hash_blob(json.dumps(region).encode())[:16]
         path, regions = target.store_path / f"hashfold.{digest}.json", []
     write_json(path, {"written_regions": [*regions, region]})
+
+
+def remove_manifests(target: Any) -> None:
+    """For a write of the whole array that may omit chunks, which would then count as lost."""
+    for name in filter(is_manifest, collect_aiterator(target.store.list_dir(target.path))):
+        sync((target.store_path / name).delete())
 
 
 def set_computation(
@@ -244,6 +256,8 @@ class ZarrWriter:
         self.store.prepare_array(target.path, source.shape == target.shape)
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
+        elif source.shape == target.shape:
+            remove_manifests(target)
         if isinstance(source, LazyArray) and source.size > 0:
             self._writes.append(Write(source.expression, target, start))
         return isinstance(source, LazyArray)
