@@ -25,7 +25,9 @@ async fn create_large_graph(cluster: &mut Cluster) -> Vec<Value> {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_without_space_for_the_description_takes_over_a_job() {
-    let mut cluster = Cluster::start(5).await;
+    // Nor may a node keep the description in its memory cache.
+    let mut cluster =
+        Cluster::start_with_options(5, |options| options.memory_cache_bytes = 4 << 20).await;
     let lines = create_large_graph(&mut cluster).await;
     [3, 4].into_iter().for_each(|node| limit_disk(&cluster, node));
     // Each of the other nodes takes over one of these.
