@@ -135,6 +135,12 @@ pub enum Command {
         limit: u32,
     },
     Membership(crate::MembershipCommand),
+    /// States once, after an upgrade, that the earlier release has repaired the replaced or removed
+    /// disks of `repaired_nodes`. Ignored if the members have changed since that view.
+    InitializeStability {
+        view_version: u64,
+        repaired_nodes: Vec<NodeIndex>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

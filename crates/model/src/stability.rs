@@ -54,8 +54,18 @@ impl Stability {
         }
     }
 
-    /// Both lists are sorted by index.
-    pub fn record_changes(&mut self, previous: &[Member], current: &[Member]) {
+    /// Forgets the loss of the disks that `is_repaired` selects.
+    pub fn remove_lost_nodes(&mut self, is_repaired: impl Fn(NodeIndex) -> bool) {
+        self.lost_nodes.retain(|node| !is_repaired(*node));
+    }
+
+    /// Both lists are sorted by index. `has_handed_off` is asked about each removed member.
+    pub fn record_changes(
+        &mut self,
+        previous: &[Member],
+        current: &[Member],
+        has_handed_off: impl Fn(NodeIndex) -> bool,
+    ) {
         let find_offset = |members: &[Member], node: NodeIndex| {
             members.binary_search_by_key(&node, |member| member.index).ok()
         };
@@ -63,8 +73,7 @@ impl Stability {
             let new = find_offset(current, old.index).map(|offset| &current[offset]);
             let is_disk_lost = match new {
                 Some(new) => new.incarnation != old.incarnation,
-                // A live member leaves only after its handoff.
-                None => !old.is_up || old.role != MemberRole::Draining,
+                None => !has_handed_off(old.index),
             };
             if is_disk_lost && self.may_have_records(old) {
                 self.lost_nodes.insert(old.index);

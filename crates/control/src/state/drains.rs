@@ -14,6 +14,8 @@ pub struct DrainState {
     pub generation: u64,
     /// Unlike `is_drained`, it is never set by entries before format 4, whose marks could be outdated.
     pub is_marked: bool,
+    /// The member has set the mark itself, so it is empty even if it is down.
+    pub has_handed_off: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,15 +45,17 @@ impl State {
         member.is_some_and(|member| member.is_learner() || self.get_drain_state(node).is_marked)
     }
 
-    pub(super) fn mark_drained(&mut self, node: NodeIndex) {
+    pub(super) fn mark_drained(&mut self, node: NodeIndex, proposer: NodeIndex) {
         if self.membership.members[&node].is_draining {
-            Arc::make_mut(&mut self.drains).entry(node).or_default().is_marked = true;
+            let drain = Arc::make_mut(&mut self.drains).entry(node).or_default();
+            drain.is_marked = true;
+            drain.has_handed_off |= proposer == node;
         }
     }
 
     fn clear_drained(&mut self, node: NodeIndex) {
         let drain = Arc::make_mut(&mut self.drains).entry(node).or_default();
-        *drain = DrainState { generation: drain.generation + 1, is_marked: false };
+        *drain = DrainState { generation: drain.generation + 1, ..DrainState::default() };
         if self.membership.members[&node].is_drained {
             self.edit_membership().members.entry(node).and_modify(|m| m.is_drained = false);
         }

@@ -258,12 +258,15 @@ impl<R: Records> Transaction<'_, R> {
             Command::ConfirmPlacement { view_version } => {
                 self.state.confirm_placement(view_version)
             }
+            Command::InitializeStability { view_version, repaired_nodes } => {
+                self.state.initialize_stability(view_version, &repaired_nodes)
+            }
             Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;
                 member.is_drained = member.is_draining;
                 if self.format_version >= 4 {
-                    self.state.mark_drained(node);
+                    self.state.mark_drained(node, proposer);
                 }
             }
             Command::Membership(command) => self.state.apply_membership_command(command)?,

@@ -151,7 +151,7 @@ mod tests {
             for version in 1..=draw(40) as u64 {
                 let previous = members.clone();
                 change_members(&mut members, &domains, &mut draw);
-                stability.record_changes(&previous, &members);
+                stability.record_changes(&previous, &members, |_| false);
                 views.push(
                     ClusterView::new(version, members.clone()).with_stability(stability.clone()),
                 );

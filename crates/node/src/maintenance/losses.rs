@@ -129,6 +129,19 @@ impl Losses {
         self.lost_ranges.len()
     }
 
+    /// The view's lost disks whose repair the ledger shows as complete.
+    fn list_repaired_nodes(&self) -> Vec<NodeIndex> {
+        let is_repaired = |node: &NodeIndex| match self.view.find_member(*node) {
+            Some(member) => (self.ledger.holders.iter())
+                .any(|disk| (disk.index, disk.incarnation) == (*node, member.incarnation)),
+            None => {
+                self.ledger.view_version > 0
+                    && self.ledger.iterate_disks().all(|disk| disk.index != *node)
+            }
+        };
+        self.view.stability().iterate_lost_nodes().filter(is_repaired).collect()
+    }
+
     /// A segment with a holder that is only down keeps its holders in the ledger, until that one
     /// returns or is lost too.
     fn awaits_update(&self) -> bool {
@@ -197,6 +210,14 @@ impl Maintenance {
 
     /// Records the current holders, if they have changed and repair is complete.
     pub(super) async fn update_disk_ledger(&self) -> Result<(), ControlError> {
+        // Only a ledger of the earlier release has followed the repair of the earlier losses.
+        if !self.control.is_stability_initialized() {
+            let losses = self.find_losses().ok_or(ControlError::Unavailable)?;
+            let (view_version, repaired_nodes) =
+                (losses.view.version(), losses.list_repaired_nodes());
+            let command = Command::InitializeStability { view_version, repaired_nodes };
+            return self.control.propose(command).await.map(drop);
+        }
         let Some(losses) = self.find_losses().filter(|losses| losses.awaits_update()) else {
             return Ok(());
         };
@@ -237,6 +258,21 @@ mod tests {
 
     fn create_disks(indexes: std::ops::Range<NodeIndex>) -> Vec<HolderDisk> {
         indexes.map(|index| HolderDisk::from(&Member::new_voter(index))).collect()
+    }
+
+    #[test]
+    fn an_upgrade_forgets_only_the_losses_that_the_ledger_shows_as_repaired() {
+        let create_member =
+            |index| Member { incarnation: u32::from(index < 2), ..Member::new_voter(index) };
+        let members = Vec::from_iter((0..5).map(create_member));
+        let stability = hashfold_model::Stability::create_unconfirmed(&members, [5, 6].into_iter());
+        let view = Arc::new(ClusterView::new(2, members).with_stability(stability));
+        // Nodes 0 and 6 were replaced and removed before the last repair, and nodes 1 and 5 after it.
+        let mut holders = create_disks(0..6);
+        holders[0].incarnation = 1;
+        let ledger = DiskLedger { view_version: 1, holders, ..Default::default() };
+        assert_eq!(Losses::new(view.clone(), ledger).list_repaired_nodes(), [0, 6]);
+        assert!(Losses::new(view, DiskLedger::default()).list_repaired_nodes().is_empty());
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 use crate::deletion::{count_copies, is_readable, put_objects, wait_until};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use hashfold_control::Command;
 use hashfold_model::{Hash, NodeIndex, Object, REPLICA_COUNT};
 use hashfold_node::{JobError, JobOptions, extract_ancestry};
+use hashfold_replication::LocateError;
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -145,4 +147,18 @@ async fn ancestors_of_a_returned_result_stay_paid_after_three_disks_are_lost() {
     cluster.upload_module("toolbox").await;
     let report = cluster.run_checked(&add_consumer(&leaves, "length")).await;
     assert_eq!(report.status.totals.execution_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_that_is_removed_while_it_is_down_has_lost_nothing() {
+    let mut cluster = Cluster::start(7).await;
+    let node = cluster.get_gateway().clone();
+    let (control, view) = (node.control(), node.control().subscribe_view());
+    control.propose(Command::Drain { node: 6 }).await.unwrap();
+    wait_until("the drain is marked", || control.find_drain_state((6, 0)).unwrap().is_marked).await;
+    stop_nodes(&mut cluster, &[4, 5, 6]).await;
+    control.propose(Command::Remove { node: 6 }).await.unwrap();
+    wait_until("the node is removed", || view.borrow().find_member(6).is_none()).await;
+    let results = node.retention.locate_current_objects(TENANT, &[Hash::default()]).await;
+    assert_eq!(results, [Err(LocateError::NotFound)]);
 }

@@ -155,7 +155,10 @@ impl TestCluster {
         let mut members = view.members().to_vec();
         update(&mut members);
         let mut stability = view.stability().clone();
-        stability.record_changes(view.members(), &members);
+        let is_drained = |node| {
+            view.find_member(node).is_some_and(|m| m.role == hashfold_model::MemberRole::Draining)
+        };
+        stability.record_changes(view.members(), &members, is_drained);
         let view = ClusterView::new(view.version() + 1, members).with_stability(stability);
         self.view.send_replace(Arc::new(view));
     }
