@@ -47,7 +47,7 @@ impl Cost {
     }
 
     pub fn is_within(&self, limits: Limits) -> bool {
-        self.required_limits.is_within(limits)
+        limits.combine_maximum(self.required_limits) == limits
     }
 
     /// Replaces a long list of children with the keys of groups, and appends each group to

@@ -44,8 +44,6 @@ pub struct RunContext {
     pub thunk_limit: u64,
     /// Nodes that cache the descriptions of lazy arguments.
     pub thunk_holders: NodeList,
-    /// The blob on those nodes that lists the limits of lazy arguments, if the graph's limits vary.
-    pub lazy_limits: Option<Hash>,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
     /// Set if workers claim the keys that they execute.
@@ -80,7 +78,6 @@ impl RunContext {
             searches_all_claims: false,
             thunk_limit,
             thunk_holders: NodeList::new(),
-            lazy_limits: None,
             budget: None,
             block_statements: None,
             payer: None,
@@ -315,8 +312,6 @@ pub struct FinishedStep {
     pub hit_witness: Option<NodeIndex>,
     /// The step had [`ExecutionMode::Check`], and so used the code that the check asked for.
     pub is_check: bool,
-    /// The step used an answer that may need more than the step's limits.
-    pub exceeds_limits: bool,
     /// Three nodes have synced the value.
     pub is_durable: bool,
     /// The step's executions, and the answers of its thunks unless they were reported already.

@@ -2,7 +2,6 @@
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
-use super::lazy_limits::LazyLimits;
 use crate::billing::Payments;
 use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
@@ -42,8 +41,6 @@ impl Coordinator {
     ) -> Progress {
         let seed = self.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         self.run_in_place(graph.step_count(), || {
-            let lazy_limits = self.cache_lazy_thunks(&graph, &hashes, &context);
-            let context = RunContext { lazy_limits, ..context };
             let planning = (self.index, self.options.placement, seed);
             let mut progress = Progress::with_topology(
                 graph.clone(),
@@ -63,6 +60,7 @@ impl Coordinator {
                     progress.set_literal(index, object.bytes().clone());
                 }
             }
+            self.cache_lazy_thunks(&graph, &hashes);
             progress
         })
     }
@@ -80,13 +78,7 @@ impl Coordinator {
     }
 
     /// Stores the descriptions that procedures receive unevaluated, for the nodes that await them.
-    /// Returns the run's [`RunContext::lazy_limits`].
-    fn cache_lazy_thunks(
-        &self,
-        graph: &Graph,
-        hashes: &[Hash],
-        context: &RunContext,
-    ) -> Option<Hash> {
+    fn cache_lazy_thunks(&self, graph: &Graph, hashes: &[Hash]) {
         let steps = 0..graph.step_count() as StepIndex;
         let edges = steps.clone().flat_map(|step| graph.get_edges(step));
         let mut marks = Vec::new();
@@ -94,24 +86,12 @@ impl Coordinator {
             marks.resize(graph.step_count(), false);
             marks[edge.get_target() as usize] = true;
         }
-        let inherited_table = context.lazy_limits.filter(|_| context.depth > 0);
-        if marks.is_empty() {
-            return inherited_table;
+        if !marks.is_empty() {
+            mark_ancestors(graph, &mut marks);
+            for step in steps.filter(|step| marks[*step as usize]) {
+                self.store.insert_cached(Object::from_thunk(&graph.get_thunk(step, hashes)));
+            }
         }
-        mark_ancestors(graph, &mut marks);
-        let lazy_steps = steps.clone().filter(|step| marks[*step as usize]);
-        for step in lazy_steps.clone() {
-            self.store.insert_cached(Object::from_thunk(&graph.get_thunk(step, hashes)));
-        }
-        let has_first_limits = |step| graph.get_limits(step) == graph.get_limits(0);
-        if context.depth > 0 || steps.into_iter().all(has_first_limits) {
-            return inherited_table;
-        }
-        let entries = lazy_steps.map(|step| (hashes[step as usize], graph.get_limits(step)));
-        let table = LazyLimits::encode_table(entries.collect());
-        let hash = table.handle().hash;
-        self.store.insert_cached(table);
-        Some(hash)
     }
 
     /// Looks up the computation hashes of the steps that satisfy `is_needed`.
@@ -240,7 +220,7 @@ impl RunDriver {
         }
         self.spawn_event(async move {
             tokio::time::sleep(delay).await;
-            coordinator.cache_lazy_thunks(&graph, &hashes, &context);
+            coordinator.cache_lazy_thunks(&graph, &hashes);
             let holders = [coordinator.index][..].into();
             let locate_literal = |(index, object): (u32, Object)| {
                 (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })

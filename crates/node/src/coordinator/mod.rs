@@ -3,7 +3,6 @@
 mod borrowing;
 mod driver;
 mod inputs;
-mod lazy_limits;
 mod nested;
 mod persistence;
 mod records;

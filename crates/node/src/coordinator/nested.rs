@@ -7,7 +7,7 @@ use crate::rpc::{CALL_TIMEOUT, ReportSpending};
 use crate::worker::{Hold, Stop, WorkerJob};
 use futures::future::join_all;
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Object, Outcome,
+    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
     StepIndex, StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
@@ -43,8 +43,6 @@ pub(crate) struct Evaluated {
     pub outcomes: Vec<(Hash, Outcome, NodeList)>,
     /// The resolved keys of the applications that the outcomes used.
     pub answered_keys: Vec<Hash>,
-    /// An outcome may need more than the limits of the request.
-    pub exceeds_limits: bool,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
     /// Keeps the values live.
@@ -66,19 +64,6 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(super) async fn load_cached_object(
-        &self,
-        hash: Hash,
-        hints: &NodeList,
-        meter: &TransferMeter,
-    ) -> Result<Object, Stop> {
-        match self.store.read_object(&hash) {
-            Ok(Some(object)) => Ok(object),
-            _ => (self.replication.fetch_by_hash(hash, hints.clone(), meter).await)
-                .map_err(|_| Stop::Missing(hash)),
-        }
-    }
-
     /// Adds the length of the encoding to `total_bytes`, and checks that sum before decoding. A step
     /// with unbounded `limits` has finished before, and must stay verifiable.
     pub(crate) async fn load_thunk(
@@ -88,7 +73,11 @@ impl Coordinator {
         meter: &TransferMeter,
         (limits, total_bytes): (Limits, &AtomicUsize),
     ) -> Result<Thunk, Stop> {
-        let object = self.load_cached_object(hash, hints, meter).await?;
+        let object = match self.store.read_object(&hash) {
+            Ok(Some(object)) => object,
+            _ => (self.replication.fetch_by_hash(hash, hints.clone(), meter).await)
+                .map_err(|_| Stop::Missing(hash))?,
+        };
         let length = object.bytes().len();
         if !limits.is_unbounded() {
             self.check_thunk_memory(total_bytes.fetch_add(length, Ordering::Relaxed) + length)?;
@@ -173,10 +162,7 @@ impl Coordinator {
 
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
         let thunks = self.load_thunk_closure(&request).await?;
-        let described =
-            self.load_lazy_limits(&request.context, request.limits, &request.meter).await?;
-        let get_limits = |thunk: &Hash| described.find_limits(thunk).unwrap_or(request.limits);
-        let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, get_limits);
+        let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, request.limits);
         drop(thunks);
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
@@ -224,7 +210,7 @@ impl Coordinator {
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-        let result = collect_outcomes(&mut driver.progress, request.limits);
+        let result = collect_outcomes(&mut driver.progress);
         if is_complete && result.is_ok() {
             request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
         }
@@ -252,7 +238,7 @@ impl Coordinator {
 fn build_graph(
     roots: &[Hash],
     thunks: &Map<Hash, Thunk>,
-    get_limits: impl Fn(&Hash) -> Limits,
+    limits: Limits,
 ) -> (Graph, Vec<Hash>, Vec<StepIndex>) {
     let mut builder = GraphBuilder::default();
     let mut steps: Map<Hash, StepIndex> = Map::default();
@@ -279,16 +265,14 @@ fn build_graph(
                 })
             })
             .collect();
-        let step = builder
-            .add_step(operation, &edges, get_limits(&hash))
-            .expect("a decoded thunk is valid");
+        let step = builder.add_step(operation, &edges, limits).expect("a decoded thunk is valid");
         steps.insert(hash, step);
     }
     let (graph, hashes) = builder.finish();
     (graph, hashes, roots.iter().map(|root| steps[root]).collect())
 }
 
-fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated, Stop> {
+fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     match progress.find_abort() {
         Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
         Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
@@ -318,13 +302,5 @@ fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
     let answered_keys = progress.list_answered_keys();
-    let exceeds_limits = progress.exceeds_limits(limits);
-    Ok(Evaluated {
-        outcomes,
-        answered_keys,
-        exceeds_limits,
-        charges: Vec::new(),
-        transferred_bytes,
-        hold: None,
-    })
+    Ok(Evaluated { outcomes, answered_keys, charges: Vec::new(), transferred_bytes, hold: None })
 }

@@ -61,7 +61,6 @@ impl Continuation {
         evaluated: &Result<Evaluated, Stop>,
     ) -> Result<(), Stop> {
         let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
-        self.exceeds_limits |= evaluated.exceeds_limits;
         self.children.extend_from_slice(&evaluated.answered_keys);
         self.charges.extend_from_slice(&evaluated.charges);
         for (thunk, outcome, holders) in &evaluated.outcomes {
@@ -104,7 +103,7 @@ impl Worker {
             job: run.job.clone(),
             parent_key: continuation.key,
             locations: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
-            limits: continuation.limits,
+            limits: task.limits,
             meter: run.meter.clone(),
             preferred_worker: destination.map(|destination| destination.node),
             thunks,
@@ -223,11 +222,11 @@ impl Worker {
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
         let Some(Hit { evidence, cost, hold, .. }) =
-            self.find_usable_hit(task, continuation.limits, records.pop().flatten()).await
+            self.find_usable_hit(task, records.pop().flatten()).await
         else {
             return Resumption::Execute;
         };
-        continuation.record_hit(cost);
+        continuation.hit_cost = cost;
         continuation.holds.extend(hold.map(|hold| (continuation.key, hold)));
         Resumption::Known(evidence.outcome, [evidence.node][..].into())
     }
@@ -245,11 +244,6 @@ impl Worker {
             .coordinator
             .load_thunk(hash, hints, meter, (task.limits, &Default::default()))
             .await?;
-        let described = self.coordinator.load_lazy_limits(&task.run.context, task.limits, meter);
-        if let Some(limits) = described.await?.find_limits(&hash) {
-            continuation.limits = limits;
-            continuation.exceeds_limits |= !limits.is_within(task.limits);
-        }
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
             let evaluation = self.start_evaluation(task, continuation, demands, None);

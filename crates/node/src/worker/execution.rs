@@ -37,10 +37,6 @@ pub(crate) struct Continuation {
     pub(super) values: SmallVec<[Value; 5]>,
     /// The resolved key of `operation` on `values`.
     pub(super) key: Hash,
-    /// The step's limits, or those of the latest lazy step that it has tail-called.
-    pub(super) limits: Limits,
-    /// The step has used an answer that may need more than its own limits.
-    pub(super) exceeds_limits: bool,
     pub(super) usage: Usage,
     /// The shared code of the latest application.
     code: Option<CodeOrigin>,
@@ -102,8 +98,6 @@ impl Continuation {
             key: rules::compute_resolved_key(&task.operation, &task.values, &mut buffer),
             operation: task.operation.clone(),
             values: task.values.clone(),
-            limits: task.limits,
-            exceeds_limits: false,
             usage: Usage::default(),
             code: None,
             is_speculative: false,
@@ -145,17 +139,6 @@ impl Continuation {
         self.code.filter(|_| procedures.all(|procedure| Some(procedure) == first))
     }
 
-    /// Notes a hit on the current reduction. One that the tenant has paid for may exceed any limit.
-    pub(super) fn record_hit(&mut self, cost: Option<Cost>) {
-        self.exceeds_limits |= cost.as_ref().is_none_or(|cost| !cost.is_within(self.limits));
-        self.hit_cost = cost;
-    }
-
-    /// `limits`, if they suffice for every answer that the step has used.
-    pub(super) fn get_required_limits(&self, limits: Limits) -> Limits {
-        if self.exceeds_limits { Limits::UNBOUNDED } else { limits }
-    }
-
     /// The cost of the current reduction, which has finished.
     pub(super) fn take_cost(&mut self, limits: Limits) -> Cost {
         let execution = (self.find_procedure()).map(|module| PricedExecution {
@@ -163,7 +146,6 @@ impl Continuation {
             usage: self.usage,
         });
         self.hit_cost = None;
-        let limits = self.get_required_limits(limits);
         Cost::new(execution, std::mem::take(&mut self.children), limits)
     }
 
@@ -280,13 +262,12 @@ impl Worker {
             return Some(Ending::Suspended(Suspension::Compilation(module, code)));
         }
         let is_speculative = host.continuation.is_speculative;
-        let limits = host.continuation.limits;
-        let fuel = limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
+        let fuel = task.limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
         let affordable_fuel = host.continuation.compute_affordable_fuel(task);
         let reduction = rules::Reduction {
             operation: &operation,
             values: &values,
-            limits: Limits { fuel: fuel.min(affordable_fuel), ..limits },
+            limits: Limits { fuel: fuel.min(affordable_fuel), ..task.limits },
             cancellation_group: host.cancellation_group,
             code,
         };
@@ -317,10 +298,7 @@ impl Worker {
                     let message = Limit::ThunkCount(thunk_limit).to_string();
                     return Some(Ending::Stopped(Stop::Aborted(message)));
                 }
-                // A thunk that the step did not create may have limits of its own.
-                let inherits_limits = task.run.context.lazy_limits.is_none()
-                    || continuation.holds.iter().rev().any(|(hash, _)| *hash == thunk);
-                let is_local = inherits_limits && !requires_other_executor(task);
+                let is_local = !requires_other_executor(task);
                 let reduction = is_local.then(|| self.resolve_locally(&thunk, continuation));
                 let Some((operation, values)) = reduction.flatten() else {
                     return Some(Ending::Suspended(Suspension::TailCall(thunk)));

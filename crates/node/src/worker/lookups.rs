@@ -6,7 +6,7 @@ use super::holds::Hold;
 use super::recording::CompletedStep;
 use super::running::Interruption;
 use super::{State, Task};
-use hashfold_model::{Cost, Evidence, Hash, Limits, Location, NodeIndex, Outcome, StepRecord};
+use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord};
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
 use std::{pin::pin, time::Duration};
@@ -30,7 +30,7 @@ impl State {
         mut continuation: Continuation,
         hit: Hit,
     ) {
-        continuation.record_hit(hit.cost);
+        continuation.hit_cost = hit.cost;
         let Evidence { outcome, node } = hit.evidence;
         let source = (node, [node][..].into());
         let completed = CompletedStep::from_known_outcome(origin, continuation, outcome, source);
@@ -43,12 +43,11 @@ impl Worker {
     pub(super) async fn find_usable_hit(
         &self,
         task: &Task,
-        limits: Limits,
         record: Option<StepRecord>,
     ) -> Option<Hit> {
         let context = &task.run.context;
         let is_usable = |record: &StepRecord| {
-            context.is_check || self.billing.is_usable_hit(context, record, limits)
+            context.is_check || self.billing.is_usable_hit(context, record, task.limits)
         };
         let record = record.filter(is_usable)?;
         let witness = record.find_trusted_witness(&context.suspects).map(|found| found.executor);
@@ -83,7 +82,7 @@ impl Worker {
         self.tasks.spawn(async move {
             let key = continuation.get_first_key();
             let record = worker.replication.read_step_records(&[key], Effort::Fast).await.pop();
-            let hit = worker.find_usable_hit(&task, task.limits, record.flatten()).await;
+            let hit = worker.find_usable_hit(&task, record.flatten()).await;
             worker.update_worker(|state| match hit {
                 Some(hit) => {
                     state.complete_hit((&task, worker.index), Continuation::new(&task), hit)
@@ -109,7 +108,7 @@ impl Worker {
         };
         let mut hits = Vec::with_capacity(tasks.len());
         for (task, record) in tasks.iter().zip(records) {
-            hits.push(self.find_usable_hit(task, task.limits, record).await);
+            hits.push(self.find_usable_hit(task, record).await);
         }
         self.update_worker(|state| {
             for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {

@@ -16,7 +16,6 @@ mod harness;
 mod isolation;
 mod job_inputs;
 mod large_cluster;
-mod limit_scope;
 mod limits;
 mod maintenance;
 mod next_night;

@@ -69,10 +69,6 @@ impl Progress {
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
             state.witness = record.witness;
-            state.exceeds_limits = record
-                .cost
-                .as_ref()
-                .is_none_or(|cost| !cost.is_within(self.graph.get_limits(step)));
             state.is_sampling_candidate = self.context.is_resumed;
             state.is_unconfirmed = !state.is_published;
             self.steps[step].set_outcome(outcome, smallvec![node]);

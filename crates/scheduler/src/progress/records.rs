@@ -52,7 +52,6 @@ impl Progress {
         let state = &mut self.steps[step];
         let is_repeated = state.is_unconfirmed && state.is_paid && state.has_origin;
         (state.has_origin, state.is_unconfirmed) = (true, false);
-        let state = &self.steps[step];
         let evidence = state.get_outcome().zip(state.executor).into_iter();
         // Without demands the key has its execution's cost, and a paid step's record may have none.
         let has_cost = !state.is_paid && self.graph.iterate_demands(step).next().is_some();
@@ -60,8 +59,7 @@ impl Progress {
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
-            cost: has_cost
-                .then(|| Cost::new(None, Vec::new(), self.get_required_limits(step)).into()),
+            cost: has_cost.then(|| Cost::new(None, Vec::new(), self.graph.get_limits(step)).into()),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
             is_repeated,

@@ -1,6 +1,7 @@
 //! Bounds on the sizes that a tenant controls: errors, reports, records, graphs and thunks.
 
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{Edge, Graph, GraphTables, Hash, JobId, Kind, Label, Limits, Operation, Step};
 use hashfold_node::{AnswerStatus, JobError, JobOptions, JobReport};
 use hashfold_replication::Effort;
@@ -243,10 +244,13 @@ async fn step_with_an_outcome_is_verified_beyond_the_limit_on_awaited_thunks() {
 #[tokio::test(start_paused = true)]
 async fn step_whose_literals_exceed_the_caches_finishes() {
     let mut cluster = Cluster::start_with_options(3, |options| {
-        (options.memory_cache_bytes, options.disk_cache_bytes) = (8 << 20, 0);
+        (options.memory_cache_bytes, options.disk_cache_bytes) = (8 << 20, 8 << 20);
     })
     .await;
-    let names: Vec<String> = (0..5000).map(|index| index.to_string()).collect();
+    // The gateway coordinates the job, and another node must fetch the literals from it.
+    let command = Command::Review(ReviewCommand::AddSuspect((0, 0)));
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    let names: Vec<String> = (0..12_000).map(|index| index.to_string()).collect();
     let create_literal = |name: &String| json!({"name": name, "text": format!("{name:>8000}")});
     let mut lines: Vec<Value> = names.iter().map(create_literal).collect();
     let inputs: Vec<&str> = names.iter().map(String::as_str).collect();

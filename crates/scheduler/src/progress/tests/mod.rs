@@ -99,7 +99,6 @@ impl Progress {
             witness: None,
             hit_witness: None,
             is_check: false,
-            exceeds_limits: false,
             is_durable: false,
             charges: Default::default(),
             diagnostic: String::new(),
