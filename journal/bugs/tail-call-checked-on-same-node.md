@@ -28,5 +28,6 @@ workers no node would remain.
 
 ## Cost
 
-`verify` and `--execute-twice` read one record for each tail call. Sampled checks do not, so they may repeat a later
+`verify` and `--execute-twice` read one record for each tail call, which made a chain of
+5,000 calls 12 to 19 times slower on a loaded machine. An unreachable record does not stop the checker. Sampled checks do not, so they may repeat a later
 reduction on its own node.

@@ -158,6 +158,8 @@ impl Resources<'_> {
             let count = copy_prefix(remaining, chunk);
             if count == chunk.len() {
                 *read_ahead = ReadAhead::default();
+            } else {
+                read_ahead.read_end = position + count as u64;
             }
             position += count as u64;
             remaining = &mut remaining[count..];

@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub struct ReadAhead {
     offset: u64,
     bytes: Bytes,
+    /// The position in the blob at which the previous read ended.
+    pub read_end: u64,
     /// `None` while `bytes` is a slice, which keeps the host's whole chunk in memory.
     copy: Option<CountedCopy>,
 }
@@ -29,7 +31,7 @@ impl Drop for CountedCopy {
 
 impl ReadAhead {
     pub fn from_chunk(offset: u64, bytes: Bytes) -> Self {
-        Self { offset, bytes, copy: None }
+        Self { offset, bytes, read_end: offset, copy: None }
     }
 
     /// The bytes from `position` in the blob. They are empty if it is outside the kept range.
@@ -42,7 +44,7 @@ impl ReadAhead {
         self.copy.is_none() && !self.bytes.is_empty()
     }
 
-    /// Replaces the slice of the host's chunk by a reserved copy of up to `max_bytes`.
+    /// Replaces the slice of the host's chunk by a reserved copy of the next `max_bytes` or fewer.
     pub fn release_chunk(
         &mut self,
         resources: &mut Resources<'_>,
@@ -51,6 +53,8 @@ impl ReadAhead {
         if !self.retains_chunk() {
             return Ok(());
         }
+        self.bytes = self.bytes.slice((self.read_end - self.offset) as usize..);
+        self.offset = self.read_end;
         let kept = &self.bytes[..self.bytes.len().min(max_bytes)];
         let (byte_count, total_bytes) = (kept.len() as u64, resources.read_ahead_bytes.clone());
         total_bytes.fetch_add(byte_count, Ordering::Relaxed);

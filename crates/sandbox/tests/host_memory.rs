@@ -20,6 +20,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 thread_local! {
     /// The thread's current and highest heap bytes since the start of an execution.
     static HEAP_BYTES: Cell<(i64, i64)> = const { Cell::new((0, 0)) };
+    static BLOB_READ_COUNT: Cell<u32> = const { Cell::new(0) };
 }
 
 struct CountingAllocator;
@@ -60,6 +61,7 @@ struct BudgetedHost<'a> {
 
 impl Host for BudgetedHost<'_> {
     fn read_blob(&mut self, blob: &Handle, offset: u64, length_hint: u64) -> Result<Bytes, Abort> {
+        BLOB_READ_COUNT.set(BLOB_READ_COUNT.get() + 1);
         let bytes = self.inner.read_blob(blob, offset, length_hint)?;
         Ok(Bytes::copy_from_slice(&bytes[..bytes.len().min(CHUNK_BYTES)]))
     }
@@ -282,4 +284,31 @@ fn directories_that_show_one_large_tree_share_its_decoded_copy() {
     let large_tree = step.host.add_tree((0..100_000).map(|index| (format!("{index:02}"), blob)));
     let root = step.host.add_tree((0..64).map(|index| (format!("{index:02o}"), large_tree)));
     expect_value(&execute_within_budget(&mut step.with_value("/in/x", Value::Object(root))));
+}
+
+#[test]
+fn descriptor_keeps_the_bytes_that_follow_its_last_read() {
+    const DESCRIPTOR_COUNT: u32 = 500;
+    let fd = "(i32.add (i32.const 4) (local.get $index))";
+    // The first read is longer than a descriptor's share.
+    let skip_bytes = format!(
+        "(i32.store (i32.const 16) (i32.const 64))
+         (i32.store (i32.const 20) (i32.const 0x80000))
+         (drop (call $read {fd} (i32.const 16) (i32.const 1) (i32.const 20)))"
+    );
+    let loops = [skip_bytes, format!("(call $copy_to_output {fd} (i32.const 1))")].map(|body| {
+        format!(
+            "(local.set $index (i32.const 0))
+             (loop $next {body}
+               (local.set $index (i32.add (local.get $index) (i32.const 1)))
+               (br_if $next (i32.lt_u (local.get $index) (i32.const {DESCRIPTOR_COUNT}))))"
+        )
+    });
+    let blob: Vec<u8> = (0..CHUNK_BYTES).map(|index| (index % 251) as u8).collect();
+    let open = "(drop (call $open_path (i32.const 4)))";
+    let mut step = create_step(DESCRIPTOR_COUNT, open, &loops.concat()).with_blob("/in/x", &blob);
+    let output = expect_value(&execute_within_budget(&mut step));
+    let expected = [blob[0x80000]; DESCRIPTOR_COUNT as usize];
+    assert!(step.host.objects[&output.hash].bytes()[..] == expected);
+    assert_eq!(BLOB_READ_COUNT.get(), DESCRIPTOR_COUNT);
 }
