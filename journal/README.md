@@ -5,6 +5,11 @@ describe the code and the measurements of their time. [The manual](../docs/READM
 
 Start with [the main design decisions](design.md). [Assumptions](assumptions.md) lists what the code expects of its libraries.
 
+## Bugs
+
+- [`bugs/`](bugs) has one entry for each fixed bug: who found it, its cause, its fix, its test and its cost.
+- [`open-bugs/`](open-bugs) has the causes of open bugs, the attempts that failed, and [leads that have no script](open-bugs/leads.md).
+
 ## Execution
 
 - [The sandbox](sandbox.md): the cost of an invocation, WASI and compiled code.

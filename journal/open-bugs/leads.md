@@ -1,0 +1,49 @@
+# Leads without a script
+
+The independent tests saw these once, or found them by reading. Each needs a script before it counts as a bug.
+
+## Possible losses
+
+- The scrub does not notice a segment file that is deleted under a running node, because it reads the open descriptor.
+- The scrub starts again from the first hash after each restart. So do the timers of the fragments' scrub and of unused inputs.
+- `acknowledge-loss` gives up every leaving node that is down, even briefly. A delayed `remove` or `acknowledge-loss` names no
+  incarnation, so it can apply to a replacement or to a later loss.
+- Acceptance trusts a blob's recorded holders without reading them. The refill before a removal skips voters that are down.
+- A bucket ingest that skips a known object may not raise its epoch, so a delayed deletion could take it.
+- `receipt` of a stored result creates no evaluation, so a release removes the result although another job has the step.
+- A base may be released between `find_base` and `Start`. A memoized result may be returned with two live copies.
+
+## Possible wrong answers
+
+- With `--execute-twice` and a budget, a failure outcome is published without its check (`list_new_publications`).
+- A submission that repeats a job ID with `execute_twice` or a lower `budget` joins the earlier job without an error.
+- A witness has no code origin if the module leaves both caches during the execution.
+- `would_check_own_reduction` takes an unreachable record as absent, so a node may then check its own tail call.
+- A node whose suspicion the log rejects is not doubted either. An output that failed through a suspect's step is not reviewed.
+- Python's `Job` caches its report, so it never shows a refund or a later fault. `Graph.map_nodes` gives a generator of `shared_inputs`
+  only to its first step.
+- A user's module with the name of a standard one counts as the standard one if only a function's body imports it.
+- In `open_dataset`, the units `m s-1` and `ms-1` count as equal, and a file without `units` combines with any. A file with no time steps
+  loses its static variables, and `compat="override"` drops a file with a scalar time. A variable that only one member has applies to all.
+- `y = x.transpose(); y *= 0` leaves a lazy `x` unchanged. A computed array keeps `hashfold_computation` after its coordinates change.
+- A Zarr 3 array's first region write can undo an append that lands between its read and its write of the metadata.
+
+## Hangs, refusals and costs
+
+- A firewall that forgets the bulk connections stalls a job until TCP's own timeout. A node limited to 100 kB/s delays jobs by minutes.
+- Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
+  nothing. Confirming each segment on its own would end both.
+- A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
+- `ok-to-stop` keeps refusing beside a full holder, since its substitutes' copies count as misplaced.
+- Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers. No backoff
+  protects the cluster from a job that still kills its node.
+- Step records and the control log can fill a disk's reserve. A read error under a spilled result is a `SIGBUS`.
+- 1,024 open uploads of one tenant fill a holder's limit for all tenants. Revoked tokens count toward a tenant's limit for good.
+- Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
+- The lowest seed needs `admin-token` at every start. A timeline was twice empty directly after its job had finished.
+- `http://` patterns are not expanded, and `tas.where(masked > 0)` is refused.
+
+## Not tested
+
+The sweep, the scrub and the expiry of packs in real time; the rate limit; real systemd; S3 over HTTPS; users' functions while nodes
+fail; churn and single cut links in clusters of over 128 nodes; and graphs of 2 million steps under the new memory limits.

@@ -1,0 +1,82 @@
+"""Runs a script for each open bug that the README lists, and expects it to show the bug.
+
+A script starts real nodes. It exits with 1 if its bug shows, with 0 if the product is right, and
+with 2 if its set-up failed. `--control` leaves its trigger out. When a bug is fixed, delete its
+script and its line in the README, and add an ordinary test.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parent
+REPOSITORY = DIRECTORY.parents[1]
+TIMEOUT_S = 420
+SHUTDOWN_TIMEOUT_S = 30
+LIBRARY_SUFFIXES = ("_library", "s3_server", "network_namespace", "workload")
+# These show their bugs every time. The others depend on timing or on the machine, and may pass.
+DETERMINISTIC_SCRIPTS = {
+    "lost-zarr-chunk-reads-as-zero",
+    "other-tenants-result-ignores-limits",
+    "skipped-netcdf-values-read-as-data",
+    "storage-quota-refuses-stored-object",
+}
+
+
+class BugShownError(Exception):
+    pass
+
+
+def list_scripts() -> list[Path]:
+    paths = sorted(DIRECTORY.glob("*/*.py"))
+    return [path for path in paths if not path.stem.endswith(LIBRARY_SUFFIXES)]
+
+
+def run_script(path: Path, log_path: Path) -> int | None:
+    """Returns `None` after a timeout."""
+    with log_path.open("w") as log:
+        process = subprocess.Popen(
+            [sys.executable, "-B", path],
+            cwd=REPOSITORY,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+    try:
+        return process.wait(TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        # A script stops its nodes and removes its mounts on SIGTERM.
+        process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(SHUTDOWN_TIMEOUT_S)
+        return None
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+def create_case(path: Path) -> object:
+    mark = pytest.mark.xfail(raises=BugShownError, strict=path.stem in DETERMINISTIC_SCRIPTS)
+    return pytest.param(path, id=path.stem, marks=mark)
+
+
+@pytest.mark.parametrize("path", [create_case(path) for path in list_scripts()])
+def test_bug_is_absent(path: Path, tmp_path: Path) -> None:
+    status = run_script(path, tmp_path / "log")
+    output = (tmp_path / "log").read_text(errors="replace")[-2000:]
+    if status == 1:
+        raise BugShownError(output)
+    if status != 0 and path.stem not in DETERMINISTIC_SCRIPTS:
+        pytest.skip(f"the script did not reach its trigger, with status {status}: {output[-300:]}")
+    assert status == 0, output
+
+
+def test_readme_names_every_script() -> None:
+    readme = (REPOSITORY / "README.md").read_text()
+    assert [path.stem for path in list_scripts() if f"`{path.stem}`" not in readme] == []
