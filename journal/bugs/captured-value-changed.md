@@ -14,13 +14,13 @@ Arrays were copied as raw bytes, each on its own, and functions were defined aga
 
 ## Fix
 
-`longdouble` is refused. A change of an array that shares memory fails the step. The name and Fortran
+`longdouble` is refused. Arrays that share memory become views of one buffer. The name and Fortran
 order are restored.
 
 ## Test
 
 `python/tests/test_capture.py`: `test_value_that_would_change_is_refused`,
-`test_write_to_a_captured_view_fails_and_a_read_succeeds` and `test_names_and_memory_order_are_captured`.
+`test_captured_arrays_share_memory_as_the_originals_do` and `test_names_and_memory_order_are_captured`.
 
 ## Cost
 

@@ -14,12 +14,12 @@ The independent test of the Python package's fixes.
 
 ## Fix
 
-They stay writable, and the step fails afterwards if the bytes of one have changed.
+They stay writable. Failing the step if their bytes had changed [was not enough](restored-shared-array-evades-check.md).
 
 ## Test
 
-`python/tests/test_capture.py`: `test_write_to_a_captured_view_fails_and_a_read_succeeds`.
+`python/tests/test_capture.py`: `test_captured_arrays_share_memory_as_the_originals_do`.
 
 ## Cost
 
-One copy of each such array in the sandbox.
+None.

@@ -216,18 +216,22 @@ def test_module_has_exactly_the_named_attributes_of_the_original() -> None:
     assert run_script(read_settings) == 300
 
 
-def test_write_to_a_captured_view_fails_and_a_read_succeeds() -> None:
-    weights, unshared = np.arange(4.0), np.zeros(1)
-    first_weight = weights[:1]
+def test_captured_arrays_share_memory_as_the_originals_do() -> None:
+    table = np.arange(12.0).reshape(3, 4)
+    row, column, other_column = table[1, ::-1], table[:, 0], table[:, 1].copy()
+    labels = np.array(["a", "b"], object)
+    first_label = labels[:1]
 
-    def sum_weights(is_writing: bool) -> Any:
-        (first_weight if is_writing else unshared)[0] = 1
-        return weights.sum()
+    def edit_row() -> Any:
+        row[:] = [-1, -2, -3, -4]
+        return column.tolist(), other_column.tolist(), first_label.tolist(), labels.tolist()
 
-    assert run_script(functools.partial(sum_weights, False)) == 6
-    assert run_script(lambda: weights.flags.writeable and first_weight.flags.writeable)
-    with pytest.raises(RuntimeError, match="shares memory"):
-        run_script(functools.partial(sum_weights, True))
+    assert run_script(edit_row) == ([0, -4, 8], [1, 5, 9], ["a"], ["a", "b"])
+    script = write_script(edit_row, "function")
+    table[0, 2] = 99
+    assert write_script(edit_row, "function") == script
+    with pytest.raises(ValueError, match="read-only"):
+        run_script(lambda: np.copyto(first_label, labels[1:]))
 
 
 def test_names_and_memory_order_are_captured() -> None:

@@ -256,6 +256,7 @@ def test_argument_that_would_change_is_refused(tmp_path: Path, argument: Any) ->
         (lambda x: x.astype("i8") * 20_000, "i2", False, "40000, which is no int16"),
         (lambda x: x * 1e60, "f4", False, "which is no float32"),
         (lambda x: x * np.nan, "i4", True, "nan, which is no int32"),
+        (lambda x: x * np.nan, "?", True, "nan, which is no bool"),
         (lambda x: x / 2, "i4", True, "0.5, which is no int32"),
         (lambda x: 0 if x == 1 else 0.75, None, True, "0.75, which is no int64"),
     ],
@@ -280,6 +281,8 @@ def test_vectorized_results_have_the_declared_dtype_in_every_block(tmp_path: Pat
     rain = open_values(tmp_path, rain=(("time", "cell"), [[0, 0.75], [1.5, 2]])).rain
     means = apply_function(lambda x: x if x else 0, rain, vectorize=True)
     np.testing.assert_equal(means.values, [[0, 0.75], [1.5, 2]])
+    is_wet = apply_function(lambda x: int(4 * x), rain, vectorize=True, output_dtypes=[bool])
+    np.testing.assert_equal(is_wet.values, [[False, True], [True, True]])
     floors, limits = apply_function(
         lambda x: (np.floor(x), np.inf if x else None),
         rain,

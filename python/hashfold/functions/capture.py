@@ -39,14 +39,16 @@ def decode_array(text, dtype, shape):
 """
 # A step fails after an access that the stand-in cannot answer, even if the error is caught.
 MODULE_PRELUDE = """\
-capture_errors, shared_arrays = [], []
+capture_errors = []
 def raise_capture_error(message=None):
-    if any(array.tobytes() != contents for array, contents in shared_arrays):
-        message = "the function changed a captured array that shares memory with another; copy it"
     if message:
         capture_errors.append(RuntimeError(message))
     if capture_errors:
         raise capture_errors[-1]
+def create_view(buffer, offset, strides, values):
+    view = numpy.ndarray(values.shape, values.dtype, buffer, offset, strides)
+    view[...] = values
+    return view
 def create_module(members, absent_names):
     class Module:
         def __getattribute__(self, name):
@@ -92,6 +94,23 @@ def is_own_module(value: Any) -> bool:
 def is_extended_precision(dtype: np.dtype[Any]) -> bool:
     """The runtime's `longdouble` has another format than this machine's."""
     return dtype.char in "gG"
+
+
+def group_shared_arrays(arrays: dict[str, Any]) -> list[list[str]]:
+    """The names of arrays that share memory, in an order that does not depend on addresses."""
+    groups = {name: {name} for name in arrays}
+    spans = sorted((*byte_bounds(array), name) for name, array in arrays.items())
+    open_spans: list[tuple[int, str]] = []
+    for start, end, name in spans:
+        open_spans = [span for span in open_spans if span[0] > start]
+        for _, other in open_spans:
+            if other not in groups[name] and np.shares_memory(arrays[name], arrays[other]):
+                merged = groups[name] | groups[other]
+                groups.update(dict.fromkeys(merged, merged))
+        open_spans.append((end, name))
+    return sorted(
+        sorted(group) for name, group in groups.items() if len(group) > 1 and name == min(group)
+    )
 
 
 def find_library_name(value: Any) -> str | None:
@@ -234,22 +253,24 @@ class ScriptWriter:
             return self._encode_call("xarray.DataArray", *fields)
         return None
 
-    def protect_shared_arrays(self) -> None:
-        """A write to one view of a buffer would miss the other copies, so it fails the step.
-
-        Read-only arrays would not do, since some compiled routines refuse them.
-        """
+    def restore_shared_memory(self) -> None:
+        """Makes the copies of arrays that share memory views of one buffer again."""
         arrays = {name: item for name, item in self._variables.values() if type(item) is np.ndarray}
-        spans = sorted((*byte_bounds(array), name) for name, array in arrays.items() if array.size)
-        shared_names: set[str] = set()
-        last_end, last_name = 0, ""
-        for start, end, name in spans:
-            if start < last_end:
-                shared_names.update((name, last_name))
-            last_end, last_name = max((last_end, last_name), (end, name))
-        self.statements += [
-            f"shared_arrays.append(({name}, {name}.tobytes()))" for name in sorted(shared_names)
-        ]
+        indexes = {text.partition(" = ")[0]: index for index, text in enumerate(self.statements)}
+        declarations: list[str] = []
+        for names in group_shared_arrays(arrays):
+            # Pointers have another size in the runtime, so a write must fail instead.
+            if any(arrays[name].dtype.hasobject for name in names):
+                self.statements += [f"{name}.flags.writeable = False" for name in names]
+                continue
+            starts, ends = zip(*(byte_bounds(arrays[name]) for name in names), strict=True)
+            buffer = f"buffer_{len(declarations)}"
+            declarations.append(f"{buffer} = bytearray({max(ends) - min(starts)})")
+            for name in names:
+                array, values = arrays[name], self.statements[indexes[name]].partition(" = ")[2]
+                layout = f"{buffer}, {array.ctypes.data - min(starts)}, {array.strides}"
+                self.statements[indexes[name]] = f"{name} = create_view({layout}, {values})"
+        self.statements[:0] = declarations
 
     def encode_value(self, value: Any) -> str:
         """Returns an expression, and adds the statements that it needs."""
@@ -305,6 +326,6 @@ def write_script(value: Any, name: str) -> str:
         subject = " -> ".join([name, *writer.path[:20]])
         raise UnsupportedOperationError(f"cannot capture {subject}: {reason}") from None
     if writer.is_exact:
-        writer.protect_shared_arrays()
+        writer.restore_shared_memory()
     prelude = PRELUDE + (MODULE_PRELUDE if writer.is_exact else EARLIER_MODULE_PRELUDE)
     return "\n".join([prelude, *writer.statements, f"root = {expression}\n"])

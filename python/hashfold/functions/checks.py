@@ -23,7 +23,10 @@ def convert_result(result: Any, dtype: np.dtype[Any], casting: Any) -> NDArray[A
     if values.dtype != dtype:
         with np.errstate(all="ignore"):
             converted = values.astype(dtype, casting=casting)
-        if dtype.kind != "f" or values.dtype.kind == "c":
+        if dtype.kind == "b":
+            # A count's truth value is exact, but a missing value has none.
+            is_changed = np.asarray(values != values)
+        elif dtype.kind != "f" or values.dtype.kind == "c":
             is_changed = np.asarray(converted != values)
         else:
             is_changed = np.isinf(converted)
