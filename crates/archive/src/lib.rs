@@ -111,6 +111,7 @@ impl Archive {
             unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
             delegation_count: Default::default(),
             surveyed_voters: Default::default(),
+            drain_survey: Default::default(),
             view: control.subscribe_view(),
             started_at: tokio::time::Instant::now(),
             options,
@@ -194,6 +195,11 @@ impl Archive {
     /// Whether this node has yet to rebuild the fragments that lost disks held of its share of packs.
     pub fn is_refill_pending(&self) -> bool {
         self.state.is_refill_pending()
+    }
+
+    /// Whether a pack that this node surveys may still need the fragment of a draining voter.
+    pub fn is_refill_blocking_drains(&self) -> bool {
+        self.state.is_refill_blocking_drains()
     }
 
     /// The size of the fragments on this node's disk.

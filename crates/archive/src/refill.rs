@@ -4,7 +4,8 @@
 //! of uploads would lose a fragment with each disk. Each voter surveys an equal share of the pack
 //! names, and rebuilds the lost fragments of a pack once its slack is used up. So a large cluster
 //! decodes a pack once for many lost disks. The voters that are not draining do the same among
-//! themselves, while the fragments of the others can still be read.
+//! themselves, while the fragments of the others can still be read. A drain cannot wait for a voter
+//! that is down, so the next live voter surveys its share.
 
 use crate::coding::PackLayout;
 use crate::packer::BATCH_BYTES;
@@ -59,6 +60,31 @@ struct PackSurvey {
     renewed_at_ms: u64,
 }
 
+/// The shares whose packs do not depend on the draining voters.
+#[derive(Default)]
+pub struct DrainSurvey {
+    /// The staying voters that define the shares.
+    voters: Vec<DiskId>,
+    share_owners: BTreeSet<NodeIndex>,
+}
+
+/// Which voters a refill must give a fragment, if a pack has too few.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RefillScope {
+    AllVoters,
+    /// Enough for a drain, provided that the live voters can then decode the pack.
+    LiveVoters,
+}
+
+/// Who has answered one round of a survey.
+struct SurveyAnswers {
+    /// Only the voters that the refill counts.
+    nodes: Vec<NodeIndex>,
+    voter_count: usize,
+    /// The members that have not answered, if they are all down and the scope excuses them.
+    excused_count: Option<usize>,
+}
+
 /// The fragments to rebuild for one pack.
 struct Refill {
     layout: PackLayout,
@@ -96,6 +122,14 @@ fn compute_share(ordinal: usize, count: usize) -> (Hash, Hash) {
     (first, last)
 }
 
+fn exceeds_tolerance(voters: &[DiskId], surveyed_voters: &[DiskId]) -> bool {
+    let count_absent = |left: &[DiskId], right: &[DiskId]| {
+        left.iter().filter(|disk| right.binary_search(disk).is_err()).count()
+    };
+    count_absent(voters, surveyed_voters).max(count_absent(surveyed_voters, voters))
+        > voters.len() / TOLERANCE_DIVISOR
+}
+
 impl State {
     /// The voters that are not draining.
     fn list_staying_voters(&self) -> Vec<DiskId> {
@@ -111,15 +145,58 @@ impl State {
         // As while a cluster forms: no disk has been replaced, drained or removed.
         let has_all_first_disks =
             voters.iter().copied().eq((0..voter_count as u32).map(|n| (n, 0)));
-        let surveyed_voters = self.surveyed_voters.lock();
-        let count_absent = |left: &[DiskId], right: &[DiskId]| {
-            left.iter().filter(|disk| right.binary_search(disk).is_err()).count()
-        };
-        let changed_count =
-            count_absent(&voters, &surveyed_voters).max(count_absent(&surveyed_voters, &voters));
         voter_count > MAX_VOTERS_WITHOUT_PACKS
             && !has_all_first_disks
-            && changed_count > voters.len() / TOLERANCE_DIVISOR
+            && exceeds_tolerance(&voters, &self.surveyed_voters.lock())
+    }
+
+    /// The owners of the shares that this node must survey before a draining voter may leave: itself,
+    /// and the `voters` directly before it that are down.
+    fn list_shares_blocking_drains(&self, voters: &[DiskId]) -> Vec<NodeIndex> {
+        let (view, local_index) = (self.get_view(), self.transport.get_local_index());
+        let mut survey = self.drain_survey.lock();
+        let has_draining_voter = voters.len() < self.control.get_voters().len();
+        if !has_draining_voter || exceeds_tolerance(voters, &survey.voters) {
+            *survey = DrainSurvey::default();
+        }
+        let ordinal = voters.iter().position(|(node, _)| *node == local_index);
+        let needs_packs = has_draining_voter && voters.len() > MAX_VOTERS_WITHOUT_PACKS;
+        let Some(ordinal) = ordinal.filter(|_| needs_packs) else { return Vec::new() };
+        let predecessors = voters[ordinal + 1..].iter().chain(&voters[..ordinal]).rev();
+        let down_nodes = predecessors.map(|(node, _)| *node).take_while(|node| !view.is_up(*node));
+        let owners = self.is_refill_pending().then_some(local_index).into_iter().chain(down_nodes);
+        owners.filter(|owner| !survey.share_owners.contains(owner)).collect()
+    }
+
+    pub fn is_refill_blocking_drains(&self) -> bool {
+        !self.list_shares_blocking_drains(&self.list_staying_voters()).is_empty()
+    }
+
+    async fn refill_own_share(&self) -> Result<()> {
+        if !self.is_refill_pending() {
+            return Ok(());
+        }
+        let (all_voters, voters) = (self.control.get_voters(), self.list_staying_voters());
+        let owner = self.transport.get_local_index();
+        let mut result = self.refill_share(&all_voters, owner, RefillScope::AllVoters).await;
+        if voters != all_voters && voters.len() > MAX_VOTERS_WITHOUT_PACKS {
+            // A leaving voter that is down must not hold up the others' removal.
+            result = self.refill_share(&voters, owner, RefillScope::AllVoters).await;
+        }
+        result.map(|()| *self.surveyed_voters.lock() = voters)
+    }
+
+    async fn refill_shares_for_drains(&self) -> Result<()> {
+        let voters = self.list_staying_voters();
+        for owner in self.list_shares_blocking_drains(&voters) {
+            self.refill_share(&voters, owner, RefillScope::LiveVoters).await?;
+            let mut survey = self.drain_survey.lock();
+            if survey.share_owners.is_empty() {
+                survey.voters.clone_from(&voters);
+            }
+            survey.share_owners.insert(owner);
+        }
+        Ok(())
     }
 
     async fn run_refills(self: Arc<Self>) {
@@ -127,20 +204,15 @@ impl State {
         loop {
             self.control.wait_until_ready().await;
             views.mark_unchanged();
-            if !self.is_refill_pending() {
+            if !self.is_refill_blocking_drains() && !self.is_refill_pending() {
                 if views.changed().await.is_err() {
                     return;
                 }
                 continue;
             }
-            let (all_voters, voters) = (self.control.get_voters(), self.list_staying_voters());
-            let mut result = self.refill_share(&all_voters).await;
-            if voters != all_voters && voters.len() > MAX_VOTERS_WITHOUT_PACKS {
-                // A leaving voter that is down must not hold up the others' removal.
-                result = self.refill_share(&voters).await;
-            }
-            match result {
-                Ok(()) => (*self.surveyed_voters.lock(), retry_delay) = (voters, MIN_RETRY_DELAY),
+            let result = self.refill_own_share().await;
+            match self.refill_shares_for_drains().await.and(result) {
+                Ok(()) => retry_delay = MIN_RETRY_DELAY,
                 Err(error) => {
                     tracing::debug!(%error, "cannot rebuild all lost fragments yet");
                     retry_delay = match timeout(retry_delay, views.changed()).await {
@@ -153,10 +225,14 @@ impl State {
         }
     }
 
-    /// Succeeds if every pack of this node's share has enough fragments, or can get no more.
-    async fn refill_share(&self, voters: &[DiskId]) -> Result<()> {
-        let local_index = self.transport.get_local_index();
-        let Some(ordinal) = voters.iter().position(|(node, _)| *node == local_index) else {
+    /// Succeeds if every pack of the share of `owner` has enough fragments, or can get no more.
+    async fn refill_share(
+        &self,
+        voters: &[DiskId],
+        owner: NodeIndex,
+        scope: RefillScope,
+    ) -> Result<()> {
+        let Some(ordinal) = voters.iter().position(|(node, _)| *node == owner) else {
             return Ok(());
         };
         let (first_pack, last_pack) = compute_share(ordinal, voters.len());
@@ -178,27 +254,29 @@ impl State {
                     survey.renewed_at_ms = survey.renewed_at_ms.max(*renewed_at_ms);
                 }
             }
+            let view = self.get_view();
+            let silent = view.members().iter().filter(|member| !pages.contains_key(&member.index));
+            let is_excused = scope == RefillScope::LiveVoters && silent.clone().all(|m| !m.is_up);
+            let excused_count = is_excused.then_some(silent.count());
             let mut nodes: Vec<NodeIndex> = pages.into_keys().collect();
             nodes.retain(|node| voters.binary_search_by_key(node, |(node, _)| *node).is_ok());
+            let answers = SurveyAnswers { nodes, voter_count: voters.len(), excused_count };
             let packs: Vec<_> =
                 packs.into_iter().filter(|(pack, _)| *pack <= covered_pack).collect();
             for packs in packs.chunks(CONCURRENT_PACK_COUNT) {
-                result = self.refill_packs(packs, &nodes, voters.len()).await.and(result);
+                result = self.refill_packs(packs, &answers).await.and(result);
             }
             next_pack = covered_pack.get_successor();
         }
         result
     }
 
-    /// `nodes` are the voters that answered the survey.
     async fn refill_packs(
         &self,
         packs: &[(Hash, PackSurvey)],
-        nodes: &[NodeIndex],
-        voter_count: usize,
+        answers: &SurveyAnswers,
     ) -> Result<()> {
-        let plans =
-            packs.iter().map(|(pack, survey)| self.plan_refill(*pack, survey, nodes, voter_count));
+        let plans = packs.iter().map(|(pack, survey)| self.plan_refill(*pack, survey, answers));
         let (mut refills, mut result) = (Vec::new(), Ok(()));
         for plan in join_all(plans).await {
             result = plan.map(|refill| refills.extend(refill)).and(result);
@@ -218,9 +296,9 @@ impl State {
         &self,
         pack: Hash,
         survey: &PackSurvey,
-        nodes: &[NodeIndex],
-        voter_count: usize,
+        answers: &SurveyAnswers,
     ) -> Result<Option<Refill>> {
+        let SurveyAnswers { ref nodes, voter_count, excused_count } = *answers;
         let indexes: BTreeSet<usize> =
             nodes.iter().filter_map(|node| survey.indexes.get(node).copied()).collect();
         if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
@@ -238,11 +316,20 @@ impl State {
         let free_nodes = nodes.iter().copied().filter(|node| !survey.indexes.contains_key(node));
         let targets: Vec<(NodeIndex, usize)> = free_nodes.zip(lost_indexes).collect();
         let has_all_answers = nodes.len() == voter_count;
+        let readable_count = BTreeSet::from_iter(survey.indexes.values()).len();
         // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
-        if BTreeSet::from_iter(survey.indexes.values()).len() < data_count || targets.is_empty() {
-            return if has_all_answers { Ok(None) } else { Err(ArchiveError::Unavailable) };
+        if readable_count < data_count {
+            let is_undecodable = has_all_answers
+                || excused_count.is_some_and(|count| readable_count + count < data_count);
+            return is_undecodable.then_some(None).ok_or(ArchiveError::Unavailable);
         }
-        let is_sufficient = has_all_answers || indexes.len() + targets.len() >= required_count;
+        let refilled_count = indexes.len() + targets.len();
+        let is_sufficient = has_all_answers
+            || refilled_count >= required_count
+            || excused_count.is_some() && refilled_count >= data_count;
+        if targets.is_empty() {
+            return is_sufficient.then_some(None).ok_or(ArchiveError::Unavailable);
+        }
         Ok(Some(Refill { layout, targets, renewed_at_ms: survey.renewed_at_ms, is_sufficient }))
     }
 

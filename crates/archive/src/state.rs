@@ -4,6 +4,7 @@ use crate::ArchiveOptions;
 use crate::background::BackgroundQueue;
 use crate::fragments::FragmentStore;
 use crate::pack_index::PackIndex;
+use crate::refill::DrainSurvey;
 use crate::restore::Restorer;
 use hashfold_control::Control;
 use hashfold_model::{ClusterView, DiskId, Hash, NodeIndex, wire};
@@ -39,6 +40,7 @@ pub struct State {
     pub delegation_count: AtomicUsize,
     /// The voters for which this node last rebuilt the lost fragments of its share of the packs.
     pub surveyed_voters: parking_lot::Mutex<Vec<DiskId>>,
+    pub drain_survey: parking_lot::Mutex<DrainSurvey>,
 }
 
 impl State {

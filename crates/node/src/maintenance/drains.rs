@@ -65,12 +65,13 @@ impl Maintenance {
         }
     }
 
-    /// Whether the live voters that stay have rebuilt their shares of the packs without this node.
+    /// Whether the live voters that stay have rebuilt the packs without this node. Their reports
+    /// must be of one view, which decides who surveys the shares of the voters that are down.
     async fn are_fragments_replaced(&self) -> bool {
         let survey = self.survey_health().await;
         survey.view.members().iter().filter(|member| member.can_hold_replicas()).all(|member| {
             survey.reports.get(&member.index).is_some_and(|report| {
-                report.view_version >= survey.view.version() && !report.is_refill_pending
+                report.view_version == survey.view.version() && !report.is_refill_blocking_drains
             })
         })
     }
@@ -84,8 +85,7 @@ impl Maintenance {
                 let survey = self.survey_and_expedite_repairs().await;
                 let has_all_data = survey.is_repair_complete()
                     && survey.reports.values().all(|report| {
-                        report.replication.missing_object_count + report.unreachable_segment_count
-                            == 0
+                        !report.has_unacknowledged_objects && report.unreachable_segment_count == 0
                     });
                 // A development cluster confirms no placement while a member is down.
                 let view = &survey.view;

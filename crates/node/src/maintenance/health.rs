@@ -20,6 +20,8 @@ pub struct HealthReport {
     pub replication: Health,
     /// The node has yet to rebuild pack fragments that lost disks held.
     pub is_refill_pending: bool,
+    /// The node has yet to rebuild, on the live voters, pack fragments that draining voters hold.
+    pub is_refill_blocking_drains: bool,
     /// Disks that were replaced or removed, until every node has repaired their data.
     pub unrepaired_disk_count: u64,
     /// Ring segments whose holders are all down or lost, and not all lost.
@@ -92,6 +94,7 @@ impl Node {
             is_ready: self.control.is_ready() && losses.is_some(),
             replication: self.replication.get_health(),
             is_refill_pending: self.archive.is_refill_pending(),
+            is_refill_blocking_drains: self.archive.is_refill_blocking_drains(),
             unrepaired_disk_count: losses.as_ref().map_or(0, |losses| losses.lost_disk_count),
             unreachable_segment_count: losses
                 .as_ref()

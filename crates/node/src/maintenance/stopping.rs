@@ -109,10 +109,10 @@ fn list_loss_blockers(survey: &HealthSurvey) -> Vec<String> {
             "{count} ring segments lost all their holders; see `hashfold cluster acknowledge-loss`"
         ));
     }
-    let has_missing_objects = reports().any(|report| report.replication.missing_object_count > 0);
+    let has_missing_objects = reports().any(|report| report.has_unacknowledged_objects);
     if has_missing_objects && survey.view.members().iter().any(|member| !member.is_up) {
         blockers.push("a node that is down may have the last copy of missing objects".into());
-    } else if reports().any(|report| report.has_unacknowledged_objects) {
+    } else if has_missing_objects {
         blockers.push("some objects have no copy; see `hashfold cluster acknowledge-loss`".into());
     }
     blockers

@@ -6,7 +6,7 @@ use hashfold_model::{Coverage, Hash, NodeIndex, Object};
 use hashfold_node::{AnswerStatus, DeletionStatus, JobOptions};
 use hashfold_replication::LocateError;
 use serde_json::Value;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -375,7 +375,12 @@ async fn the_packs_of_a_finished_job_survive_the_removal_of_all_their_nodes() {
     (0..7).for_each(|node| cluster.destroy_node(node));
 
     [8, 10, 12].into_iter().for_each(|node| cluster.destroy_node(node));
-    assert!(inputs.iter().any(|(_, hash)| count_copies(&cluster, hash) == 0));
+    wait_until_restored(&cluster, &inputs).await;
+}
+
+/// Some of `inputs` must have lost all their replicas.
+async fn wait_until_restored(cluster: &Cluster, inputs: &[(Value, Hash)]) {
+    assert!(inputs.iter().any(|(_, hash)| count_copies(cluster, hash) == 0));
     let storage = &cluster.nodes[&7].storage;
     let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
     wait_until("the inputs are restored", async || {
@@ -385,6 +390,76 @@ async fn the_packs_of_a_finished_job_survive_the_removal_of_all_their_nodes() {
             && storage.fetch_or_restore_objects(TENANT, &locations).await.is_ok()
     })
     .await;
+}
+
+/// Returns once `removed_nodes` have left.
+async fn remove_nodes(cluster: &Cluster, removed_nodes: Range<NodeIndex>) {
+    let control = cluster.nodes.values().next_back().unwrap().control().clone();
+    wait_until("a leader", async || control.wait_for_read_barrier().await.is_ok()).await;
+    let expected_count = control.get_voters().len() - removed_nodes.len();
+    let removals = removed_nodes.map(|node| hashfold_control::Command::Remove { node });
+    control.propose(hashfold_control::Command::Batch(removals.collect())).await.unwrap();
+    wait_until("the nodes leave", async || control.get_voters().len() == expected_count).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_fragments_leaves_while_other_nodes_are_down() {
+    for (node_count, down_nodes) in [(7, 1..3), (8, 2..3), (10, 2..5)] {
+        let mut cluster = Cluster::start(node_count).await;
+        let inputs = upload_inputs(&mut cluster, 100).await;
+        run_accepted_job(&mut cluster, &inputs).await;
+        for node in down_nodes {
+            cluster.crash_node(node);
+            sleep(Duration::from_secs(300)).await;
+        }
+        remove_nodes(&cluster, 0..1).await;
+        cluster.destroy_node(0);
+        assert!(inputs.iter().all(|(_, hash)| count_copies(&cluster, hash) >= 3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_in_the_share_of_a_voter_that_is_down_survive_a_removal() {
+    for down_node in [8, 13] {
+        let mut cluster = Cluster::start(7).await;
+        let inputs = upload_inputs(&mut cluster, 300).await;
+        run_accepted_job(&mut cluster, &inputs).await;
+        for _ in 0..7 {
+            cluster.add_node().await;
+        }
+        wait_until_ok_to_stop(&cluster, None).await;
+        cluster.crash_node(down_node);
+        remove_nodes(&cluster, 0..7).await;
+        (0..7).for_each(|node| cluster.destroy_node(node));
+        cluster.start_node(down_node).await;
+        wait_until_ok_to_stop(&cluster, None).await;
+
+        [9, 10, 12].into_iter().for_each(|node| cluster.destroy_node(node));
+        wait_until_restored(&cluster, &inputs).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledged_loss_does_not_block_the_removal_of_a_dead_node() {
+    let mut cluster = Cluster::start(6).await;
+    let (_, hash) = upload_inputs(&mut cluster, 1).await[0];
+    cluster.nodes.values().for_each(|node| node.store().remove_objects(&[hash]).unwrap());
+    sleep(Duration::from_secs(10)).await;
+    for node in 0..6 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    wait_until_repaired(&cluster).await;
+    assert!(list_blockers(&cluster, None).await.contains("have no copy"));
+    cluster.get_gateway().maintenance.acknowledge_loss().await.unwrap();
+    wait_until_ok_to_stop(&cluster, Some(3)).await;
+
+    cluster.crash_node(3);
+    let view = cluster.get_gateway().control().subscribe_view();
+    wait_until("node 3 is down", async || !view.borrow().is_up(3)).await;
+    wait_until_ok_to_stop(&cluster, Some(3)).await;
+    remove_nodes(&cluster, 3..4).await;
 }
 
 #[tokio::test(start_paused = true)]
