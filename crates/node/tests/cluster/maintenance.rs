@@ -420,7 +420,8 @@ async fn a_node_with_fragments_leaves_while_other_nodes_are_down() {
 
 #[tokio::test(start_paused = true)]
 async fn the_packs_in_the_share_of_a_voter_that_is_down_survive_a_removal() {
-    for down_node in [8, 13] {
+    // The names of the packs decide which shares have any.
+    for down_node in 7..14 {
         let mut cluster = Cluster::start(7).await;
         let inputs = upload_inputs(&mut cluster, 300).await;
         run_accepted_job(&mut cluster, &inputs).await;
