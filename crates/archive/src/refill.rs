@@ -81,8 +81,10 @@ struct SurveyAnswers {
     /// Only the voters that the refill counts.
     nodes: Vec<NodeIndex>,
     voter_count: usize,
-    /// The members that have not answered, if they are all down and the scope excuses them.
-    excused_count: Option<usize>,
+    /// The voters that have not answered, including those that are draining.
+    silent_count: usize,
+    /// They are all down, and the scope does not wait for those.
+    is_silence_excused: bool,
 }
 
 /// The fragments to rebuild for one pack.
@@ -255,12 +257,19 @@ impl State {
                 }
             }
             let view = self.get_view();
-            let silent = view.members().iter().filter(|member| !pages.contains_key(&member.index));
-            let is_excused = scope == RefillScope::LiveVoters && silent.clone().all(|m| !m.is_up);
-            let excused_count = is_excused.then_some(silent.count());
+            let mut silent = view.members().iter().filter(|member| {
+                member.role != MemberRole::Learner && !pages.contains_key(&member.index)
+            });
+            let silent_count = silent.clone().count();
+            let is_silence_excused = scope == RefillScope::LiveVoters && silent.all(|m| !m.is_up);
             let mut nodes: Vec<NodeIndex> = pages.into_keys().collect();
             nodes.retain(|node| voters.binary_search_by_key(node, |(node, _)| *node).is_ok());
-            let answers = SurveyAnswers { nodes, voter_count: voters.len(), excused_count };
+            let answers = SurveyAnswers {
+                nodes,
+                voter_count: voters.len(),
+                silent_count,
+                is_silence_excused,
+            };
             let packs: Vec<_> =
                 packs.into_iter().filter(|(pack, _)| *pack <= covered_pack).collect();
             for packs in packs.chunks(CONCURRENT_PACK_COUNT) {
@@ -298,7 +307,7 @@ impl State {
         survey: &PackSurvey,
         answers: &SurveyAnswers,
     ) -> Result<Option<Refill>> {
-        let SurveyAnswers { ref nodes, voter_count, excused_count } = *answers;
+        let SurveyAnswers { ref nodes, voter_count, silent_count, is_silence_excused } = *answers;
         let indexes: BTreeSet<usize> =
             nodes.iter().filter_map(|node| survey.indexes.get(node).copied()).collect();
         if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
@@ -319,14 +328,14 @@ impl State {
         let readable_count = BTreeSet::from_iter(survey.indexes.values()).len();
         // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
         if readable_count < data_count {
-            let is_undecodable = has_all_answers
-                || excused_count.is_some_and(|count| readable_count + count < data_count);
+            let is_undecodable = (has_all_answers || is_silence_excused)
+                && readable_count + silent_count < data_count;
             return is_undecodable.then_some(None).ok_or(ArchiveError::Unavailable);
         }
         let refilled_count = indexes.len() + targets.len();
         let is_sufficient = has_all_answers
             || refilled_count >= required_count
-            || excused_count.is_some() && refilled_count >= data_count;
+            || is_silence_excused && refilled_count >= data_count;
         if targets.is_empty() {
             return is_sufficient.then_some(None).ok_or(ArchiveError::Unavailable);
         }

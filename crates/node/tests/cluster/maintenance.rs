@@ -441,6 +441,30 @@ async fn the_packs_in_the_share_of_a_voter_that_is_down_survive_a_removal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_packs_on_leaving_nodes_that_are_down_survive_their_removal() {
+    let mut cluster = Cluster::start(7).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    run_accepted_job(&mut cluster, &inputs).await;
+    for _ in 0..7 {
+        cluster.add_node().await;
+    }
+    wait_until_ok_to_stop(&cluster, None).await;
+    (0..5).for_each(|node| cluster.crash_node(node));
+    let control = cluster.nodes[&7].control().clone();
+    wait_until("a leader", async || control.wait_for_read_barrier().await.is_ok()).await;
+    let removals = (0..7).map(|node| hashfold_control::Command::Remove { node });
+    control.propose(hashfold_control::Command::Batch(removals.collect())).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    wait_until("seven voters", async || control.get_voters().len() == 7).await;
+
+    (0..7).chain([8, 10, 12]).for_each(|node| cluster.destroy_node(node));
+    wait_until_restored(&cluster, &inputs).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_acknowledged_loss_does_not_block_the_removal_of_a_dead_node() {
     let mut cluster = Cluster::start(6).await;
     let (_, hash) = upload_inputs(&mut cluster, 1).await[0];
