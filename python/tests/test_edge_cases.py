@@ -3,6 +3,7 @@
 import gc
 import operator
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -118,6 +119,73 @@ def test_assignment_to_values_changes_the_variable(tmp_path: Path, is_variable: 
     item.values *= 2
     assert float(array.sum()) == 18
     assert [float(copy.sum()) for copy in (earlier_copy, *copies)] == [3, 7, 7, 7, 7]
+
+
+@pytest.mark.parametrize("holds_values", [False, True])
+def test_edit_by_another_thread_during_the_job_is_kept(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, holds_values: bool
+) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.ones(3))
+    convert_to_numpy, held_values = xarray_hooks.convert_to_numpy, []
+
+    def edit_values() -> None:
+        array.values[0] = 5
+        if holds_values:
+            held_values.append(array.values)
+
+    def convert_and_edit(*args: Any) -> Any:
+        monkeypatch.undo()
+        values = convert_to_numpy(*args)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(edit_values).result()
+        return values
+
+    monkeypatch.setattr(xarray_hooks, "convert_to_numpy", convert_and_edit)
+    array.values[1] = 7
+    assert array.to_numpy().tolist() == [5, 7, 1]
+    assert all(values.tolist() == [5, 7, 1] for values in held_values)
+
+
+def test_values_stay_shared_after_item_assignment(tmp_path: Path) -> None:
+    array = write_and_open(tmp_path / "data.nc", np.ones(4))
+    values = array.values
+    array[0] = 5
+    assert array.data.expression.reads_files
+    array[1] = array.sum()
+    values[2] = 7
+    assert values.tolist() == array.to_numpy().tolist() == [5, 8, 7, 1]
+
+
+@pytest.mark.parametrize("kind", ["Dataset", "DataArray", "DataTree", "Variable"])
+def test_values_stay_shared_after_load(tmp_path: Path, kind: str) -> None:
+    dataset = open_copy(tmp_path, xr.DataArray(np.ones(2))).to_dataset()
+    parent: Any = xr.DataTree(dataset) if kind == "DataTree" else dataset
+    item = {"DataArray": parent.field, "Variable": parent.field.variable}.get(kind, parent)
+    values, computed = parent.field.values, item.compute()
+    item.load()
+    values[1] = 7
+    assert parent.field.data.tolist() == [1, 7]
+    assert (computed if item is not parent else computed.field).data.tolist() == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected"),
+    [
+        (lambda edited, _: edited.resample(time="QS").mean(), (4,)),
+        (lambda edited, _: edited.roll(time=2), (12,)),
+        (lambda edited, other: xr.concat([edited, other], "time"), (12, 12)),
+    ],
+)
+def test_edited_values_keep_the_requested_blocks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, operation: Any, expected: Any
+) -> None:
+    monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
+    times = xr.date_range("2000", periods=12, freq="MS")
+    array = open_copy(tmp_path, xr.DataArray(np.arange(12.0), {"time": times})).chunk(time=-1)
+    edited = array.copy()
+    for index in range(2):
+        edited.values[index] = np.nan
+    assert operation(edited, array).map_blocks(abs) == (expected,)
 
 
 def test_unchanged_values_are_not_retained(tmp_path: Path) -> None:

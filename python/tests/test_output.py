@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import dask
 import fsspec
 import hashfold
 import numpy as np
@@ -139,6 +140,26 @@ def test_failed_dask_variable_keeps_earlier_output(
     with pytest.raises(ZeroDivisionError):
         WRITERS[name](mixed.assign(pr=failing), path)
     assert read_files(tmp_path) == files
+
+
+@pytest.mark.parametrize("is_argument", [False, True])
+@pytest.mark.parametrize("scheduler", ["synchronous", "processes", "threads"])
+def test_dask_variable_uses_threads_only_if_its_scheduler_does(
+    lazy: xr.Dataset, store: str, scheduler: str, is_argument: bool
+) -> None:
+    threads = set()
+
+    def record_thread(block: Any) -> Any:
+        threads.add(threading.current_thread())
+        return block
+
+    data = SERIES.pr.chunk(time=2).data.map_blocks(record_thread, meta=np.zeros((0, 0)))
+    options = {"scheduler": scheduler}
+    with dask.config.set({} if is_argument else options):
+        mixed = lazy.compute().assign(pr=SERIES.pr.copy(data=data))
+        mixed.to_zarr(store, chunkmanager_store_kwargs=options if is_argument else None)
+    assert (threads == {threading.current_thread()}) == (scheduler != "threads")
+    xr.testing.assert_equal(load_store(store), SERIES)
 
 
 def test_failed_job_of_one_file_keeps_all(lazy: xr.Dataset, tmp_path: Path) -> None:
@@ -272,6 +293,15 @@ def test_append_that_would_corrupt_the_store_is_refused(
     with pytest.raises(hashfold.InvalidInputError, match=message):
         change(lazy.isel(time=[1, 2, 3])).to_zarr(tmp_path / "output", append_dim="time")
     assert read_files(tmp_path) == files
+
+
+def test_append_of_events_may_repeat_a_stored_time(lazy: xr.Dataset, store: str) -> None:
+    events = lazy.assign_coords(time=SERIES.time.values[[0, 0, 1, 1, 2, 3]])
+    events.isel(time=slice(3)).to_zarr(store)
+    events.isel(time=slice(3, 6)).to_zarr(store, append_dim="time")
+    with pytest.raises(hashfold.InvalidInputError, match="twice"):
+        events.isel(time=slice(3, 6)).to_zarr(store, append_dim="time")
+    xr.testing.assert_equal(load_store(store), events.compute())
 
 
 def test_overlapping_append_is_refused(lazy: xr.Dataset, store: str) -> None:

@@ -240,6 +240,18 @@ def test_recursive_pattern_matches_each_directory_once(tmp_path: Path) -> None:
     assert dataset.time.values.tolist() == [0, 1]
 
 
+def test_recursive_pattern_matches_a_linked_store_once(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for time, name in enumerate(["v1.zarr", "v2.zarr"]):
+        xr.Dataset({"tas": ("time", [1.0])}, {"time": [time]}).to_zarr(tmp_path / name)
+    (tmp_path / "latest.zarr").symlink_to("v2.zarr")
+    pattern = tmp_path / "**/*.zarr"
+    assert hashfold.open_dataset(pattern, concat_dim="time").time.values.tolist() == [0, 1]
+    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
+    assert len(listing.expand_paths(pattern, None)) == 3
+
+
 def test_pinned_kernels_keep_the_matches_of_their_release(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

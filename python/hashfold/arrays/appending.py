@@ -79,8 +79,9 @@ def check_appended_variable(
         if is_numbering(new_labels, dim):
             is_repeated = is_stored.all() and set(labels) != set(new_labels)
         else:
-            # Labels that repeat within one append, as the times of events do, are no keys.
-            is_repeated = is_stored.any() if new_labels.is_unique else is_stored.all()
+            # Labels that repeat on either side, as the times of events do, are no keys.
+            has_keys = labels.is_unique and new_labels.is_unique
+            is_repeated = is_stored.any() if has_keys else is_stored.all()
         if len(new_labels) and is_repeated:
             repeated = new_labels[is_stored]
             raise InvalidInputError(

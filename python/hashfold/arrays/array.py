@@ -129,19 +129,21 @@ class LazyArray(NDArrayOperatorsMixin):
             self.exported_values.report_changes()
         return self._expression
 
-    def export_values(self, values: NDArray[Any]) -> NDArray[Any]:
-        """Returns a view of this array's computed `values`, changes to which change this array."""
-        owner = BufferOwner(values)
+    def export_values(self, owner: BufferOwner) -> NDArray[Any]:
+        """`owner` has this array's values. Returns a view, changes to which change this array."""
         self.exported_values = ExportedValues(owner, self._replace_values)
         view = np.asarray(owner)
-        copy_computation(values, view)
+        copy_computation(owner.values, view)
         return view
 
     def _replace_values(self, values: NDArray[Any]) -> None:
+        # `requested_blocks` imports this module.
+        from hashfold.arrays.requested_blocks import copy_request
+
         boundaries = self._expression.boundaries
-        self._expression = views.map_axes(
-            Constant(values), range(self.ndim), self.shape, boundaries
-        )
+        expression = views.map_axes(Constant(values), range(self.ndim), self.shape, boundaries)
+        copy_request(self._expression, expression)
+        self._expression = expression
 
     @property
     def chunks(self) -> tuple[tuple[int, ...], ...]:

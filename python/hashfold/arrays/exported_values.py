@@ -1,13 +1,16 @@
 """Detects changes to the array that `.values` returns for a lazy array."""
 
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from hashfold.arrays.results import hash_values
+
+# Guards all exports. It is reentrant, since a finalizer may run in a thread that holds it.
+EXPORT_LOCK = threading.RLock()
 
 
 class BufferOwner:
@@ -27,19 +30,22 @@ class ExportedValues:
     def __init__(self, owner: BufferOwner, on_change: Callable[[NDArray[Any]], None]) -> None:
         self._owner = weakref.ref(owner)
         self._on_change = weakref.WeakMethod(on_change)
+        # `_owner` is cleared before the finalizer runs, so another thread needs this until then.
+        self._values: NDArray[Any] | None = owner.values
         self._hash = hash_values(owner.values)
-        weakref.finalize(owner, self._compare_values, owner.values).atexit = False
+        weakref.finalize(owner, self._release_values).atexit = False
 
-    def _compare_values(self, values: NDArray[Any]) -> None:
-        if (on_change := self._on_change()) and (hash := hash_values(values)) != self._hash:
-            on_change(values)
-            self._hash = hash
+    def _release_values(self) -> None:
+        self.report_changes()
+        self._values = None
 
     def report_changes(self) -> None:
-        if owner := self._owner():
-            self._compare_values(owner.values)
+        if (values := self._values) is not None and (on_change := self._on_change()):
+            with EXPORT_LOCK:
+                if (hash := hash_values(values)) != self._hash:
+                    on_change(values)
+                    self._hash = hash
 
-    def get_array(self) -> NDArray[Any] | None:
+    def get_owner(self) -> BufferOwner | None:
         """`None` once no array uses the buffer."""
-        owner = self._owner()
-        return None if owner is None else np.asarray(owner)
+        return self._owner()

@@ -194,13 +194,14 @@ def is_searched(match: Match) -> bool:
 
 
 def remove_aliases(matches: Iterable[Match]) -> Iterable[Match]:
-    """Keeps one path to each local directory entry, and prefers the one with the fewest links."""
+    """Keeps the path with the fewest links to each local directory, and to each file in one."""
     describe_directory = functools.cache(
         lambda path: (os.path.realpath(path), sum(map(os.path.islink, [path, *Path(path).parents])))
     )
     entries: dict[tuple[str, str], list[tuple[int, str, Match]]] = {}
     for match in matches:
-        directory, name = os.path.split(match.path)
+        is_directory = match.file is None and has_fifth_revision_rules()
+        directory, name = (match.path, "") if is_directory else os.path.split(match.path)
         real_path, link_count = describe_directory(directory)
         entries.setdefault((real_path, name), []).append((link_count, match.path, match))
     return [min(aliases, key=lambda alias: alias[:2])[2] for aliases in entries.values()]

@@ -8,6 +8,7 @@ import contextlib
 import inspect
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from pathlib import Path
 from types import SimpleNamespace
@@ -57,13 +58,31 @@ def is_deferred(item: Any, options: Mapping[str, Any]) -> bool:
     return has_dask_arrays(item) and not options.get("compute", True)
 
 
-def needs_dask_workers(item: Any) -> bool:
-    """Other processes cannot write to a staged Zarr store."""
+def get_dask_scheduler(item: Any, store_options: Mapping[str, Any]) -> Any:
+    """The scheduler that the user has selected for the Dask variables of `item`, or `None`."""
     if not has_dask_arrays(item):
-        return False
+        return None
     import dask
 
-    return dask.config.get("scheduler", None) in ("dask.distributed", "distributed")
+    return store_options.get("scheduler") or dask.config.get("scheduler", None)
+
+
+def is_distributed(scheduler: Any) -> bool:
+    is_client = "Client" in type(getattr(scheduler, "__self__", scheduler)).__name__
+    return is_client or scheduler in ("dask.distributed", "distributed")
+
+
+def choose_local_scheduler(scheduler: Any) -> Any:
+    """Other processes cannot write to a staged Zarr store.
+
+    Tasks that are meant for a process pool may not be thread-safe, so they run one at a time.
+    """
+    if scheduler is None or is_distributed(scheduler):
+        return "threads"
+    from dask.base import get_scheduler, named_schedulers
+
+    is_threaded = get_scheduler(scheduler=scheduler) is named_schedulers["threads"]
+    return scheduler if is_threaded or isinstance(scheduler, ThreadPoolExecutor) else "synchronous"
 
 
 def label_variables(item: Any, computed: Any, computations: list[str | None]) -> Any:
@@ -335,11 +354,13 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
     is_streamed = lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
-    if not is_streamed and (is_deferred(computed, options) or needs_dask_workers(computed)):
+    store_options = options.get("chunkmanager_store_kwargs") or {}
+    scheduler = get_dask_scheduler(computed, store_options)
+    if not is_streamed and (is_deferred(computed, options) or is_distributed(scheduler)):
         return original(computed, **options)
 
-    # The staged changes are known only to this process.
-    overrides = {"compute": True, "chunkmanager_store_kwargs": {"scheduler": "threads"}}
+    store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
+    overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
     if is_streamed:
         # No two writers share a chunk, whatever the blocks.
         overrides |= {"safe_chunks": False, "align_chunks": False}

@@ -38,12 +38,12 @@ def select_request(view: View, request: Request) -> Request:
 
 
 def join_requests(expression: Concatenation, requests: list[Request]) -> Request:
-    """Padding, which reads no data, belongs to the block next to it."""
+    """Padding, which reads no data and has no request, belongs to the block next to it."""
     axis, starts = expression.axis, []
     for operand, offset, request in zip(
         expression.operands, expression.offsets, requests, strict=False
     ):
-        if operand.origins:
+        if operand.origins or axis in request:
             starts.append(request.get(axis, operand.boundaries[axis])[:-1] + offset)
     request = unite_requests(expression.shape, requests)
     if any(axis in item for item in requests) and starts:
@@ -119,6 +119,15 @@ def find_request(root: Expression) -> Request:
                 axis: expression.boundaries[axis] for axis in expression.requested_axes
             }
     return requests[root]
+
+
+def copy_request(source: Expression, target: Expression) -> None:
+    """Gives `target` the requested blocks of `source`, without retaining the data of `source`."""
+    request = find_request(source)
+    boundaries = dict(enumerate(source.boundaries)) | request
+    placeholder = Expression(tuple(boundaries.values()), source.dtype)
+    placeholder.requested_axes = tuple(request)
+    target.block_source = (placeholder, {axis: axis for axis in request})
 
 
 def restore_requested_blocks(item: Any) -> Any:

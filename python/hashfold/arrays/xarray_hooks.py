@@ -24,11 +24,13 @@ from hashfold.arrays.array import (
     is_explicit_conversion,
     refuse_operation,
 )
-from hashfold.arrays.expressions import is_supported_dtype
+from hashfold.arrays.exported_values import EXPORT_LOCK, BufferOwner
+from hashfold.arrays.expressions import Constant, is_supported_dtype
 from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
 from hashfold.arrays.polynomials import check_rank, fit_coefficients
 from hashfold.arrays.requested_blocks import inherit_blocks, restore_requested_blocks
+from hashfold.arrays.results import copy_computation
 from hashfold.functions.mapping import map_blocks
 
 Original = Callable[..., Any]
@@ -249,6 +251,12 @@ def solve_least_squares(original: Original, matrix: Any, values: Any, **options:
     return original(matrix, values, **options)
 
 
+def get_buffer_owner(variable: xr.Variable) -> BufferOwner | None:
+    """That of the `.values` of a lazy `variable`, while they are in use."""
+    exported = variable._data.exported_values if isinstance(variable._data, LazyArray) else None
+    return None if exported is None else exported.get_owner()
+
+
 @install_hook("__setitem__", xr.Variable)
 def assign_elements(original: Original, variable: xr.Variable, key: Any, value: Any) -> None:
     """Assigns a scalar by giving the variable a new array, since lazy arrays are immutable."""
@@ -260,7 +268,13 @@ def assign_elements(original: Original, variable: xr.Variable, key: Any, value: 
     is_assigned = xr.Variable(variable.dims, np.zeros(shape, bool))
     is_assigned[keys] = True
     scalar = convert_to_lazy(value.data if hasattr(value, "dims") else value, variable.dtype)
-    variable._data = np.where(is_assigned.values, scalar, variable._data)
+    result: Any = np.where(is_assigned.values, scalar, variable._data)
+    if (owner := get_buffer_owner(variable)) is not None:
+        source = scalar.expression
+        element = source.values if isinstance(source, Constant) else scalar.compute()
+        np.copyto(owner.values, element, where=is_assigned.values)
+        result.export_values(owner)
+    variable._data = result
 
 
 @install_hook("apply_variable_ufunc", importlib.import_module("xarray.computation.apply_ufunc"))
@@ -300,6 +314,27 @@ def load_object(original: Original, item: Any, /, **options: Any) -> Any:
     return original(item, **options)
 
 
+@install_hook("load", xr.Dataset, xr.DataArray, xr.DataTree, xr.Variable)
+def keep_exported_values(original: Original, item: Any, /, **options: Any) -> Any:
+    """`.values` that are in use become the data of the loaded variable."""
+    # xarray's `compute` loads a copy, which must be independent.
+    if sys._getframe(2).f_globals.get("__name__", "").startswith("xarray."):
+        return original(item, **options)
+    variables = (
+        [variable for node in item.subtree for variable in node.variables.values()]
+        if isinstance(item, xr.DataTree)
+        else list_variables(item)
+    )
+    owners = list(map(get_buffer_owner, variables))
+    result = original(item, **options)
+    for variable, owner in zip(variables, owners, strict=True):
+        if owner is not None:
+            view = np.asarray(owner)
+            copy_computation(variable.data, view)
+            variable.data = view
+    return result
+
+
 def convert_to_numpy(original: Original, array: xr.DataArray) -> Any:
     """Computes through `load_object`, so that the job's output is described."""
     if not (is_lazy(array.variable) and is_explicit_conversion("values")):
@@ -321,15 +356,20 @@ def get_values(original: Original, item: Any) -> Any:
         and has_fifth_revision_rules()
         and not sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
     )
-    exported = variable._data.exported_values if is_exported else None
-    if exported is not None and (shared_values := exported.get_array()) is not None:
-        return shared_values
-    values = convert_to_numpy(original, item) if is_array else original(item)
-    if not is_exported:
-        return values
-    # Copies of the variable share the earlier object.
-    variable._data = LazyArray(variable._data.expression)
-    return variable._data.export_values(values)
+    compute_values = functools.partial(convert_to_numpy, original) if is_array else original
+    values, computed_expression = None, None
+    # Another thread may export or change the values during the job.
+    while is_exported and isinstance(variable._data, LazyArray):
+        with EXPORT_LOCK:
+            if (owner := get_buffer_owner(variable)) is not None:
+                return np.asarray(owner)
+            expression = variable._data.expression
+            if values is not None and expression is computed_expression:
+                # Copies of the variable share the earlier object.
+                variable._data = LazyArray(expression)
+                return variable._data.export_values(BufferOwner(values))
+        values, computed_expression = compute_values(item), expression
+    return compute_values(item)
 
 
 for _owner in (xr.DataArray, xr.Variable):
