@@ -80,10 +80,12 @@ def load_store(store: Any, **options: Any) -> xr.Dataset:
 
 
 @contextlib.contextmanager
-def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
+def fail_changes(
+    first_index: int, is_permanent: bool, has_exchange: bool = False
+) -> Iterator[list[int]]:
     """Fails one change to an output. If the later ones fail too, that is like a killed client.
 
-    A directory is on a file system without an atomic exchange, which needs the most changes.
+    Without `has_exchange`, a directory has no atomic exchange, which needs the most changes.
     """
     counter, failed_indexes = itertools.count(), []
 
@@ -98,7 +100,8 @@ def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
         return change_output
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(staging, "exchange_paths", lambda *_: False)
+        exchange_paths = wrap_function(staging.exchange_paths) if has_exchange else lambda *_: False
+        patch.setattr(staging, "exchange_paths", exchange_paths)
         for owner, name in ((shutil, "move"), (FsspecStore, "set"), (FsspecStore, "delete")):
             patch.setattr(owner, name, wrap_function(getattr(owner, name)))
         yield failed_indexes
@@ -245,6 +248,29 @@ def test_failure_of_any_change_mixes_no_outputs(
         xr.testing.assert_equal(load_store(store, consolidated=False), expected)
     assert index > 3
     xr.testing.assert_equal(load_store(store), expected)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", [None, "night"])
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_failed_write_with_exchanges_is_undone(
+    lazy: xr.Dataset, tmp_path: Path, mode: Any, group: Any, zarr_format: int
+) -> None:
+    path = tmp_path / "output"
+    lazy.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    files = read_files(tmp_path)
+    for index in itertools.count():
+        with (
+            fail_changes(index, False, has_exchange=True) as failed_indexes,
+            contextlib.suppress(hashfold.UnavailableError),
+        ):
+            (lazy + 1).to_zarr(path, mode=mode, group=group, zarr_format=zarr_format)
+        if not failed_indexes:
+            break
+        assert read_files(tmp_path) == files
+    # Only the replacement of a whole store is a single change.
+    assert index > (0 if mode == "w" and group is None else 1)
+    xr.testing.assert_equal(load_store(path, group=group), SERIES + 1)
 
 
 def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
