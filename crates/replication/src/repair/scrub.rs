@@ -5,7 +5,7 @@ use super::objects::ReplicaScanner;
 use super::{MAX_RETRY_DELAY, Pacer};
 use crate::messages::RequestRepair;
 use crate::objects::Offer;
-use crate::placement::has_voted;
+use crate::placement::{has_voted, is_voting};
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
 use futures::future::join_all;
@@ -43,10 +43,11 @@ pub fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<N
 pub async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     let _pending = state.repair.count_request();
     let local_index = state.local_index;
-    let is_holder = |view: &Arc<ClusterView>| {
-        view.find_member(local_index).is_some_and(|m| m.can_hold_replicas())
+    // A draining node never becomes a holder again, and a pending request blocks every confirmation.
+    let is_voter = |view: &Arc<ClusterView>| {
+        view.find_member(local_index).is_some_and(|m| m.is_up && is_voting(m))
     };
-    let Ok(view) = state.view.clone().wait_for(is_holder).await.map(|view| view.clone()) else {
+    let Ok(view) = state.view.clone().wait_for(is_voter).await.map(|view| view.clone()) else {
         return;
     };
     // A restart forgets whether a replacement disk had been filled.

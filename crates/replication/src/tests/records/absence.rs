@@ -4,7 +4,9 @@ use crate::records::TableId;
 use crate::tests::cluster::*;
 use crate::tests::collection::TombstoneLog;
 use crate::{LocateError, PREVIOUS_VIEW_RETENTION};
-use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Object, Position};
+use hashfold_model::{
+    ClusterView, Hash, Member, MemberRole, NodeIndex, NodeList, Object, Position,
+};
 use hashfold_store::Disk;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -326,4 +328,21 @@ async fn a_record_is_not_absent_after_the_failure_domains_have_changed() {
     let node = find_other_node(&holders);
     cluster.restart_node(node);
     assert_eq!(locate_object(&cluster, node, hash).await, UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_placement_is_confirmed_after_a_drained_node_restarts() {
+    let mut cluster = TestCluster::start(7);
+    let (blob, hash) = find_blob(|_| true);
+    let holders = cluster.list_expected_holders(hash.get_prefix());
+    let node = find_other_node(&holders);
+    cluster.get_replication(node).store_objects(TENANT, 0, vec![blob]).await.unwrap();
+    cluster.update_member(holders[0], |member| member.role = MemberRole::Draining);
+    cluster.get_replication(holders[0]).wait_until_drained().await;
+    cluster.restart_node(holders[0]);
+    stop_nodes(&cluster, &holders[1..]);
+
+    wait_until_confirmed(&cluster, node).await;
+    assert_eq!(cluster.get_replication(holders[0]).get_health().pending_repair_count, 0);
+    assert_eq!(locate_object(&cluster, node, hash).await, Ok(()));
 }
