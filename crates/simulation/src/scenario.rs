@@ -50,6 +50,8 @@ pub enum Scenario {
     WritesAfterDrain,
     /// One disk stays full while the others are replaced in turn
     RepairBesideFullDisk,
+    /// Two nodes fail as soon as a replaced disk is reported as repaired
+    FailuresAfterRepair,
     /// A literal of one graph is a hash in the next
     LiteralInputs,
     /// A release removes an entry of a directory that a base has stored
@@ -83,6 +85,7 @@ impl Scenario {
             Self::InheritedDirectory | Self::PublicationOutage => Some(5),
             Self::InterruptedRemoval | Self::WritesAfterDrain => Some(8),
             Self::RepairBesideFullDisk => Some(5),
+            Self::FailuresAfterRepair => Some(7),
             _ => None,
         }
     }

@@ -237,6 +237,10 @@ impl Maintenance {
                 return Ok(());
             }
         }
+        // The update reports the lost disks as repaired, so searches must stop counting them first.
+        if losses.view.stability().iterate_lost_nodes().next().is_some() {
+            self.confirm_placement().await?;
+        }
         let lost_segments = losses.new_lost_segments.clone();
         if !lost_segments.is_empty() {
             let (segment_count, disk_count) = (lost_segments.len(), losses.lost_disk_count);

@@ -2,6 +2,7 @@
 //!
 //! The seed still decides the settings, the data, the timing and the nodes that take requests.
 
+mod failures_after_repair;
 mod full_disks;
 mod growth;
 mod interrupted_removal;
@@ -67,6 +68,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::InterruptedRemoval => create_script().run_interrupted_removal().await,
         Scenario::WritesAfterDrain => create_script().run_writes_after_drain().await,
         Scenario::RepairBesideFullDisk => create_script().run_repair_beside_full_disk().await,
+        Scenario::FailuresAfterRepair => create_script().run_failures_after_repair().await,
         _ => return false,
     };
     if let Err(description) = result {

@@ -72,3 +72,8 @@ fn drained_nodes_hand_off_later_uploads_before_they_leave() {
 fn repair_ends_beside_a_disk_that_stays_full() {
     check_seeds(Scenario::RepairBesideFullDisk, 6);
 }
+
+#[test]
+fn a_disk_that_is_reported_as_repaired_no_longer_counts_as_a_failure() {
+    check_seeds(Scenario::FailuresAfterRepair, 12);
+}
