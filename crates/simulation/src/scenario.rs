@@ -215,7 +215,11 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
             let description = format!("node {index} is suspect, but corrupts nothing");
             return cluster.checker.report_violation(Promise::Doubt, description);
         }
-        if !nodes.is_empty() && nodes.iter().all(|node| !list_suspects(node).is_empty()) {
+        let knows_suspect = |node: &Node| {
+            let faults = node.control().subscribe_faults().borrow().clone();
+            faults.iterate_proven_suspects().flatten().next().is_some()
+        };
+        if !nodes.is_empty() && nodes.iter().all(knows_suspect) {
             cluster.checker.record_suspect();
         }
         sleep(MONITOR_INTERVAL).await;

@@ -1,6 +1,6 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
-use super::{CommandError, State, Transaction};
+use super::{CommandError, Faults, State, Transaction};
 use crate::record::{Record, Records, Value, derive_confirmation_key};
 use crate::{Fault, Rejection};
 use hashfold_model::{DiskId, Hash, JobId, NodeIndex, TenantId};
@@ -56,6 +56,13 @@ pub enum ReviewCommand {
         node: NodeIndex,
         suspect_count: u32,
     },
+}
+
+impl Faults {
+    /// Like [`Self::suspects`], with `None` for a node whose results are only doubted.
+    pub fn iterate_proven_suspects(&self) -> impl Iterator<Item = Option<DiskId>> {
+        self.suspects.iter().map(|suspect| (suspect.1 != NO_INCARNATION).then_some(*suspect))
+    }
 }
 
 impl State {

@@ -135,11 +135,14 @@ impl Coordinator {
         let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
         let record = record.unwrap_or_default();
         let faults = self.get_faults();
+        // A node that is only doubted still executes, and must be able to become suspect.
+        let has_suspect = |witness: &Witness| {
+            let suspects = faults.iterate_proven_suspects().skip(witness.suspect_count as usize);
+            let witness = Witness { suspect_count: 0, ..*witness };
+            witness.is_self_contained && !witness.is_trusted(&Vec::from_iter(suspects.flatten()))
+        };
         if nodes.iter().any(|node| view.find_member(*node).is_some_and(|member| member.is_suspect))
-            || record
-                .witnesses
-                .iter()
-                .any(|w| w.is_self_contained && !w.is_trusted(faults.suspects()))
+            || record.witnesses.iter().any(has_suspect)
         {
             return None;
         }

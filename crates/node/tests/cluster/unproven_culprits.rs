@@ -6,7 +6,7 @@ use crate::doubts::{
 };
 use crate::faulty_engine::{COMPILER, set_corruption, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_control::Command;
+use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{Answer, CodeVariant, Evidence, StepRecord};
 use hashfold_replication::Effort;
 use serde_json::Value;
@@ -82,4 +82,20 @@ async fn wrong_result_without_a_witness_has_the_others_reviewed() {
     cluster.get_gateway().replication().write_step_records(records).await.unwrap();
     let answers = cluster.run_lines(&lines).await.outputs;
     check_review(&cluster, &answers).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubted_node_becomes_suspect_when_its_review_proves_it_faulty() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    let control = cluster.get_gateway().control();
+    let command = ReviewCommand::DoubtResults { node: 4, suspect_count: 0 };
+    control.propose(Command::Review(command)).await.unwrap();
+    wait_for_faults(&cluster, |faults| {
+        faults.suspects().contains(&(4, 0)) && !faults.needs_review()
+    })
+    .await;
+    assert_wrong_answers_are_faulted(&answers, &look_up_again(&cluster, TENANT, &answers).await);
 }
