@@ -44,6 +44,9 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - `put` omits any entry whose name starts with `.hashfold-download-`. A multipart upload whose lease expires is not aborted.
 - A bucket write ends if its server stops reading for 7 s. One directory marker with a nonzero size fails a whole listing.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.
+- Each operation on a variable hashes its `.values` while a script holds them: 100 selections of 80 MB take 6 s.
+- `*/tas.nc` counts a `latest` link as one more member, as `glob` does. Concurrent writers of separate Zarr groups may race on
+  `.zmetadata`, and a region write of a whole array may revert a concurrent append.
 - `http://` patterns are not expanded, and `tas.where(masked > 0)` is refused.
 
 ## Not tested
