@@ -9,6 +9,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - `acknowledge-loss` gives up every leaving node that is down, even briefly. A delayed `remove` or `acknowledge-loss` names no
   incarnation, so it can apply to a replacement or to a later loss.
 - Acceptance trusts a blob's recorded holders without reading them. The refill before a removal skips voters that are down.
+- A survey misses a pack whose holders are all down, and the leader removes a dead node without checking the packs.
 - A bucket ingest that skips a known object may not raise its epoch, so a delayed deletion could take it.
 - `receipt` of a stored result creates no evaluation, so a release removes the result although another job has the step.
 - A base may be released between `find_base` and `Start`. A memoized result may be returned with two live copies.
@@ -17,6 +18,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - With `--execute-twice` and a budget, a failure outcome is published without its check (`list_new_publications`).
 - A submission that repeats a job ID with `execute_twice` or a lower `budget` joins the earlier job without an error.
+- A node whose results are only doubted still executes, and can return a new wrong result until a check proves it faulty.
 - A witness has no code origin if the module leaves both caches during the execution.
 - `would_check_own_reduction` takes an unreachable record as absent, so a node may then check its own tail call.
 - A node whose suspicion the log rejects is not doubted either. An output that failed through a suspect's step is not reviewed.
@@ -34,6 +36,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
 - A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
+- `cluster remove` of a running node waits without a message if a live voter refuses a fragment, or a pack needs a node that is down.
+  With two of five nodes drained, the removal of a dead third is refused.
 - `ok-to-stop` keeps refusing beside a full holder, since its substitutes' copies count as misplaced.
 - Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers. No backoff
   protects the cluster from a job that still kills its node.
