@@ -20,6 +20,7 @@ as it did before nodes could be doubted, and it still allows no healthy node to 
 
 ## Test
 
+The seed proves nothing about the fix, since the simulation no longer checks results after a mere doubt. The test is in
 `crates/node/tests/cluster/unproven_culprits.rs`: `doubted_node_becomes_suspect_when_its_review_proves_it_faulty`.
 
 ## Cost

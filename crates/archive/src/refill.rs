@@ -145,8 +145,8 @@ impl State {
     pub fn is_refill_pending(&self) -> bool {
         let (voter_count, voters) = (self.control.get_voters().len(), self.list_staying_voters());
         // As while a cluster forms: no disk has been replaced, drained or removed.
-        let has_all_first_disks =
-            voters.iter().copied().eq((0..voter_count as u32).map(|n| (n, 0)));
+        let has_all_first_disks = !self.control.has_removed_members()
+            && voters.iter().copied().eq((0..voter_count as u32).map(|n| (n, 0)));
         voter_count > MAX_VOTERS_WITHOUT_PACKS
             && !has_all_first_disks
             && exceeds_tolerance(&voters, &self.surveyed_voters.lock())

@@ -318,6 +318,10 @@ impl Control {
         self.shared.state.borrow().membership.list_voters()
     }
 
+    pub fn has_removed_members(&self) -> bool {
+        !self.shared.state.borrow().membership.removed.is_empty()
+    }
+
     /// The voters once every learner that is up is promoted and every leaving member is removed.
     pub fn get_pending_voters(&self) -> Vec<DiskId> {
         let membership = self.shared.state.borrow().membership.clone();

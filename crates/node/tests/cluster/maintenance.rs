@@ -381,7 +381,7 @@ async fn the_packs_of_a_finished_job_survive_the_removal_of_all_their_nodes() {
 /// Some of `inputs` must have lost all their replicas.
 async fn wait_until_restored(cluster: &Cluster, inputs: &[(Value, Hash)]) {
     assert!(inputs.iter().any(|(_, hash)| count_copies(cluster, hash) == 0));
-    let storage = &cluster.nodes[&7].storage;
+    let storage = &cluster.get_gateway().storage;
     let hashes: Vec<Hash> = inputs.iter().map(|(_, hash)| *hash).collect();
     wait_until("the inputs are restored", async || {
         let locations = storage.locate_or_restore_objects(TENANT, &hashes).await;
@@ -461,6 +461,27 @@ async fn the_packs_on_leaving_nodes_that_are_down_survive_their_removal() {
     wait_until("seven voters", async || control.get_voters().len() == 7).await;
 
     (0..7).chain([8, 10, 12]).for_each(|node| cluster.destroy_node(node));
+    wait_until_restored(&cluster, &inputs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_is_down_while_the_highest_indexes_leave_gets_its_fragments() {
+    let mut cluster = Cluster::start(10).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    cluster.crash_node(2);
+    sleep(Duration::from_secs(30)).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    run_accepted_job(&mut cluster, &inputs).await;
+    for node in [9, 8, 7] {
+        let control = cluster.get_gateway().control();
+        control.propose(hashfold_control::Command::Remove { node }).await.unwrap();
+        wait_until("the node leaves", async || control.get_voters().len() == node as usize).await;
+        cluster.destroy_node(node);
+    }
+    cluster.start_node(2).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+
+    [1, 3, 5].into_iter().for_each(|node| cluster.destroy_node(node));
     wait_until_restored(&cluster, &inputs).await;
 }
 
