@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
-const FORMAT_FILE: &str = "format.hashfold-store-3";
+const FORMAT_FILE: &str = "format.hashfold-store-4";
 const NODE_COUNT: usize = 7;
 
 /// Declares a module for each release, with a test for each check.
@@ -41,7 +41,7 @@ macro_rules! declare_release_tests {
     )*};
 }
 
-declare_release_tests!(release_e766293: "e766293", release_437c4ec: "437c4ec");
+declare_release_tests!(release_e766293: "e766293", release_437c4ec: "437c4ec", release_a405c0b: "a405c0b");
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
 #[derive(Deserialize)]
@@ -242,7 +242,9 @@ fn check_first_start(fixture: Fixture) {
     fixture.check_everything();
     for index in 0..NODE_COUNT {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
-        for name in ["format.hashfold-store-1", "format.hashfold-store-2"] {
+        for name in
+            ["format.hashfold-store-1", "format.hashfold-store-2", "format.hashfold-store-3"]
+        {
             assert!(!fixture.get_store_path(index).join(name).exists());
         }
         assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());

@@ -17,9 +17,9 @@ use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
 /// Covers the layout of every file that this crate writes, and of everything stored in them.
-const FORMAT: &str = "hashfold-store-3";
+const FORMAT: &str = "hashfold-store-4";
 /// This release reads these too. Each component converts its own data, and notes its own progress.
-const EARLIER_FORMATS: [&str; 2] = ["hashfold-store-1", "hashfold-store-2"];
+const EARLIER_FORMATS: [&str; 3] = ["hashfold-store-1", "hashfold-store-2", "hashfold-store-3"];
 
 pub struct RealDisk {
     path: PathBuf,
