@@ -5,7 +5,7 @@
 
 use crate::ControlError;
 use crate::consensus::{LogUpdate, LogWrite, SavedState};
-use crate::state::{State, StateV1, StateV2};
+use crate::state::{State, StateV1, StateV2, StateV3};
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +50,7 @@ fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
     match bytes.split_first() {
         Some((1, body)) => convert_record::<StateV1>(body),
         Some((2, body)) => convert_record::<StateV2>(body),
+        Some((3, body)) => convert_record::<StateV3>(body),
         _ => wire::decode_versioned(FORMAT_VERSION, bytes),
     }
 }

@@ -7,6 +7,7 @@
 
 mod disk_ledger;
 mod drains;
+mod history;
 mod jobs;
 mod membership;
 #[cfg(test)]
@@ -20,6 +21,7 @@ mod statements;
 mod tenants;
 mod version_1;
 mod version_2;
+mod version_3;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use drains::{DrainState, MembershipCommand};
@@ -30,6 +32,7 @@ pub use reviews::{Doubts, ReviewCommand};
 pub use statements::{Payment, Settlement, StatementState, Verification};
 pub use version_1::StateV1;
 pub use version_2::StateV2;
+pub use version_3::StateV3;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::{Records, Value};
@@ -67,6 +70,7 @@ pub struct State {
     /// Kept after a removal, so that no generation repeats at an index.
     pub drains: Arc<BTreeMap<NodeIndex, DrainState>>,
     pub protection_counts: Arc<BTreeMap<TenantId, u64>>,
+    pub history: Arc<history::History>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -129,6 +133,7 @@ impl State {
         let log_index = entry.position.index;
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
         self.position = entry.position;
+        self.record_history(entry);
         let (mut results, previous_membership) = (Vec::new(), self.membership.clone());
         if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
             self.placement_log_index = log_index;

@@ -44,9 +44,7 @@ impl From<StateV2> for State {
             settlement_count: state.settlement_count,
             placement_log_index: state.placement_log_index,
             provisional_queues: state.provisional_queues,
-            stability: None,
-            drains: Arc::default(),
-            protection_counts: Arc::default(),
+            ..Self::default()
         }
     }
 }

@@ -1,0 +1,51 @@
+//! The terms of the applied entries, which show whether two states stem from one log.
+//!
+//! They always do, unless a disk was rolled back while every node that could tell was unreachable.
+//! Two majorities can then commit different entries at one index, and even in one term.
+
+use super::State;
+use crate::entry::Entry;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const MAX_TERM_COUNT: usize = 4096;
+/// Every node applies all entries of this format, whichever checkpoint it was upgraded with.
+const FIRST_RECORDED_FORMAT_VERSION: u8 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TermStart {
+    term: u64,
+    first_index: u64,
+    /// Of the term's first entry with a payload. It tells two leaders of one term apart.
+    checksum: Option<u32>,
+}
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History(VecDeque<TermStart>);
+
+impl State {
+    pub(super) fn record_history(&mut self, entry: &Entry) {
+        let (last, has_payload) = (self.history.0.back().copied(), !entry.data.is_empty());
+        let is_recorded = last.is_some()
+            || has_payload && entry.get_format_version() >= FIRST_RECORDED_FORMAT_VERSION;
+        let current = last.filter(|start| start.term == entry.position.term);
+        if !is_recorded || current.is_some_and(|start| start.checksum.is_some()) {
+            return;
+        }
+        let starts = &mut Arc::make_mut(&mut self.history).0;
+        if current.is_some() {
+            starts.pop_back();
+        } else if starts.len() == MAX_TERM_COUNT {
+            starts.pop_front();
+        }
+        let compute_checksum =
+            || hashfold_model::Hash::from(blake3::hash(&entry.data)).get_prefix();
+        starts.push_back(TermStart {
+            term: entry.position.term,
+            first_index: current.map_or(entry.position.index, |start| start.first_index),
+            checksum: has_payload.then(|| compute_checksum() as u32),
+        });
+    }
+}
