@@ -9,7 +9,7 @@ use hashfold_model::NodeIndex;
 use hashfold_sandbox::CompilationLimits;
 use serde::Deserialize;
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -195,8 +195,15 @@ fn select_listen_address(host: &str) -> IpAddr {
         Ok(address) if address.is_loopback() => address,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        Err(_) if has_only_ipv6_addresses(host) => Ipv6Addr::UNSPECIFIED.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     }
+}
+
+fn has_only_ipv6_addresses(name: &str) -> bool {
+    (name, 0)
+        .to_socket_addrs()
+        .is_ok_and(|mut addresses| addresses.all(|address| address.is_ipv6()))
 }
 
 fn parse_seconds(name: &str, seconds: Option<f64>) -> Result<Option<Duration>> {
@@ -258,7 +265,10 @@ impl NodeArguments {
             credentials: (self.credentials.or(file.credentials))
                 .with_context(|| describe_missing("credentials"))?,
             seeds: seeds.iter().map(format_seed).collect(),
-            listen_address: self.listen.or(file.listen).unwrap_or(select_listen_address(&host)),
+            listen_address: self
+                .listen
+                .or(file.listen)
+                .unwrap_or_else(|| select_listen_address(&host)),
             host,
             peer_port,
             api_port,
@@ -301,6 +311,13 @@ mod tests {
         assert_eq!((&*configuration.host, configuration.peer_port), ("b", 9000));
         assert!(configuration.listen_address.is_unspecified());
         assert_eq!(configuration.memory.cache_bytes, 2 << 20);
+    }
+
+    #[test]
+    fn a_name_with_only_ipv6_addresses_listens_on_ipv6() {
+        // These are not `IpAddr` literals, and the resolver answers them without a name server.
+        assert_eq!(select_listen_address("fe80::1%1"), Ipv6Addr::UNSPECIFIED);
+        assert_eq!(select_listen_address("10.1"), Ipv4Addr::UNSPECIFIED);
     }
 
     #[test]
