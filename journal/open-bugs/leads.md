@@ -44,7 +44,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Step records and the control log can fill a disk's reserve. A read error under a spilled result is a `SIGBUS`.
 - 1,024 open uploads of one tenant fill a holder's limit for all tenants. Revoked tokens count toward a tenant's limit for good.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
-- The lowest seed needs `admin-token` at every start. A timeline was twice empty directly after its job had finished.
+- The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`. A multipart upload whose lease expires is not aborted.
 - A bucket write ends if its server stops reading for 7 s. One directory marker with a nonzero size fails a whole listing.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.

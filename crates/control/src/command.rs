@@ -141,6 +141,11 @@ pub enum Command {
         view_version: u64,
         repaired_nodes: Vec<NodeIndex>,
     },
+    /// Precedes the `Finish` of a job that did not succeed. Ignored if the job has ended.
+    RecordProgress {
+        job: JobId,
+        finished_step_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -5,7 +5,9 @@ use crate::entry::flatten_command;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
 use crate::options::REQUEST_TIMEOUT;
-use crate::record::{Record, Records, Value, derive_job_key, derive_tenant_job_key};
+use crate::record::{
+    Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
+};
 use crate::shared::Shared;
 use crate::table::LocalTable;
 use crate::{
@@ -284,6 +286,15 @@ impl Control {
         let read_entry =
             |(ordinal, job)| Some(self.get_job(job).transpose()?.map(|entry| (ordinal, entry)));
         jobs.into_iter().filter_map(read_entry).collect()
+    }
+
+    /// `None` unless the job has failed or was cancelled, in log entries of format 5 or later.
+    pub fn get_finished_step_count(&self, job: JobId) -> Result<Option<u64>, ControlError> {
+        let key = derive_progress_key(job);
+        Ok(match self.shared.table.read_table(|table| table.get_record(key))? {
+            Some(Record { value: Value::FinishedStepCount(count), .. }) => Some(count),
+            _ => None,
+        })
     }
 
     /// Reads the local state, so a token that was just created elsewhere needs a read barrier.

@@ -57,6 +57,8 @@ pub enum Value {
     Provisional(crate::ProvisionalPayment),
     /// A tenant's n-th protection.
     Protection(Box<crate::Protection>),
+    /// The finished steps of a job that failed or was cancelled.
+    FinishedStepCount(u64),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -98,6 +100,10 @@ pub fn derive_job_key(job: JobId) -> Hash {
 
 pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
     derive_key(&(2u8, tenant, ordinal))
+}
+
+pub fn derive_progress_key(job: JobId) -> Hash {
+    derive_key(&(3u8, job))
 }
 
 pub fn derive_payment_key(job: JobId, ordinal: u32) -> Hash {

@@ -3,12 +3,19 @@
 const SVG_TAGS = new Set(["svg", "rect"]);
 const countFormat = new Intl.NumberFormat("en");
 
+/** Shows the characters that would reorder the text after them. */
+function escapeBidiControls(text) {
+  const escape = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
+  return text.replace(/[\u202a-\u202e\u2066-\u2069]/g, escape);
+}
+
 export function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag)
     ? document.createElementNS("http://www.w3.org/2000/svg", tag)
     : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat());
+  const escapeText = (child) => (typeof child === "string" ? escapeBidiControls(child) : child);
+  element.append(...children.flat().map(escapeText));
   return element;
 }
 

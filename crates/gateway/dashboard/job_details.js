@@ -1,5 +1,5 @@
 // Loads the job that a link names. Only a finished job's summary and timeline grow with its number
-// of steps, and they are requested once.
+// of steps, so they are requested again only if its status or `doubtCount` has changed.
 
 import { fetchJson } from "./api.js";
 import { isFinished } from "./job_views.js";
@@ -14,11 +14,15 @@ async function resolveLink(link, jobList) {
   return { message: `${ids.length ? "Several job IDs start" : "No job ID starts"} with ${link}.` };
 }
 
-/** `previous` is an earlier result. A new determinism fault can change a finished job's outputs. */
-export async function loadDetails(link, faultCount, previous, jobList) {
+/** Running the graph again can confirm an output without changing the job's status. */
+function isSettled(job) {
+  return isFinished(job) && !job.failures.some(({ status }) => status === "unconfirmed");
+}
+
+/** `previous` is an earlier result. `doubtCount` counts the faults and suspects, which can change outputs. */
+export async function loadDetails(link, doubtCount, previous, jobList) {
   if (!link) return { link, message: "No job is selected." };
   const known = previous.link === link ? previous : {};
-  if (known.isFinal && known.faultCount === faultCount) return known;
   const { id, message } = known.job ? { id: known.job.job } : await resolveLink(link, jobList);
   if (!id) return { link, message };
 
@@ -26,6 +30,8 @@ export async function loadDetails(link, faultCount, previous, jobList) {
     if (error.status !== 404) throw error;
   });
   if (!status) return { link, message: `Job ${id} was not found.` };
+  const version = JSON.stringify([status, doubtCount]);
+  if (known.isFinal && known.version === version) return known;
   try {
     const [job, timeline] = await Promise.all([
       isFinished(status) ? fetchJson(`jobs/${id}/summary`) : status,
@@ -33,11 +39,11 @@ export async function loadDetails(link, faultCount, previous, jobList) {
     ]);
     // While a job has no coordinator, its timeline is empty.
     const newestTimeline = timeline.duration_us ? timeline : known.timeline;
-    return { link, job, timeline: newestTimeline, isFinal: isFinished(job), faultCount };
+    return { link, job, timeline: newestTimeline, isFinal: isSettled(job), version };
   } catch (error) {
     // The status is in the control log, so it outlasts a report that was released or lost.
     if (!error.status || error.status === 401) throw error;
     const message = `The job's report is unavailable: ${error.message}.`;
-    return { link, job: status, message, isFinal: error.status < 500, faultCount };
+    return { link, job: status, message, isFinal: error.status < 500, version };
   }
 }

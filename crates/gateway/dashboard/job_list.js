@@ -57,8 +57,8 @@ export class JobList {
 
   /** Returns the IDs that start with `prefix`, or at least two of them. */
   async findJobIds(prefix) {
-    const scopes = [{ all_tenants: true }, { tenant: this.#filter.tenant }];
-    const requests = scopes.map((scope) => fetchJson("jobs", { ...scope, id_prefix: prefix, limit: 2 }));
-    return [...new Set((await Promise.all(requests)).flat().map(({ job }) => job))];
+    const findJobs = (state) => fetchJson("jobs", { all_tenants: true, state, id_prefix: prefix, limit: 2 });
+    const jobs = [...(await findJobs("unfinished")), ...(await findJobs("finished"))];
+    return [...new Set(jobs.map(({ job }) => job))];
   }
 }

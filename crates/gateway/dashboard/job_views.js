@@ -13,6 +13,12 @@ import {
 } from "./elements.js";
 
 const JOB_SEVERITIES = { succeeded: "good", failed: "bad", cancelled: "note" };
+const VERDICTS = {
+  failed: "failed",
+  determinism_fault: "has a determinism fault",
+  unconfirmed: "is unconfirmed",
+  not_found: "was not found",
+};
 
 export function isFinished(job) {
   return job.state in JOB_SEVERITIES;
@@ -28,7 +34,7 @@ function renderState({ state, is_released }) {
 }
 
 function renderProgress(job) {
-  if (isFinished(job)) return formatQuantity(job.step_count, "step");
+  if (job.state === "succeeded") return formatQuantity(job.step_count, "step");
   return [
     createElement("progress", { value: job.finished_step_count, max: job.step_count }),
     `${formatCount(job.finished_step_count)} of ${formatCount(job.step_count)}`,
@@ -61,8 +67,8 @@ export function renderJobs({ jobs, isFiltered, hasMoreUnfinished }, selectedId, 
 function renderFailures({ failures, failed_output_count }) {
   if (failed_output_count === 0) return [];
   const createItem = ({ name, status, error }) => {
-    const verdict = status === "failed" ? "failed" : "has a determinism fault";
-    const title = createElement("span", { class: "bad" }, `Output “${name}” ${verdict}:`);
+    const parts = ["Output “", createElement("bdi", {}, name), `” ${VERDICTS[status]}:`];
+    const title = createElement("span", { class: "bad" }, parts);
     return createElement("li", {}, title, createElement("pre", {}, error));
   };
   const omittedCount = failed_output_count - failures.length;
@@ -83,7 +89,8 @@ export function renderJob({ job, message }) {
     ["Progress", renderProgress(job)],
     ["Executions", formatCount(job.execution_count)],
     ["Memo hits", formatCount(job.memo_hit_count)],
-    ["Transferred", formatBytes(job.transferred_bytes)],
+    // Transfers are counted only for the cluster's first tenant.
+    ...(job.transferred_bytes ? [["Transferred", formatBytes(job.transferred_bytes)]] : []),
     ["Price", formatQuantity(job.price, "credit") + (job.is_price_provisional ? " (provisional)" : "")],
   ];
   const createField = ([name, value]) =>
@@ -129,8 +136,10 @@ export function renderTimeline(jobId, timeline) {
     createNumberColumn("Executing", "executing_us", formatDuration),
     createNumberColumn("Waiting for data", "waiting_us", formatDuration),
     createNumberColumn("Idle", "idle_us", formatDuration),
-    createNumberColumn("Transferred", "transferred_bytes", formatBytes),
   ];
+  if (timeline.nodes.some((node) => node.transferred_bytes)) {
+    columns.push(createNumberColumn("Transferred", "transferred_bytes", formatBytes));
+  }
   const slots = formatQuantity(timeline.slot_count, "slot");
   return [
     createNote(`Job ${jobId} on ${slots}. Planning took ${formatDuration(timeline.planning_us)}.`),

@@ -45,7 +45,10 @@ function getProblem(poller) {
 }
 
 function showNodes() {
-  if (nodes) showSection("nodes", renderNodes(...nodes, getProblem(nodePoller) !== null));
+  if (!nodes) return;
+  // Only a leader marks nodes as down.
+  const isStale = getProblem(nodePoller) !== null || nodes[0].leader === null;
+  showSection("nodes", renderNodes(...nodes, isStale));
 }
 
 function showJobs() {
@@ -74,7 +77,8 @@ function showStaleness() {
     if (poller === nodePoller) showNodes();
   }
   const problems = new Set(Object.values(SECTION_POLLERS).map(getProblem).filter(Boolean));
-  const warning = problems.size ? `The page is out of date: ${[...problems].join("; ")}.` : "";
+  const subject = document.querySelector("main").hidden ? "The token is not checked yet" : "The page is out of date";
+  const warning = problems.size ? `${subject}: ${[...problems].join("; ")}.` : "";
   if (getElement("error").textContent !== warning) getElement("error").textContent = warning;
 }
 
@@ -90,6 +94,8 @@ async function fetchHealthReports() {
 
 async function refreshNodes() {
   nodes = await Promise.all([fetchJson("cluster"), fetchHealthReports()]);
+  // This answer shows that the token is valid.
+  document.querySelector("main")?.removeAttribute("hidden");
   showNodes();
 }
 
@@ -119,7 +125,8 @@ function getLink() {
 }
 
 async function refreshDetails() {
-  const loaded = await loadDetails(getLink(), faultCount, details, jobList);
+  const suspectCount = nodes?.[0].members.filter((member) => member.is_suspect).length ?? 0;
+  const loaded = await loadDetails(getLink(), faultCount + suspectCount, details, jobList);
   if (loaded.link !== getLink()) return;
   details = loaded;
   showDetails();
@@ -146,7 +153,6 @@ function addListListener(id, eventType, changeList) {
 }
 
 function startDashboard() {
-  document.querySelector("main").hidden = false;
   getElement("sign-out").hidden = false;
   const applyFilter = () =>
     jobList.setFilter({ search: getElement("search").value.trim(), tenant: getElement("tenant").value });

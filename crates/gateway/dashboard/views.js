@@ -53,10 +53,9 @@ export function renderNodes(cluster, reports, isStale = false) {
     return { ...member, ...health, state, severity };
   });
   const upNodes = nodes.filter((node) => node.is_up && node.state !== "not answering");
-  const leader = cluster.leader === null ? "there is no leader" : `node ${cluster.leader} leads`;
   const busy = reports ? `${formatCount(sumValues(reports, "busy_slot_count"))} busy of ` : "";
   const summary =
-    `${formatCount(upNodes.length)} of ${formatCount(nodes.length)} nodes are up; ${leader}; ` +
+    `${formatCount(upNodes.length)} of ${formatCount(nodes.length)} nodes are up; node ${cluster.leader} leads; ` +
     `${busy}${formatCount(sumValues(upNodes, "slot_count"))} slots.`;
   const swatches = nodes.map(({ index, state, severity }) =>
     createElement("span", { class: `swatch ${severity}`, title: `node ${index}: ${state}` }),

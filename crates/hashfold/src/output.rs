@@ -1,6 +1,6 @@
 //! Standard output, as JSON Lines or as text.
 
-use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, JobStatus};
+use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, JobState, JobStatus};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use std::borrow::Cow;
@@ -45,7 +45,12 @@ impl Write for Output {
 /// Escapes control characters other than newlines and tabs, so that names and a step's standard
 /// error cannot control the terminal.
 pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
-    let is_unsafe = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+    let is_unsafe = |character: char| match character {
+        '\n' | '\t' => false,
+        // These reorder the text after them.
+        '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => true,
+        _ => character.is_control(),
+    };
     if !text.contains(is_unsafe) {
         return text.into();
     }
@@ -107,18 +112,21 @@ fn format_answer(Answer { name, computation, status }: &Answer) -> String {
 
 pub fn format_status(status: &JobStatus) -> String {
     let JobStatus { job, state, step_count, execution_count, memo_hit_count, price, .. } = status;
-    let steps = match state.is_finished() {
+    let steps = match *state == JobState::Succeeded {
         true => step_count.to_string(),
         false => format!("{}/{step_count}", status.finished_step_count),
+    };
+    let transfers = match status.transferred_bytes {
+        0 => String::new(),
+        byte_count => format!("{} transferred, ", HumanBytes(byte_count)),
     };
     let waiting = status.waiting_for.as_ref().map(|cause| format!("; waiting for {cause}"));
     let label = status.label.as_ref().map(|label| format!("; label {label:?}")).unwrap_or_default();
     format!(
         "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
-         {} transferred, {price} credits{}{label}{}",
+         {transfers}{price} credits{}{label}{}",
         state.as_str(),
         if status.is_released { " and released" } else { "" },
-        HumanBytes(status.transferred_bytes),
         if status.is_price_provisional { " (provisional)" } else { "" },
         waiting.unwrap_or_default(),
     )
@@ -130,4 +138,14 @@ pub fn format_dated_status(status: &JobStatus) -> String {
         .unwrap_or(UtcDateTime::MAX);
     let (hour, minute, second) = time.as_hms();
     format!("{}T{hour:02}:{minute:02}:{second:02}Z  {}", time.date(), format_status(status))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_reverse_the_text_after_it() {
+        assert_eq!(escape_control_characters("é\u{202e}b\u{2067}\n"), "é\\u{202e}b\\u{2067}\n");
+    }
 }

@@ -324,3 +324,90 @@ fn a_running_step_occupies_one_slot_throughout_and_under_every_coordinator() {
     let shown_seconds: f64 = axis.lines().last().unwrap().trim_end_matches(" s").parse().unwrap();
     assert!((shown_seconds - duration_us as f64 / 1e6).abs() < 0.01, "{axis}");
 }
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn the_panel_follows_another_tenants_job_through_its_cancellation_and_release() {
+    let browser = Browser::start();
+    let cluster = Cluster::start(1);
+    let token = cluster.create_token("alpha", "submitter");
+    let mut graph = GraphText::new();
+    graph.add_step("first", "echo 1", &[]).add_step("loop", "spin forever", &["first"]);
+    graph
+        .set_key("limits", json!({"fuel": 1u64 << 60}))
+        .write_file(&cluster.workspace, "graph.jsonl");
+    let status = cluster.run_with_token(&token, &["submit", "graph.jsonl"]).get_last_record();
+    let job = get_text(&status, "job");
+    wait_for("the first step", || {
+        (cluster.get_job_status(job)["finished_step_count"] == 1).then_some(())
+    });
+    cluster.expect_success(&["cancel", job]);
+    open_dashboard(&browser, &cluster, 0);
+    follow_link(&browser, &job[..8]);
+    let text = browser.wait_for_text("#job", "cancelled");
+    assert!(text.contains("1 of 2") && !text.contains("released"), "{text}");
+    cluster.run_with_token(&token, &["release", job]).expect_status(0);
+    browser.wait_for_text("#job", "cancelled, released");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn the_panel_shows_a_refund() {
+    let browser = Browser::start();
+    let cluster = Cluster::start(1);
+    browser.open_page(&cluster.get_node(0).endpoint);
+    // No sequence of node failures makes a price provisional every time, so the API is a mock.
+    let prices = browser.run_script(
+        r#"
+        const { loadDetails } = await import(`${location.origin}/dashboard/job_details.js`);
+        const job = {job: "0".repeat(32), state: "succeeded", price: 9, is_price_provisional: true, failures: []};
+        window.fetch = async () => Response.json(job);
+        const first = await loadDetails(job.job, 0, {});
+        Object.assign(job, {price: 4, is_price_provisional: false});
+        return [first, await loadDetails(job.job, 0, first)].map(details => details.job.price);
+        "#,
+    );
+    assert_eq!(prices, json!([9, 4]));
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn without_a_majority_no_node_counts_as_up_and_no_token_opens_the_page() {
+    let browser = Browser::start();
+    let cluster = Cluster::start(3);
+    let members = cluster.expect_success(&["cluster", "status"]).parse_records();
+    let survivor = members.iter().position(|member| member["is_leader"] == false).unwrap();
+    open_dashboard(&browser, &cluster, survivor);
+    browser.run_script(
+        "window.texts = new Set();
+        setInterval(() => texts.add(document.querySelector('#nodes p').innerText), 20)",
+    );
+    cluster.kill_nodes(&[(survivor + 1) % 3, (survivor + 2) % 3]);
+    browser.wait_for_text("#error", "cannot reach a majority");
+    let texts = browser.run_script("return [...texts]").to_string();
+    assert!(!texts.contains("no leader") && !texts.contains("null"), "{texts}");
+
+    browser.click_element("#sign-out");
+    browser.sign_in("wrong");
+    browser.wait_for_text("#error", "cannot reach a majority");
+    assert_eq!(browser.run_script("return document.querySelector('main').hidden"), true);
+    cluster.restart();
+    browser.wait_for_text("#error", "unknown or revoked");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn a_name_cannot_reverse_the_text_after_it() {
+    let browser = Browser::start();
+    let cluster = Cluster::start(1);
+    let mut graph = GraphText::new();
+    graph.add_step("re\u{2069}\u{202e}port", "exit 1 \u{202e}", &[]);
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    cluster.run_command(&["run", "graph.jsonl"]).expect_status(1);
+    open_dashboard(&browser, &cluster, 0);
+    let text = browser.wait_for_text("#job", "Output");
+    assert!(
+        text.contains(r"“re\u{2069}\u{202e}port” failed") && !text.contains('\u{202e}'),
+        "{text}"
+    );
+}

@@ -24,9 +24,9 @@ pub use billing::Billing;
 pub use component::Component;
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{
-    Answer, AnswerStatus, DeletionStatus, Estimate, GraphChanges, JobError, JobOptions, JobReport,
-    JobState, JobStatus, Jobs, NodeTotals, ProcedureUsage, Retention, Storage, Timeline,
-    TimelineSample, Uploader, extract_ancestry,
+    Answer, AnswerStatus, BUDGET_STOP_PREFIX, DeletionStatus, Estimate, GraphChanges, JobError,
+    JobOptions, JobReport, JobState, JobStatus, Jobs, NodeTotals, ProcedureUsage, Retention,
+    Storage, Timeline, TimelineSample, Uploader, extract_ancestry,
 };
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;

@@ -18,7 +18,7 @@ mod shipped_operation;
 mod topology;
 
 pub use bill::{Bill, ProcedureTotals};
-pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, Spending, Standing};
+pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, Loan, MissingInput,
     Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES,

@@ -42,7 +42,8 @@ pub struct JobQuery {
     pub until_ms: Option<u64>,
     /// The default is the caller's tenant. Only the operator may name another.
     pub tenant: Option<String>,
-    /// Lists the unfinished jobs of every tenant that the caller can see.
+    /// Lists the unfinished jobs of every tenant that the caller can see. With `id_prefix`, `state`
+    /// may select finished ones.
     pub all_tenants: Option<bool>,
     /// The `ordinal` of the previous page's last job. Unlike `skip`, new jobs do not shift it.
     pub before: Option<u64>,

@@ -77,7 +77,7 @@ pub struct JobStatus {
     pub finished_step_count: u64,
     pub execution_count: u64,
     pub memo_hit_count: u64,
-    /// Object bytes moved between nodes for the job.
+    /// Object bytes moved between nodes for the job. They are counted only for the first tenant.
     pub transferred_bytes: u64,
     /// In credits.
     pub price: u64,

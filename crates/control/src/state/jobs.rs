@@ -5,7 +5,9 @@
 
 use super::{CommandError, MemberState, State, Transaction};
 use crate::entry::Transition;
-use crate::record::{Record, Records, Value, derive_job_key, derive_tenant_job_key};
+use crate::record::{
+    Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
+};
 use crate::{JobEnd, JobEntry, JobSpec, Rejection};
 use hashfold_model::{Coverage, DiskId, JobId, Map, NodeIndex};
 use std::sync::Arc;
@@ -213,6 +215,16 @@ impl<R: Records> Transaction<'_, R> {
     pub(super) fn cancel_job(&mut self, job: JobId) -> Result<(), CommandError> {
         if !self.is_finished(job)? {
             self.state.edit_job(job).expect("the job is unfinished").is_cancel_requested = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn record_progress(&mut self, job: JobId, count: u64) -> Result<(), CommandError> {
+        if !self.is_finished(job)? {
+            let record =
+                Record { log_index: self.log_index, value: Value::FinishedStepCount(count) };
+            self.records.put_record(derive_progress_key(job), record)?;
+            self.state.table_index = self.log_index;
         }
         Ok(())
     }

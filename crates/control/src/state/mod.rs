@@ -225,6 +225,9 @@ impl<R: Records> Transaction<'_, R> {
             Command::Settle(settlement) => self.settle_statements(settlement)?,
             Command::Refund(refund) => self.apply_refund(refund)?,
             Command::Cancel { job } => self.cancel_job(job)?,
+            Command::RecordProgress { job, finished_step_count } => {
+                self.record_progress(job, finished_step_count)?;
+            }
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
             Command::AdvanceClock { from_ms } => self.state.advance_clock(from_ms),

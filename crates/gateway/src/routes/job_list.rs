@@ -90,6 +90,23 @@ fn scan_jobs(
     Ok(matches)
 }
 
+/// Like `scan_jobs` for every tenant that `caller` can see.
+fn scan_visible_tenants(
+    control: &Control,
+    caller: Caller,
+    mut query: JobQuery,
+    limit: usize,
+) -> Result<Vec<Match>, ControlError> {
+    let skip_count = query.skip.take().unwrap_or(0) as usize;
+    let (end, mut matches) = (skip_count.saturating_add(limit), Vec::new());
+    for tenant in control.list_tenants().iter().filter(|tenant| caller.can_see_tenant(tenant.id)) {
+        matches.extend(scan_jobs(control, tenant.id, &query, end)?);
+        matches.sort_by_key(|(_, entry)| Reverse(entry.spec.submitted_at_ms));
+        matches.truncate(end);
+    }
+    Ok(matches.into_iter().skip(skip_count).collect())
+}
+
 impl GatewayState {
     /// The tenant's jobs, newest first, including every job that any node has acknowledged.
     pub(super) async fn list_entries(
@@ -133,14 +150,20 @@ impl GatewayState {
                 .await?);
         }
         if query.before.is_some() {
-            let message = "before does not apply to unfinished jobs; use skip";
+            let message = "before does not apply to unfinished jobs or all_tenants; use skip";
             return Err(ApiError::from_invalid_input(message));
         }
+        let lists_finished_jobs = query.state.is_some_and(|state| !state.is_unfinished());
         if covers_all_tenants
-            && (query.tenant.is_some() || query.state.is_some_and(|s| !s.is_unfinished()))
+            && (query.tenant.is_some() || lists_finished_jobs && query.id_prefix.is_none())
         {
-            let message = "all_tenants lists unfinished jobs only, and excludes tenant";
+            let message = "all_tenants excludes tenant, and finds finished jobs only by id_prefix";
             return Err(ApiError::from_invalid_input(message));
+        }
+        if lists_finished_jobs {
+            return Ok(self
+                .run_blocking(move || scan_visible_tenants(&control, caller, query, limit))
+                .await?);
         }
         let mut entries = control.list_unfinished_jobs();
         entries.retain(|entry| {

@@ -45,6 +45,12 @@ impl GatewayState {
         let JobTotals { step_count, execution_count, memo_hit_count, transferred_bytes, price } =
             status.totals;
         let control = self.node.control();
+        let recorded_step_count = match status.state {
+            node::JobState::Failed | node::JobState::Cancelled => {
+                control.get_finished_step_count(status.job).unwrap_or_default()
+            }
+            _ => None,
+        };
         JobStatus {
             job: status.job,
             state: match status.state {
@@ -55,7 +61,7 @@ impl GatewayState {
                 node::JobState::Cancelled => JobState::Cancelled,
             },
             step_count,
-            finished_step_count: status.finished_step_count,
+            finished_step_count: recorded_step_count.unwrap_or(status.finished_step_count),
             execution_count,
             memo_hit_count,
             transferred_bytes,
@@ -420,14 +426,15 @@ async fn cancel_job(
     get_job_status(State(gateway), caller, Path(job)).await
 }
 
-/// Faults come first, and then the outputs whose own steps failed.
+/// Faults come first, then the budget, and then the outputs whose own steps failed.
 fn select_failures(outputs: &[Answer]) -> Vec<AnswerRecord<'_>> {
     let mut failures: Vec<_> =
         outputs.iter().filter(|answer| answer.get_result().is_none()).collect();
     failures.sort_by_key(|answer| match &answer.status {
         AnswerStatus::DeterminismFault(_) => 0,
-        AnswerStatus::Failed(error) if error.starts_with("step ") => 1,
-        _ => 2,
+        AnswerStatus::Failed(error) if error.starts_with(node::BUDGET_STOP_PREFIX) => 1,
+        AnswerStatus::Failed(error) if error.starts_with("step ") => 2,
+        _ => 3,
     });
     // Many outputs can repeat one step's error, but the error of a fault may name no step.
     let mut errors = Set::default();

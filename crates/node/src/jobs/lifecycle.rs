@@ -252,7 +252,7 @@ impl Jobs {
             let commands = [Command::Settle(settlement), guard.clone(), publish]
                 .into_iter()
                 .chain(self.coordinator.create_sample_command(progress));
-            let commands = commands.chain([guard, finish.clone()]).collect();
+            let commands = commands.chain([guard, live.add_progress(finish.clone())]).collect();
             let proposing = self.retention.propose_results(tenant, &report.outputs, commands);
             // The job's end cancels this task, so the base is saved during the commit.
             let saving = async { self.save_base(driver, verified_trees, finish, last_fault_count) };
@@ -331,7 +331,8 @@ impl Jobs {
                 finish => finish,
             };
             if let Ok(finish) = finish
-                && let commands = sample.iter().cloned().chain([settle, finish]).collect()
+                && let commands =
+                    sample.iter().cloned().chain([settle, live.add_progress(finish)]).collect()
                 && let Ok(Ok(_)) =
                     self.retention.propose_results(entry.spec.tenant, &[], commands).await
             {
@@ -357,7 +358,8 @@ impl Jobs {
             let command =
                 self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
             if let Ok(command) = command
-                && let commands = sample.iter().cloned().chain([guard, command]).collect()
+                && let commands =
+                    sample.iter().cloned().chain([guard, live.add_progress(command)]).collect()
                 && self.control.propose(Command::Batch(commands)).await.is_ok()
             {
                 return;

@@ -31,6 +31,7 @@ mod version_1_deletions;
 
 pub(crate) use attachments::Description;
 pub use bases::GraphChanges;
+pub use report::BUDGET_STOP_PREFIX;
 pub(crate) use report::FAULT_MESSAGE;
 pub(crate) use report::{append_diagnostic, describe_budget_stop, describe_step_error};
 pub(crate) use retention::LoggedTombstones;

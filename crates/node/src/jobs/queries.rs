@@ -150,12 +150,18 @@ impl Jobs {
         tenant: TenantId,
         job: JobId,
     ) -> Result<Timeline, JobError> {
-        let entry = self.storage.find_job(tenant, job).await?;
-        if entry.end.is_some() {
-            return Ok(self.storage.load_stored_report(&entry).await?.timeline);
+        let mut entry = self.storage.find_job(tenant, job).await?;
+        if entry.end.is_none() {
+            let request =
+                GetLiveStatus { job, includes_timeline: true, expedites_acceptance: false };
+            if let Some(live) = self.query_coordinator(&entry, request).await {
+                return Ok(live.timeline);
+            }
+            // The job may have ended in an entry that this node has not applied.
+            self.control.wait_for_read_barrier().await?;
+            entry = self.storage.find_job(tenant, job).await?;
         }
-        let request = GetLiveStatus { job, includes_timeline: true, expedites_acceptance: false };
-        Ok(self.query_coordinator(&entry, request).await.unwrap_or_default().timeline)
+        Ok(self.storage.load_stored_report(&entry).await?.timeline)
     }
 
     /// The outputs as the job reported them when it ended, without any later doubt.

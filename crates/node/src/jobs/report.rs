@@ -6,6 +6,7 @@ use super::timeline::MAX_SAMPLE_COUNT;
 use super::types::StoredReport;
 use super::usage::itemize_bill;
 use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
+use hashfold_control::{Command, EndState, OPERATOR_TENANT};
 use hashfold_model::{
     DiagnosticBudget, Hash, Limit, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
     abbreviate_diagnostic, abbreviate_text, quote_name,
@@ -31,8 +32,11 @@ pub(crate) fn describe_step_error(error: &StepError) -> String {
     append_diagnostic(summary, log)
 }
 
+/// Starts the error of each output that the budget withholds.
+pub const BUDGET_STOP_PREFIX: &str = "the job stopped at its budget";
+
 pub(crate) fn describe_budget_stop(budget: Option<u64>) -> String {
-    format!("the job stopped at its budget of {} credits", budget.unwrap_or_default())
+    format!("{BUDGET_STOP_PREFIX} of {} credits", budget.unwrap_or_default())
 }
 
 pub(crate) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
@@ -77,24 +81,25 @@ impl<'a> ProgressObserver<'a> {
 
     fn update_status(&mut self, progress: &mut Progress) {
         let view = self.jobs.get_view();
+        // Fewer bytes move if another tenant has executed a step or stores an input. The first
+        // tenant can read that from the nodes' metrics anyway.
+        let counts_transfers = progress.context().tenant == OPERATOR_TENANT;
         let create_totals = |(node, totals): (_, hashfold_scheduler::WorkerStatus)| NodeTotals {
             node,
             slot_count: view.find_member(node).map_or(0, |member| member.slot_count),
             execution_count: totals.execution_count,
             executing_us: totals.executing_us,
             waiting_us: totals.waiting_us,
-            transferred_bytes: totals.transferred_bytes,
+            transferred_bytes: if counts_transfers { totals.transferred_bytes } else { 0 },
         };
         let mut workers: BTreeMap<_, _> = progress.iterate_worker_totals().collect();
-        // What another tenant executed must look like an execution for this job.
-        for (node, work) in progress.ledger().shared_work() {
-            let totals = workers.entry(*node).or_default();
-            totals.execution_count += work.execution_count;
-            totals.executing_us += work.executing_us;
-        }
-        let nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
+        let shared_work = progress.ledger().shared_work();
+        shared_work.keys().for_each(|node| _ = workers.entry(*node).or_default());
+        let mut nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
+        let elapsed_us = self.start_time.elapsed().as_micros() as u64;
+        self.live.add_shared_work(&mut nodes, shared_work, elapsed_us);
         let sample = TimelineSample {
-            elapsed_us: self.start_time.elapsed().as_micros() as u64,
+            elapsed_us,
             executing_us: nodes.iter().map(|node| node.executing_us).sum(),
             waiting_us: nodes.iter().map(|node| node.waiting_us).sum(),
             finished_step_count: progress.count_finished_steps(),
@@ -122,6 +127,20 @@ impl<'a> ProgressObserver<'a> {
         if timeline.samples.len() > MAX_SAMPLE_COUNT {
             timeline.samples = timeline.samples.iter().copied().step_by(2).collect();
             self.sample_interval *= 2;
+        }
+    }
+}
+
+impl LiveJob {
+    /// Makes a `Finish` command also record how far the job got, unless it succeeded.
+    pub(super) fn add_progress(&self, finish: Command) -> Command {
+        match &finish {
+            Command::Finish { job, end } if end.state != EndState::Succeeded => {
+                let finished_step_count = self.status.lock().finished_step_count;
+                let progress = Command::RecordProgress { job: *job, finished_step_count };
+                Command::Batch(vec![progress, finish])
+            }
+            _ => finish,
         }
     }
 }
@@ -200,6 +219,12 @@ fn is_withheld(progress: &Progress, step: StepIndex, resolution: &StepResolution
     }
 }
 
+/// The first step that was executed or found, and that the budget does not pay for.
+fn find_step_beyond_budget(progress: &Progress) -> Option<StepIndex> {
+    let mut steps = progress.demanded_steps().iter().copied();
+    steps.find(|step| is_withheld(progress, *step, &progress.get_resolution(*step)))
+}
+
 /// One answer for each output label, in the order of `Progress::outputs`.
 fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     let labels = progress.graph().labels();
@@ -224,9 +249,16 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
             summary
         })
     };
+    let budget_message = LazyCell::new(|| {
+        let summary = describe_budget_stop(options.budget);
+        match find_step_beyond_budget(progress) {
+            Some(step) => format!("{summary}, which does not cover {}", name_step(step)),
+            None => summary,
+        }
+    });
     let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {
         resolution if is_withheld(progress, step, &resolution) => {
-            AnswerStatus::Failed(describe_budget_stop(options.budget))
+            AnswerStatus::Failed(budget_message.clone())
         }
         StepResolution::Error { cause, error } => {
             let (summary, log) = split_step_error(error);
@@ -244,7 +276,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
             AnswerStatus::Ok(handle)
         }
         // Only the budget stops a job before its outputs are complete.
-        _ => AnswerStatus::Failed(describe_budget_stop(options.budget)),
+        _ => AnswerStatus::Failed(budget_message.clone()),
     };
     let create_answer = |label: &hashfold_model::Label| Answer {
         name: Some(label.name.clone()),

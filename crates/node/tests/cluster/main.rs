@@ -29,6 +29,7 @@ mod restoration;
 mod sampled_checks;
 mod static_graphs;
 mod sweep;
+mod timelines;
 mod tokens;
 mod unproven_culprits;
 mod upgrade;
