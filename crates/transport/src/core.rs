@@ -3,6 +3,7 @@
 //! Every pending call ends with a reply, an error or its caller's timeout. No packet is sent while
 //! `state` is locked.
 
+mod blockages;
 mod detours;
 mod keepalive;
 mod monitor;
@@ -249,6 +250,8 @@ impl Core {
         let mut state = self.state.lock();
         if state.liveness.get_reachability(to) == Reachability::Silent {
             return Err(create_silence_error(to));
+        } else if lane != Lane::Urgent && state.liveness.is_blocked(to) {
+            return Err(blockages::create_blockage_error(to));
         }
         let relay = self.select_relay(&mut state, to, lane, &body);
         let relayed = relay.map(|relay| RelayedRequest {
@@ -319,8 +322,12 @@ impl Core {
                 self.state.lock().grid.bypass_relays(target);
                 return self.repeat_relayed_calls(|to, _| to == target);
             }
-            Header::Ping => return drop(self.send_on_channel(&**channel, Header::Pong.into())),
-            Header::Pong => return self.record_round_trip(from),
+            Header::Ping => {
+                let pong = Packet { header: Header::Pong, ..packet };
+                return drop(self.send_on_channel(&**channel, pong));
+            }
+            Header::Pong => return self.handle_pong(from, &packet.body),
+            Header::Blocked => return self.handle_blockage(from),
             Header::ClusterId(_) => return,
             Header::Detour(_) => return self.handle_detour(from, packet),
         };

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const BLOCKED_PROBE_TICK_COUNT: u32 = 20;
 
 /// Durations in ticks.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +68,7 @@ struct Peer {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct TickEffects {
     pub peers_to_ping: Vec<NodeIndex>,
+    pub peers_to_probe: Vec<NodeIndex>,
     pub silent_peers: Vec<NodeIndex>,
 }
 
@@ -74,11 +76,13 @@ pub(crate) struct TickEffects {
 #[derive(Default)]
 pub(crate) struct Liveness {
     peers: BTreeMap<NodeIndex, Peer>,
+    /// The peers that may answer pings but exchange no data, with the ticks until their next probe.
+    blocked_peers: BTreeMap<NodeIndex, u32>,
 }
 
 impl Liveness {
     pub fn is_idle(&self) -> bool {
-        self.peers.is_empty()
+        self.peers.is_empty() && self.blocked_peers.is_empty()
     }
 
     pub fn get_reachability(&self, node: NodeIndex) -> Reachability {
@@ -86,7 +90,19 @@ impl Liveness {
     }
 
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
-        self.get_reachability(node) == Reachability::Reachable
+        self.get_reachability(node) == Reachability::Reachable && !self.is_blocked(node)
+    }
+
+    pub fn is_blocked(&self, node: NodeIndex) -> bool {
+        self.blocked_peers.contains_key(&node)
+    }
+
+    pub fn record_blockage(&mut self, node: NodeIndex) {
+        self.blocked_peers.insert(node, 0);
+    }
+
+    pub fn end_blockage(&mut self, node: NodeIndex) {
+        self.blocked_peers.remove(&node);
     }
 
     /// Whether `node` has left a ping unanswered for a whole ping interval.
@@ -162,6 +178,14 @@ impl Liveness {
             };
             if is_ping_due {
                 effects.peers_to_ping.push(node);
+            }
+        }
+        for (&node, tick_count) in &mut self.blocked_peers {
+            *tick_count = tick_count.saturating_sub(1);
+            let peer = self.peers.get(&node);
+            if *tick_count == 0 && peer.is_none_or(|p| p.reachability == Reachability::Reachable) {
+                *tick_count = BLOCKED_PROBE_TICK_COUNT;
+                effects.peers_to_probe.push(node);
             }
         }
         effects

@@ -28,12 +28,15 @@ pub(crate) enum Header {
     RouteFailed {
         target: NodeIndex,
     },
+    /// The pong has the same body.
     Ping,
     Pong,
     /// Precedes the first packet that a node sends on a connection as a member of this cluster.
     ClusterId(u64),
     /// Carries a packet around a stalled link.
     Detour(Box<Detour>),
+    /// On the urgent lane: a connection of another lane delivers nothing to the receiver.
+    Blocked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,4 +124,6 @@ pub(crate) trait Network: Send + Sync {
     fn set_address(&self, node: NodeIndex, address: String);
     /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.
     fn close_channels(&self, node: NodeIndex);
+    /// Like `close_channels`, but keeps the urgent lane.
+    fn close_data_channels(&self, _node: NodeIndex) {}
 }

@@ -214,6 +214,14 @@ impl Network for TlsNetwork {
             peer.close_connections();
         }
     }
+
+    fn close_data_channels(&self, node: NodeIndex) {
+        if let Some(peer) = self.0.peers.write().get_mut(&node) {
+            let lanes = [Lane::Small, Lane::Bulk].into_iter();
+            let connections = lanes.filter_map(|lane| peer.connections[lane as usize].take());
+            connections.for_each(|connection| connection.close());
+        }
+    }
 }
 
 /// Like `TcpStream::connect`, but shows each attempt to the stall monitor.

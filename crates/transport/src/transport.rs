@@ -123,9 +123,14 @@ impl Transport {
         });
     }
 
-    /// The failure detector: false after a refusal, reset or silence, until `node` answers a probe.
+    /// The failure detector: false after a refusal, reset, silence or blockage, until `node` answers a probe.
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
         self.core.is_reachable(node)
+    }
+
+    /// Makes [`Self::is_reachable`] notice a failure of the link to `node` although no call is pending.
+    pub fn probe_peer(&self, node: NodeIndex) {
+        self.core.probe_peer(node);
     }
 
     /// True for a called node about halfway to its silence timeout. It may only be starved of CPU,

@@ -30,13 +30,18 @@ impl Core {
 
     fn abandon_peer(&self, node: NodeIndex, error: &CallError, notifies_subscribers: bool) {
         self.network.close_channels(node);
-        self.fail_calls(node, error);
-        self.repeat_relayed_calls(|_, request| request.relay == node);
-        self.report_route_failure(node);
+        self.abandon_calls(node, error);
         if notifies_subscribers {
             tracing::debug!(%error, "lost a peer");
             let _ = self.disconnections.send(node);
         }
+    }
+
+    /// Fails the calls to `node`, and reroutes those that it relays or that this node relays to it.
+    pub(super) fn abandon_calls(&self, node: NodeIndex, error: &CallError) {
+        self.fail_calls(node, error);
+        self.repeat_relayed_calls(|_, request| request.relay == node);
+        self.report_route_failure(node);
     }
 
     pub(super) fn fail_calls(&self, node: NodeIndex, error: &CallError) {
@@ -85,6 +90,9 @@ impl Core {
         }
         for node in effects.peers_to_ping {
             self.send_ping(node);
+        }
+        for node in effects.peers_to_probe {
+            self.probe_peer(node);
         }
         self.repeat_relayed_calls(|_, request| {
             request.tick_count += 1;

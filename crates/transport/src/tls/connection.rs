@@ -70,10 +70,12 @@ impl Channel for Connection {
         {
             encoder.push_packet(self.lane, Header::ClusterId(cluster_id).into());
         }
-        let retained = (self.lane != Lane::Urgent && packet.can_detour()).then(|| packet.clone());
+        let is_monitored = self.lane != Lane::Urgent;
+        let retained = (is_monitored && packet.can_detour()).then(|| packet.clone());
         encoder.push_packet(self.lane, packet);
         drop(guard);
-        if retained.is_some_and(|packet| self.retained_packets.lock().push_packet(packet))
+        if is_monitored
+            && self.retained_packets.lock().push_packet(retained)
             && let Some((monitor, connection)) =
                 self.stall_monitor.upgrade().zip(self.weak_self.upgrade())
         {

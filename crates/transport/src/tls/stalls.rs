@@ -1,7 +1,7 @@
 //! Notices a connection whose packets the peer's kernel does not acknowledge.
 //!
 //! A connection keeps its recent packets until they are acknowledged. The kernel's own state tells
-//! when, so this costs one system call a tick for each connection in use, and no packet.
+//! when, so this costs up to two system calls a tick for each connection in use, and no packet.
 
 use super::connection::Connection;
 use crate::core::Core;
@@ -17,6 +17,9 @@ use tokio::sync::Notify;
 /// TCP retransmits after at least 200 ms. The second tick gives that packet time to arrive.
 const RETRANSMISSION_TICK_COUNT: u32 = 2;
 const CONNECTION_TICK_COUNT: u32 = 3;
+/// Four retransmissions in a row have failed by then. A peer that is only busy or paused still
+/// acknowledges packets and answers window probes.
+const BLOCKAGE_TICK_COUNT: u32 = 50;
 /// A connection that is never idle keeps only its latest packets.
 const MAX_RETAINED_TICK_COUNT: u32 = 10;
 const MAX_RETAINED_BYTES: usize = 4 << 20;
@@ -41,10 +44,21 @@ fn read_socket_state(socket: RawFd) -> SocketState {
     unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut length) };
     match info {
         libc::tcp_info { tcpi_state: TCP_SYN_SENT, .. } => SocketState::Connecting,
-        libc::tcp_info { tcpi_retransmits: 1.., .. } => SocketState::Retransmitting,
-        libc::tcp_info { tcpi_unacked: 1.., .. } => SocketState::Sending,
+        // If a filter on this machine drops the packets, the kernel counts its attempts as probes.
+        libc::tcp_info { tcpi_retransmits: 1.., .. } | libc::tcp_info { tcpi_probes: 2.., .. } => {
+            SocketState::Retransmitting
+        }
+        _ if info.tcpi_unacked > 0 || read_queued_bytes(socket) > 0 => SocketState::Sending,
         _ => SocketState::Acknowledged,
     }
+}
+
+#[cfg(target_os = "linux")]
+fn read_queued_bytes(socket: RawFd) -> libc::c_int {
+    let mut size_bytes: libc::c_int = 0;
+    // SAFETY: the call writes one `c_int`. After an error `size_bytes` stays 0.
+    unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &mut size_bytes) };
+    size_bytes
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -70,10 +84,11 @@ impl RetainedPackets {
         self.is_stalled
     }
 
-    /// Returns whether the connection must be added to the [`StallMonitor`].
-    pub fn push_packet(&mut self, packet: Packet) -> bool {
-        // The sender repeats these itself.
-        if !self.is_stalled {
+    /// Returns whether the connection must be added to the [`StallMonitor`]. `packet` is `None` if
+    /// it cannot take a detour.
+    pub fn push_packet(&mut self, packet: Option<Packet>) -> bool {
+        // The sender repeats those of a stalled connection itself.
+        if let Some(packet) = packet.filter(|_| !self.is_stalled) {
             self.size_bytes += packet.body.len();
             self.packets.push_back((self.tick, packet));
             self.release_packets(u32::MAX);
@@ -134,11 +149,18 @@ impl StallMonitor {
             }
             tokio::time::sleep(TICK_INTERVAL).await;
             connections.append(&mut self.connections.lock());
+            // A peer that has failed is found silent first.
+            let silent_tick_count = core.get_silence_timeout().div_duration_f64(TICK_INTERVAL);
+            let blockage_tick_count = BLOCKAGE_TICK_COUNT.max(2 * silent_tick_count as u32);
             connections.retain(|connection| {
                 let has_queue = connection.has_queued_packets();
                 let mut retained = connection.retained_packets.lock();
                 let (packets, is_watched) = (retained.handle_tick(has_queue), retained.is_watched);
+                let is_blocked = retained.failing_tick_count == blockage_tick_count;
                 drop(retained);
+                if is_blocked {
+                    core.report_blockage(connection.peer);
+                }
                 for (_, packet) in packets {
                     core.repeat_stalled_packet(connection.peer, packet);
                 }
