@@ -3,6 +3,7 @@
 //! A module of a few kilobytes can cost the compiler gigabytes, and a thread cannot be stopped.
 //! The child reads a request from standard input, watches its own usage, and writes the result to
 //! standard output. It counts CPU time, so a paused or busy machine does not exceed the limit.
+//! While its compiler runs it writes heartbeats, and the parent kills a child that stops doing so.
 
 use crate::compiler::{Compilation, Rejection, compile_module};
 use crate::runtime::{Runtime, RuntimeKind};
@@ -13,9 +14,9 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::os::unix::process::{ExitStatusExt, parent_id};
-use std::process::{Command, Stdio};
+use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
 /// With the memory limit, this bounds the memory of all compilations of a node.
@@ -24,6 +25,13 @@ const MAX_PROCESS_COUNT: usize = 4;
 /// tenth of a busy core, so it still finishes on a machine that other programs keep busy.
 const BACKGROUND_NICE_VALUE: i32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The child writes this at each poll by which the compiler has used another `HEARTBEAT_CPU_TIME`.
+const HEARTBEAT_BYTE: u8 = 0;
+const RESULT_BYTE: u8 = 1;
+const HEARTBEAT_CPU_TIME: Duration = Duration::from_millis(1);
+/// The parent counts intervals instead of reading a clock, so a pause of both does not count.
+const SILENCE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SILENT_INTERVAL_COUNT: u32 = 15;
 /// A process causes these itself. Any other signal comes from outside, as when memory runs out.
 const CRASH_SIGNALS: [i32; 5] =
     [libc::SIGABRT, libc::SIGSEGV, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
@@ -168,18 +176,74 @@ impl CompilerProcess {
     fn run_process(&self, request: Request) -> io::Result<Compilation> {
         let mut child =
             (self.create_command)()?.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        // The child writes nothing before the end of its input.
-        let written = child.stdin.take().expect("it is piped").write_all(&wire::encode(&request));
-        drop(request);
-        let output = child.wait_with_output()?;
-        if output.status.signal().is_some_and(|signal| CRASH_SIGNALS.contains(&signal)) {
-            return Ok(Ok(Err(Rejection::CompilerFailure(output.status.to_string()))));
-        } else if !output.status.success() {
-            return Err(io::Error::other(output.status.to_string()));
+        let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        let (heartbeats, receiver) = mpsc::sync_channel(1);
+        let exchange = move || exchange_messages(stdin, stdout, request, heartbeats);
+        let thread = std::thread::Builder::new().spawn(exchange);
+        let is_silent = wait_for_exchange(&receiver).is_err();
+        if is_silent {
+            child.kill()?;
         }
-        written?;
-        wire::decode(&output.stdout).map_err(io::Error::other)
+        let status = child.wait()?;
+        if is_silent {
+            let timeout = SILENCE_INTERVAL * MAX_SILENT_INTERVAL_COUNT;
+            return Err(io::Error::other(format!("it used no CPU time for {timeout:?}")));
+        }
+        let output = thread?.join().expect("the exchange does not panic");
+        if status.signal().is_some_and(|signal| CRASH_SIGNALS.contains(&signal)) {
+            return Ok(Ok(Err(Rejection::CompilerFailure(status.to_string()))));
+        } else if !status.success() {
+            return Err(io::Error::other(status.to_string()));
+        }
+        wire::decode(&output?).map_err(io::Error::other)
     }
+}
+
+/// Returns the encoded result, and signals `heartbeats` whenever the child writes.
+fn exchange_messages(
+    mut stdin: ChildStdin,
+    mut stdout: ChildStdout,
+    request: Request,
+    heartbeats: SyncSender<()>,
+) -> io::Result<Vec<u8>> {
+    // The child writes nothing before the end of its input.
+    stdin.write_all(&wire::encode(&request))?;
+    drop((stdin, request));
+    let mut marker = [HEARTBEAT_BYTE];
+    while marker == [HEARTBEAT_BYTE] {
+        stdout.read_exact(&mut marker)?;
+        _ = heartbeats.try_send(());
+    }
+    let mut output = Vec::new();
+    while (&mut stdout).take(1 << 20).read_to_end(&mut output)? > 0 {
+        _ = heartbeats.try_send(());
+    }
+    Ok(output)
+}
+
+/// Waits until the sender of `heartbeats` is dropped, or has been silent for too long.
+fn wait_for_exchange(heartbeats: &Receiver<()>) -> Result<(), RecvTimeoutError> {
+    let mut silent_interval_count = 0;
+    while silent_interval_count < MAX_SILENT_INTERVAL_COUNT {
+        match heartbeats.recv_timeout(SILENCE_INTERVAL) {
+            Ok(()) => silent_interval_count = 0,
+            Err(RecvTimeoutError::Timeout) => silent_interval_count += 1,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
+    Err(RecvTimeoutError::Timeout)
+}
+
+/// The CPU time of this process, without that of the calling thread.
+fn read_other_threads_time() -> Duration {
+    let read_clock = |clock| {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the call writes only to `time`.
+        unsafe { libc::clock_gettime(clock, &mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    };
+    read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
+        .saturating_sub(read_clock(libc::CLOCK_THREAD_CPUTIME_ID))
 }
 
 /// The child's main function. The process must exit when it returns, which ends the compiler.
@@ -208,6 +272,7 @@ pub fn serve_compilation() -> io::Result<()> {
         let runtime = Runtime::new(runtime_kind, &options).map_err(|error| format!("{error:#}"));
         sender.send(runtime.and_then(|runtime| compile_module(wasm, &runtime, &options)))
     })?;
+    let (mut output, mut heartbeat_time) = (io::stdout().lock(), Duration::ZERO);
     let compilation: Compilation = loop {
         match (receiver.recv_timeout(POLL_INTERVAL), limits.find_violation()) {
             // Validity is an outcome, so it does not depend on the limits once it is known.
@@ -220,8 +285,14 @@ pub fn serve_compilation() -> io::Result<()> {
             _ if parent_id() != request.parent_id => return Ok(()),
             _ => {}
         }
+        let cpu_time = read_other_threads_time();
+        if cpu_time >= heartbeat_time + HEARTBEAT_CPU_TIME {
+            heartbeat_time = cpu_time;
+            output.write_all(&[HEARTBEAT_BYTE])?;
+            output.flush()?;
+        }
     };
-    let mut output = io::stdout().lock();
+    output.write_all(&[RESULT_BYTE])?;
     output.write_all(&wire::encode(&compilation))?;
     output.flush()
 }

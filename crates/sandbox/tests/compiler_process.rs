@@ -34,3 +34,9 @@ fn killed_or_unstarted_process_is_retried() {
         assert!(matches!(abort, Abort::Transient(_)), "{abort}");
     }
 }
+
+#[test]
+fn stopped_process_is_killed_and_retried() {
+    let abort = execute_with_compiler(|| create_signaled_command("STOP"));
+    assert!(matches!(&abort, Abort::Transient(text) if text.contains("no CPU time")), "{abort}");
+}
