@@ -306,7 +306,7 @@ async fn repair_changes(state: &Arc<State>, changes: &Changes) -> bool {
     let Some(router) = state.create_repair_router() else { return false };
     // Records first: they are small, and objects are found through them.
     let has_all_records = records::repair_records(state, &router, changes).await;
-    let has_all_objects = objects::repair_objects(state, &router, changes).await;
+    let has_all_objects = objects::repair_objects(state, router, changes).await;
     missing::find_missing_objects(state, changes).await && has_all_objects && has_all_records
 }
 

@@ -4,7 +4,7 @@
 //! concurrent requests, so the holders need not agree on who repairs.
 
 use super::Pacer;
-use super::changes::Changes;
+use super::changes::{Cause, Changes, compare_views};
 use super::records::substitutes::{Failures, list_candidates};
 use crate::objects::{ObjectRecord, Offer, Placement};
 use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
@@ -56,7 +56,7 @@ impl ReplicaScanner {
 
 struct Pass<'a> {
     state: &'a Arc<State>,
-    router: &'a Router,
+    router: Arc<Router>,
     pacer: Pacer,
     /// Nodes that failed or were full. The pass sends them nothing more.
     failed_nodes: Failures,
@@ -73,8 +73,9 @@ struct Pass<'a> {
 /// Returns whether this node has no copy left that it should not hold.
 pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
     let changes = state.repair.changes.lock().clone();
+    let router = Arc::new(router);
     let view = router.view();
-    let mut pass = Pass::new(&state, &router, Pacer::new(), true);
+    let mut pass = Pass::new(&state, router.clone(), Pacer::new(), true);
     let mut segments = SegmentCache::new(view, |position| {
         let holders = view.select_holders(position);
         let has_enough_holders = holders.len() >= router.get_required_count(holders.len());
@@ -109,11 +110,12 @@ pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
 }
 
 /// Returns whether every affected local object is now on all its holders.
-pub async fn repair_objects(state: &Arc<State>, router: &Router, changes: &Changes) -> bool {
-    let view = router.view();
+pub async fn repair_objects(state: &Arc<State>, router: Router, changes: &Changes) -> bool {
+    // The first view orders the whole pass, or objects would move into a class that it has scanned.
+    let view = &router.view().clone();
     let all_changes = state.repair.changes.lock().clone();
     let is_affected = changes.create_filter(&all_changes, view);
-    let mut pass = Pass::new(state, router, Pacer::for_changes(changes), false);
+    let mut pass = Pass::new(state, Arc::new(router), Pacer::for_changes(changes), false);
     let mut lost_copy_counts = SegmentCache::new(view, |position| {
         is_affected(position).then(|| all_changes.count_lost_copies(view, position))
     });
@@ -147,7 +149,7 @@ impl State {
 }
 
 impl<'a> Pass<'a> {
-    fn new(state: &'a Arc<State>, router: &'a Router, pacer: Pacer, drops_copies: bool) -> Self {
+    fn new(state: &'a Arc<State>, router: Arc<Router>, pacer: Pacer, drops_copies: bool) -> Self {
         Self {
             state,
             router,
@@ -160,8 +162,26 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// A repair outlasts failures and returns, or one node in a crash loop would restart it without
+    /// end. Each of them schedules its own repair.
     fn is_view_outdated(&self) -> bool {
-        !Arc::ptr_eq(self.router.view(), &self.state.get_view())
+        let view = self.state.get_view();
+        let is_transient = |(node, cause): &(NodeIndex, Cause)| {
+            matches!(cause, Cause::Absence | Cause::Return) && *node != self.state.local_index
+        };
+        !Arc::ptr_eq(self.router.view(), &view)
+            && (self.drops_copies
+                || !compare_views(self.router.view(), &view).iter().all(is_transient))
+    }
+
+    fn update_router(&mut self) {
+        if !Arc::ptr_eq(self.router.view(), &self.state.get_view()) {
+            let router = self.state.create_router();
+            // Views only advance, so this check also covers the one of `router`.
+            if !self.is_view_outdated() {
+                (self.router, self.failed_nodes) = (Arc::new(router), Failures::default());
+            }
+        }
     }
 
     async fn process_page(&mut self, replicas: Vec<Replica>) {
@@ -207,6 +227,7 @@ impl<'a> Pass<'a> {
         if replicas.is_empty() {
             return;
         }
+        self.update_router();
         let (state, drops_copies) = (self.state, self.drops_copies);
         self.pacer.reserve_bytes(state, replicas.len() as u64 * CHECKING_COST_BYTES).await;
         let records = self.read_object_records(&replicas).await;
@@ -313,7 +334,7 @@ impl<'a> Pass<'a> {
         objects: &[(Handle, Position, NodeList)],
         confirmations: &mut [NodeList],
     ) {
-        let router = self.router;
+        let router = &*self.router.clone();
         let last_node = self.drops_copies.then_some(self.state.local_index);
         let mut candidates = SegmentCache::new(router.view(), |position| {
             list_candidates(router.view(), position, last_node)

@@ -377,3 +377,25 @@ async fn records_that_a_search_reaches_count_as_placed_while_their_handoff_is_bl
     let get_health = |node| cluster.get_replication(node).get_health();
     assert!((0..4).any(|node| get_health(node).misplaced_record_segment_count > 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_disk_is_filled_while_another_node_is_in_a_crash_loop() {
+    let options =
+        ReplicationOptions { repair_bytes_per_second: 1 << 20, ..ReplicationOptions::new(1) };
+    let mut cluster = TestCluster::start_with_options(6, options);
+    let objects = create_placed_blobs(0..12_000);
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    let mut hashes = list_hashes(&objects);
+    hashes.retain(|hash| cluster.list_object_holders(hash).contains(&4));
+    cluster.wipe_node(4);
+    for _ in 0..120 {
+        cluster.crash_node(5);
+        cluster.set_up(5, false);
+        sleep(Duration::from_secs(1)).await;
+        cluster.restart_node(5);
+        cluster.set_up(5, true);
+        sleep(Duration::from_millis(500)).await;
+    }
+    hashes.retain(|hash| !cluster.list_object_holders(hash).contains(&4));
+    assert_eq!(hashes.len(), 0);
+}
