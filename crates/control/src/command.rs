@@ -146,6 +146,12 @@ pub enum Command {
         job: JobId,
         finished_step_count: u64,
     },
+    /// The job's coordinator has restarted before it was marked down. Increments the job's epoch if
+    /// that is `epoch`.
+    RestartJob {
+        job: JobId,
+        epoch: u32,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -174,7 +180,7 @@ pub struct JobEntry {
     pub id: JobId,
     pub spec: JobSpec,
     pub coordinator: NodeIndex,
-    /// Increases with each change of `coordinator`.
+    /// Increases with each change or restart of `coordinator`.
     pub epoch: u32,
     /// `Some` once the job is accepted. A finished job keeps only `Coverage::Empty`.
     pub coverage: Option<Coverage>,

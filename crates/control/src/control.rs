@@ -186,6 +186,11 @@ impl Control {
         Ok(result.ok_or(ControlError::Unavailable)??)
     }
 
+    /// While it is set, the leader marks this node down, or this node stops leading.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.shared.is_cut_off.store(is_cut_off, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub fn get_status(&self) -> ControlStatus {
         ControlStatus { is_ready: self.is_ready(), ..*self.shared.status.lock() }
     }

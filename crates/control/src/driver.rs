@@ -200,6 +200,7 @@ impl Driver {
                 return termination;
             }
             self.consensus.set_table_complete(self.shared.table.is_complete());
+            self.consensus.set_cut_off(self.shared.is_cut_off.load(Ordering::Relaxed));
             self.consensus.advance();
             self.send_packets();
             self.start_work();

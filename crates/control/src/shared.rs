@@ -8,7 +8,7 @@ use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -54,6 +54,8 @@ pub struct Shared {
     /// The latest barrier ticket that a reader took.
     pub barrier_ticket: AtomicU64,
     pub barrier: watch::Sender<BarrierProgress>,
+    /// See [`crate::Control::set_cut_off`].
+    pub is_cut_off: AtomicBool,
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
 }
@@ -73,6 +75,7 @@ impl Shared {
             status: Mutex::default(),
             barrier_ticket: AtomicU64::new(0),
             barrier: watch::Sender::default(),
+            is_cut_off: AtomicBool::new(false),
             wakeup,
         }
     }

@@ -103,6 +103,7 @@ impl Node {
         });
         node.register(|node, _, request| node.handle_health_request(request));
         node.tasks.spawn(node.clone().probe_disks());
+        node.tasks.spawn(node.services.clone().monitor_connectivity());
         Ok(node)
     }
 

@@ -1,6 +1,7 @@
 //! Tracks which worker has which step, and what each worker has yet to be told. It knows nothing of
 //! the graph.
 
+use crate::worker_losses::WorkerLosses;
 use crate::{Binding, WorkerCapacity, WorkerStatus};
 use hashfold_model::{NodeIndex, StepIndex};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -98,6 +99,7 @@ pub(crate) struct Dispatcher {
     workers: BTreeMap<NodeIndex, WorkerState>,
     /// Workers that failed, with the time from which they may be used again.
     quarantine: BTreeMap<NodeIndex, Duration>,
+    losses: WorkerLosses,
     workers_to_contact: BTreeSet<NodeIndex>,
     probe_interval: Duration,
     /// Steps were taken back from a worker, and must be planned again.
@@ -113,6 +115,7 @@ impl Dispatcher {
             capacities: Vec::new(),
             workers: BTreeMap::new(),
             quarantine: BTreeMap::new(),
+            losses: WorkerLosses::default(),
             workers_to_contact: BTreeSet::new(),
             probe_interval: PROBE_INTERVAL * if is_nested { NESTED_PROBE_FACTOR } else { 1 },
             has_returned_steps: false,
@@ -175,12 +178,18 @@ impl Dispatcher {
         self.capacities.iter().filter(is_usable).copied().collect()
     }
 
+    pub fn is_backing_off(&self) -> bool {
+        self.now < self.losses.backoff_end_time
+    }
+
     /// Takes back every step of a worker that has forgotten them or cannot be reached.
     fn reset_worker(&mut self, node: NodeIndex) {
         let Some(worker) = self.workers.get_mut(&node) else { return };
         worker.outbox = Outbox::default();
+        let last_contact = worker.last_contact;
         for step in std::mem::take(&mut worker.steps) {
             if self.find_worker(step) == Some(node) {
+                self.losses.record_loss(step, (node, last_contact), self.now);
                 self.unassign_step(step, Some(node));
                 self.has_returned_steps = true;
             }

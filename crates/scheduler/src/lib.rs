@@ -16,6 +16,7 @@ mod progress;
 mod queue;
 mod shipped_operation;
 mod topology;
+mod worker_losses;
 
 pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};

@@ -52,6 +52,10 @@ pub enum Scenario {
     RepairBesideFullDisk,
     /// Two nodes fail as soon as a replaced disk is reported as repaired
     FailuresAfterRepair,
+    /// One node reaches only the leader, and is never healed
+    ReachesOnlyLeader,
+    /// One node crashes soon after each start, without end
+    CrashLoop,
     /// A literal of one graph is a hash in the next
     LiteralInputs,
     /// A release removes an entry of a directory that a base has stored

@@ -142,7 +142,7 @@ pub struct HeartbeatReply {
     /// The sender's log is committed and synced through this entry.
     pub durable_commit_index: u64,
     pub applied_index: u64,
-    /// The sender holds a lease and its disk works.
+    /// The sender holds a lease, its disk works, and it reaches enough members.
     pub is_current: bool,
 }
 

@@ -101,6 +101,7 @@ pub struct Consensus {
     configuration: Configuration,
     timeouts: Timeouts,
     is_table_complete: bool,
+    is_cut_off: bool,
 
     stamp: Stamp,
     peer_stamps: stamps::PeerStamps,
@@ -162,6 +163,7 @@ impl Consensus {
             timeouts: Timeouts::new(0, &options.tuning),
             tuning: options.tuning,
             is_table_complete: false,
+            is_cut_off: false,
             stamp: Stamp {
                 process_nonce: random.random(),
                 initial_sync_count: sync_count,
@@ -196,6 +198,11 @@ impl Consensus {
     /// A node whose table lacks applied records votes, but is not current.
     pub fn set_table_complete(&mut self, is_complete: bool) {
         self.is_table_complete = is_complete;
+    }
+
+    /// A node that exchanges data with too few members votes, but is not current.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
     }
 
     pub fn handle_packet(&mut self, from: NodeIndex, packet: Packet) {
@@ -301,6 +308,7 @@ impl Consensus {
     fn is_current(&self) -> bool {
         self.get_lease_expiry().is_some_and(|expiry| self.now < expiry)
             && self.is_table_complete
+            && !self.is_cut_off
             && !self.persistence.is_stalled(self.now)
     }
 

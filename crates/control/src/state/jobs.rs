@@ -119,6 +119,12 @@ impl State {
         }
     }
 
+    pub(super) fn restart_job(&mut self, job: JobId, epoch: u32) {
+        if let Some(entry) = self.edit_job(job).filter(|entry| entry.epoch == epoch) {
+            entry.epoch += 1;
+        }
+    }
+
     fn edit_job(&mut self, job: JobId) -> Option<&mut JobEntry> {
         Arc::make_mut(&mut self.unfinished_jobs).get_mut(&job).map(Arc::make_mut)
     }

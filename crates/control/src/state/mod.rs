@@ -228,6 +228,7 @@ impl<R: Records> Transaction<'_, R> {
             Command::RecordProgress { job, finished_step_count } => {
                 self.record_progress(job, finished_step_count)?;
             }
+            Command::RestartJob { job, epoch } => self.state.restart_job(job, epoch),
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
             Command::AdvanceClock { from_ms } => self.state.advance_clock(from_ms),

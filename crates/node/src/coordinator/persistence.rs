@@ -3,13 +3,12 @@
 use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
 use crate::rpc::{Persist, Persistence};
-use hashfold_model::{ClusterView, Member, NodeIndex, StepIndex};
+use hashfold_model::{ClusterView, DiskId, NodeIndex, REPLICA_COUNT, Set, StepIndex};
 use hashfold_replication::{Grant, PersistError};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
 const MAX_CALLS_PER_NODE: u32 = 2;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Copying large results takes long. The transport still notices a failed peer at once.
 const PERSIST_TIMEOUT: Duration = Duration::from_secs(1800);
 
@@ -20,6 +19,13 @@ pub(super) struct PersistenceQueue {
     view: Arc<ClusterView>,
     /// A node has failed since the confirmation of the outputs began.
     has_lost_holder: bool,
+    /// Each disk that has gone down during the run. A crash loop must not repeat the confirmation
+    /// without end, so only its first failure does.
+    failed_disks: Set<DiskId>,
+    /// The disks that have failed again since the confirmation began.
+    ignored_disks: Set<DiskId>,
+    /// The version of the last view before those failures.
+    confirmed_view_version: u64,
 }
 
 impl PersistenceQueue {
@@ -27,9 +33,34 @@ impl PersistenceQueue {
         Self {
             waiting: BTreeMap::new(),
             call_counts: BTreeMap::new(),
+            confirmed_view_version: view.version(),
             view,
             has_lost_holder: false,
+            failed_disks: Set::default(),
+            ignored_disks: Set::default(),
         }
+    }
+
+    fn update_view(&mut self, view: Arc<ClusterView>) {
+        let find_member = |(node, incarnation): DiskId| {
+            view.find_member(node).filter(|member| member.incarnation == incarnation)
+        };
+        for old in self.view.members().iter().filter(|old| old.is_up) {
+            let disk = (old.index, old.incarnation);
+            match find_member(disk) {
+                Some(member) if member.is_up => {}
+                Some(_) if !self.failed_disks.insert(disk) => _ = self.ignored_disks.insert(disk),
+                _ => self.has_lost_holder = true,
+            }
+        }
+        // An output has a live copy while fewer than three of the ignored disks are down.
+        let members = Vec::from_iter(self.ignored_disks.iter().map(|disk| find_member(*disk)));
+        let down_count = members.iter().flatten().filter(|member| !member.is_up).count();
+        self.has_lost_holder |= down_count >= REPLICA_COUNT || members.iter().any(Option::is_none);
+        if self.ignored_disks.is_empty() {
+            self.confirmed_view_version = view.version();
+        }
+        self.view = view;
     }
 }
 
@@ -48,19 +79,13 @@ impl Coordinator {
 impl RunDriver {
     /// The outputs that count as durable had three replicas in the view of this version.
     pub fn get_confirmed_view_version(&self) -> u64 {
-        self.persistence.view.version()
+        self.persistence.confirmed_view_version
     }
 
     pub(super) fn record_lost_holders(&mut self) {
         let (queue, view) = (&mut self.persistence, self.coordinator.get_view());
         if view.version() != queue.view.version() {
-            let is_intact = |old: &Member| {
-                view.find_member(old.index)
-                    .is_some_and(|new| new.is_up && new.incarnation == old.incarnation)
-            };
-            queue.has_lost_holder |=
-                queue.view.members().iter().any(|old| old.is_up && !is_intact(old));
-            queue.view = view;
+            queue.update_view(view);
         }
     }
 
@@ -71,6 +96,8 @@ impl RunDriver {
         let is_due =
             std::mem::take(&mut self.persistence.has_lost_holder) && self.goal == RunGoal::Return;
         if is_due {
+            self.persistence.ignored_disks.clear();
+            self.persistence.confirmed_view_version = self.persistence.view.version();
             self.progress.reconfirm_outputs();
         }
         is_due
@@ -119,7 +146,7 @@ impl RunDriver {
             let results = (reply.filter(|results| results.len() == steps.len()))
                 .unwrap_or_else(|| vec![Persistence::Unavailable; steps.len()]);
             if results.iter().all(|result| matches!(result, Persistence::Unavailable)) {
-                tokio::time::sleep(RETRY_DELAY).await;
+                coordinator.wait_for_write_retry(Duration::ZERO).await;
             }
             Event::Persisted(holder, steps.into_iter().zip(results).collect())
         });

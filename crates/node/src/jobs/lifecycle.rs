@@ -48,6 +48,10 @@ async fn run_with_cancellation_timeout<T>(
 impl Jobs {
     pub(super) async fn coordinate_job(&self, entry: JobEntry, live: &LiveJob) {
         let is_resumed = !self.prepared.lock().contains_key(&entry.id);
+        if is_resumed && live.is_from_earlier_process {
+            live.run_while_current(self.record_restart(&entry)).await;
+            return;
+        }
         let running = async {
             let mut requires_whole_costs = false;
             // A run may have settled a new suspect's outcomes, so it starts again from the records.
@@ -141,6 +145,7 @@ impl Jobs {
         {
             return Some(prepared);
         }
+        self.wait_for_backoff(entry, live).await;
         let start_time = Instant::now();
         self.begin_later_run(entry, live);
         loop {

@@ -3,6 +3,7 @@
 mod acceptance;
 mod admission;
 mod attachments;
+mod backoff;
 mod bases;
 mod downloads;
 mod estimate;

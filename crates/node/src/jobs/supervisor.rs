@@ -14,8 +14,9 @@ use hashfold_model::{JobId, Map, Set, TenantId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use tokio::sync::Notify;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,6 +30,9 @@ pub struct LiveStatus {
 #[derive(Default)]
 pub(super) struct LiveJob {
     epoch: u32,
+    /// The job was this node's already when it started.
+    pub is_from_earlier_process: bool,
+    pub backoff_end_time: OnceLock<Instant>,
     /// The job has ended, or has another coordinator.
     superseded: CancellationToken,
     pub cancel_requested: CancellationToken,
@@ -50,6 +54,8 @@ pub struct JobsParts {
     pub(super) reviewer: Reviewer,
     pub(super) retention: Retention,
     live: Mutex<BTreeMap<JobId, Arc<LiveJob>>>,
+    /// `live` has had every job that the log assigned to this node before it became ready.
+    has_caught_up: AtomicBool,
     /// Jobs whose `Start` this node has proposed.
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
@@ -88,6 +94,7 @@ impl Jobs {
             reviewer: reviewer.clone(),
             retention: retention.clone(),
             live: Mutex::default(),
+            has_caught_up: AtomicBool::new(false),
             prepared: Mutex::default(),
             admitted_step_counts: Mutex::default(),
             bases: Mutex::default(),
@@ -120,6 +127,7 @@ impl Jobs {
             jobs.control.wait_until_ready().await;
             loop {
                 jobs.reconcile_jobs();
+                jobs.has_caught_up.store(true, Ordering::Relaxed);
                 jobs.discard_timeline_copies();
                 if changes.changed().await.is_err() {
                     return;
@@ -144,7 +152,11 @@ impl Jobs {
         for (job, entry) in entries {
             let is_cancel_requested = entry.is_cancel_requested;
             let live = live_jobs.entry(job).or_insert_with(|| {
-                let live = Arc::new(LiveJob { epoch: entry.epoch, ..LiveJob::default() });
+                let live = Arc::new(LiveJob {
+                    epoch: entry.epoch,
+                    is_from_earlier_process: !self.has_caught_up.load(Ordering::Relaxed),
+                    ..LiveJob::default()
+                });
                 let (jobs, task_live) = (self.clone(), live.clone());
                 let entry = Arc::unwrap_or_clone(entry);
                 self.tasks.spawn(async move { jobs.coordinate_job(entry, &task_live).await });

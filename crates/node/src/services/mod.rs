@@ -1,5 +1,6 @@
 //! What every component of a node uses: its disk, network, control log and replicas.
 
+mod connectivity;
 mod parts;
 mod records;
 

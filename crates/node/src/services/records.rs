@@ -3,8 +3,10 @@
 use super::Services;
 use hashfold_model::{Hash, StepRecord};
 use std::time::Duration;
+use tokio::time::Instant;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Services {
     /// Retries until three replicas have the records that `create_records` returns.
@@ -12,6 +14,7 @@ impl Services {
         &self,
         create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
     ) -> Vec<StepRecord> {
+        let start_time = Instant::now();
         loop {
             let records = create_records();
             if records.is_empty() {
@@ -21,10 +24,17 @@ impl Services {
                 Ok(records) => return records,
                 Err(error) => {
                     tracing::debug!(%error, "cannot write step records; retrying");
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    self.wait_for_write_retry(start_time.elapsed()).await;
                 }
             }
         }
+    }
+
+    /// Backs off from a write that has failed for `duration`. A node without a lease repeats nothing:
+    /// its requests may still arrive, and it would not learn that their job has ended.
+    pub(crate) async fn wait_for_write_retry(&self, duration: Duration) {
+        tokio::time::sleep((duration / 10).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+        self.control.wait_until_ready().await;
     }
 
     /// Every write of new evidence goes through here, so that it replaces the cache hint.

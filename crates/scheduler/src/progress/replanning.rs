@@ -80,7 +80,7 @@ impl Progress {
 
     /// Ends the loans of the values that no assigned step reads. Call it periodically.
     pub fn release_dead_values(&mut self) {
-        if !self.survey.is_running() && !self.needs_replanning() {
+        if !self.survey.is_running() && !self.needs_replanning() && !self.is_backing_off() {
             let is_assigned = |step: &StepIndex| self.dispatcher.find_worker(*step).is_some();
             self.survey
                 .retain_loans(|step, _| self.topology.get_consumers(step).iter().any(is_assigned));
@@ -95,13 +95,20 @@ impl Progress {
     }
 
     pub fn needs_replanning(&self) -> bool {
-        (self.needs_replanning || self.dispatcher.has_returned_steps) && !self.survey.is_running()
+        (self.needs_replanning || self.dispatcher.has_returned_steps)
+            && !self.survey.is_running()
+            && !self.is_backing_off()
+    }
+
+    /// Whether planning is suspended, because one step has been lost with several workers.
+    pub fn is_backing_off(&self) -> bool {
+        self.dispatcher.is_backing_off()
     }
 
     /// Assigns every step that must run and has no worker, unless a survey or a restoration must end
     /// first. It takes time linear in the graph.
     pub fn update_plan(&mut self) {
-        if self.survey.is_running() {
+        if self.survey.is_running() || self.is_backing_off() {
             return;
         }
         let workers = self.dispatcher.list_usable_workers();

@@ -3,7 +3,7 @@
 use super::{Audit, AuditResult};
 use crate::checker::Promise;
 use crate::client::{Result, describe_error};
-use crate::cluster::{StopKind, wait_until};
+use crate::cluster::wait_until;
 use crate::dataset::Upload;
 use crate::engine::generate_blob;
 use crate::scenario::TENANTS;
@@ -124,10 +124,6 @@ impl Audit {
                 (Promise::Deletion, format!("{tenant:?} cannot remove everything: {error}"))
             })?);
         }
-        // A node that receives nothing repeats its writes without end.
-        let mut running_nodes = self.loss.lost_nodes.clone();
-        running_nodes.retain(|index| self.cluster.find_node(*index).is_some());
-        self.cluster.destroy_machines(&running_nodes, StopKind::Kill).await;
         let survivors = self.list_survivors();
         let find_copy = || {
             survivors.iter().filter(|node| node.control().is_ready()).find_map(|node| {

@@ -6,6 +6,7 @@ mod failures_after_repair;
 mod full_disks;
 mod growth;
 mod interrupted_removal;
+mod lasting_faults;
 mod literal_inputs;
 mod removals;
 mod repair_beside_full_disk;
@@ -26,6 +27,7 @@ use crate::scenario::Scenario;
 use crate::workload::Workload;
 use hashfold_model::{Hash, JobId, NodeIndex, Position, TenantId};
 use hashfold_oracle::Expectation;
+use lasting_faults::LastingFault;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -69,6 +71,10 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::WritesAfterDrain => create_script().run_writes_after_drain().await,
         Scenario::RepairBesideFullDisk => create_script().run_repair_beside_full_disk().await,
         Scenario::FailuresAfterRepair => create_script().run_failures_after_repair().await,
+        Scenario::ReachesOnlyLeader => {
+            create_script().run_lasting_fault(LastingFault::ReachesOnlyLeader).await
+        }
+        Scenario::CrashLoop => create_script().run_lasting_fault(LastingFault::CrashLoop).await,
         _ => return false,
     };
     if let Err(description) = result {

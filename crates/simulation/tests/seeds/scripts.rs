@@ -69,6 +69,16 @@ fn drained_nodes_hand_off_later_uploads_before_they_leave() {
 }
 
 #[test]
+fn jobs_finish_beside_a_node_that_reaches_only_the_leader() {
+    check_seeds(Scenario::ReachesOnlyLeader, 12);
+}
+
+#[test]
+fn jobs_finish_beside_a_node_in_a_crash_loop() {
+    check_seeds(Scenario::CrashLoop, 12);
+}
+
+#[test]
 fn repair_ends_beside_a_disk_that_stays_full() {
     check_seeds(Scenario::RepairBesideFullDisk, 6);
 }

@@ -4,6 +4,7 @@ mod claims;
 mod dispatch;
 mod misses;
 mod sizes;
+mod worker_losses;
 
 use super::Progress;
 use crate::{Binding, WorkerCapacity, WorkerStatus};

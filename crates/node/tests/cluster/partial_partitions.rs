@@ -1,0 +1,133 @@
+//! Nodes that reach the leader, but too few others.
+
+use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
+use hashfold_model::{NodeIndex, TenantId};
+use hashfold_node::{JobOptions, JobState};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const DETECTION_TIME: Duration = Duration::from_secs(30);
+
+async fn start_cluster(node_count: u32) -> Cluster {
+    let cluster = Cluster::start(node_count).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster
+}
+
+fn get_leader(cluster: &Cluster) -> NodeIndex {
+    cluster.get_gateway().control().get_status().leader.unwrap()
+}
+
+/// Drops the packets from `node` to every other follower.
+fn cut_off_follower(cluster: &Cluster, node: NodeIndex) {
+    let leader = get_leader(cluster);
+    assert_ne!(node, leader);
+    let others = cluster.nodes.keys().filter(|other| ![node, leader].contains(other));
+    others.for_each(|other| cluster.network.block_link(node, *other));
+}
+
+fn list_down_nodes(cluster: &Cluster) -> Vec<NodeIndex> {
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    view.members().iter().filter(|member| !member.is_up).map(|member| member.index).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_leaves_a_coordinator_that_reaches_only_the_leader() {
+    let mut cluster = start_cluster(5).await;
+    let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    let (job, description) = (hashfold_model::JobId([1; 16]), parse_graph(&lines).encode());
+    let jobs = &cluster.nodes[&3].jobs;
+    jobs.submit_job(TENANT, job, description.into(), JobOptions::default()).await.unwrap();
+    cut_off_follower(&cluster, 3);
+    let report = cluster.wait_for_report(job).await;
+    cluster.assert_answers(&lines, &report);
+    assert_ne!(report.status.coordinator, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_leave_a_worker_that_reaches_only_the_leader() {
+    let mut cluster = start_cluster(5).await;
+    let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    cut_off_follower(&cluster, 3);
+    cluster.run_checked(&lines).await;
+    assert!(cluster.nodes[&3].worker.get_worker_load().execution_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_node_is_down_for_as_long_as_it_reaches_only_the_leader() {
+    for node_count in [5, 12, 70] {
+        let cluster = start_cluster(node_count).await;
+        cut_off_follower(&cluster, 3);
+        sleep(2 * DETECTION_TIME).await;
+        let views = cluster.get_gateway().control().subscribe_view();
+        let version = views.borrow().version();
+        sleep(DETECTION_TIME).await;
+        assert_eq!((list_down_nodes(&cluster), views.borrow().version()), (vec![3], version));
+        cluster.network.heal();
+        sleep(DETECTION_TIME).await;
+        assert_eq!(list_down_nodes(&cluster), [0; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_is_reserved_while_its_accountant_reaches_only_the_leader() {
+    let cluster = start_cluster(5).await;
+    cut_off_follower(&cluster, 3);
+    sleep(DETECTION_TIME).await;
+    for tenant in (0..32).map(TenantId) {
+        let replication = cluster.nodes[&2].replication();
+        assert_eq!(replication.run_within_quota(tenant, 1000, 10, async {}).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_miss_only_a_minority_stay_up() {
+    for (node_count, left, right) in [(3, &[1][..], &[2][..]), (5, &[1, 2], &[3, 4])] {
+        let cluster = start_cluster(node_count).await;
+        assert_eq!(get_leader(&cluster), 0);
+        cluster.network.partition(left, right);
+        sleep(2 * DETECTION_TIME).await;
+        assert_eq!(list_down_nodes(&cluster), [0; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_finishes_if_every_follower_reaches_only_the_leader() {
+    let mut cluster = start_cluster(5).await;
+    let mut lines = create_reduction(64, |index| format!("sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    (1..5).for_each(|node| cut_off_follower(&cluster, node));
+    assert_eq!(cluster.run_checked(&lines).await.status.state, JobState::Succeeded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_receives_nothing_stops_repeating_its_writes() {
+    let mut cluster = Cluster::start_with_options(5, |options| {
+        if !options.control.descriptor.address.starts_with("node-0") {
+            (options.slot_count, options.control.descriptor.slot_count) = (0, 0);
+        }
+    })
+    .await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("step", "toolbox", "spin 200000000 echo done", &[]),
+    ];
+    cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    while cluster.sum_loads(|load| load.busy_slot_count.into()) == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    (1..5).for_each(|node| cluster.network.block_link(node, 0));
+    let count_requests = || {
+        let methods = cluster.nodes[&0].transport().list_method_counts().into_iter();
+        let methods = methods.filter(|counts| (200..300).contains(&counts.method));
+        methods.map(|counts| counts.request_count).sum::<u64>()
+    };
+    let first_count = count_requests();
+    sleep(4 * DETECTION_TIME).await;
+    let second_count = count_requests();
+    assert!(second_count > first_count);
+    sleep(DETECTION_TIME).await;
+    assert!(count_requests() - second_count < 30, "{}", count_requests() - second_count);
+}
