@@ -29,11 +29,30 @@ impl SharedLimit {
         let reserved = (self.tenant_count.saturating_sub(1) * share).min(self.capacity / 2);
         own_amount <= share || own_amount.saturating_add(excess + reserved) <= self.capacity
     }
+
+    /// Like [`Self::admits`] for an `amount` that cannot be split. A tenant's only request may also
+    /// take the others' unused shares, and has no limit unless another tenant exceeds its share.
+    pub fn admits_whole(self, usage: &Map<TenantId, u64>, tenant: TenantId, amount: u64) -> bool {
+        let is_only_request = usage.get(&tenant).is_none_or(|amount| *amount == 0);
+        let fits = usage.values().sum::<u64>().saturating_add(amount) <= self.capacity
+            || usage.values().all(|amount| *amount <= self.compute_share());
+        is_only_request && fits || self.admits(usage, tenant, amount)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_requests_of_other_tenants_do_not_block_a_large_one() {
+        let limit = SharedLimit { capacity: 800, tenant_count: 4 };
+        let admits = |usage: [u64; 2], amount| {
+            limit.admits_whole(&(0..).map(TenantId).zip(usage).collect(), TenantId(0), amount)
+        };
+        assert!(admits([0, 1], 700) && admits([0, 100], 900) && admits([0, 200], 600));
+        assert!(!admits([0, 200], 601) && !admits([700, 1], 50));
+    }
 
     /// What each tenant gets if, in turn, each takes all that it can.
     fn fill_limit(tenant_count: u32) -> Vec<u64> {

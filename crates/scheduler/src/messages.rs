@@ -342,6 +342,11 @@ pub enum StepResult {
     Unable,
     /// Like `Unable`, but the step is aborted once several nodes have reported it.
     CompilerFailure(String),
+    /// The node has too little memory for the step. It is aborted with `message` if that repeats.
+    ExceedsMemory {
+        larger_worker: NodeIndex,
+        message: String,
+    },
     /// The execution outlasted the node's wall-time timeout, and should be retried with a longer one.
     TimedOut,
     /// The worker received this value from the step's producer, and then another one.

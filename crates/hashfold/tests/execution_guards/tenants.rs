@@ -98,6 +98,29 @@ fn repeated_preemptions_earn_an_endless_step_no_protection_from_steps_within_the
 }
 
 #[test]
+fn a_large_step_finishes_although_another_tenant_keeps_displacing_it() {
+    let cluster = start_cluster("2", &MEMORY);
+    let command = "allocate 500000000 spin 3000000000";
+    let status = submit_steps(&cluster, ("large", "submit"), command, 1).get_last_record();
+    let mut round_count = 0;
+    // No small step fits beside the large one.
+    while cluster.get_job_status(get_text(&status, "job"))["state"] != "succeeded" {
+        expect_echo(&cluster, &format!("small-{round_count}"), "allocate 250000000", 1);
+        round_count += 1;
+        assert!(round_count < 3000, "the large step is still displaced");
+    }
+    assert!(cluster.sum_metric(PREEMPTIONS) > 0);
+}
+
+#[test]
+fn a_step_that_exceeds_the_memory_of_one_node_runs_on_a_larger_one() {
+    let cluster = Cluster::start_with(3, &["--slots", "1"], &MEMORY);
+    cluster.kill_nodes(&[2]);
+    cluster.start_node(2, &[]);
+    expect_echo(&cluster, "large", "allocate 700000000", 6);
+}
+
+#[test]
 fn a_step_that_can_never_fit_fails_and_is_not_memoized() {
     let cluster = start_cluster("1", &MEMORY);
     let command = "allocate 700000000 echo done";

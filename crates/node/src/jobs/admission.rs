@@ -105,8 +105,7 @@ impl Jobs {
             MAX_COORDINATED_STEP_COUNT.min(self.options.graph_memory_bytes / STEP_STATE_BYTES);
         let step_limit = SharedLimit { capacity, tenant_count };
         let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };
-        let has_room = local_step_counts.values().all(|count| *count == 0)
-            || step_limit.admits(&local_step_counts, tenant, step_count);
+        let has_room = step_limit.admits_whole(&local_step_counts, tenant, step_count);
         if !has_room || !job_limit.admits(&job_counts, tenant, 1) {
             return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
         }

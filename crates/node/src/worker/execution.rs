@@ -10,8 +10,8 @@ use super::{State, Task};
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
     Abort, Argument, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle, Hash,
-    Kind, Limit, Limits, Location, Map, NodeList, Operation, Outcome, PricedExecution, Selector,
-    Set, Thunk, Usage, Value, rules,
+    Kind, Limit, Limits, Location, Map, NodeIndex, NodeList, Operation, Outcome, PricedExecution,
+    Selector, Set, Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
@@ -79,6 +79,7 @@ pub(crate) enum Stop {
     Missing(Hash),
     Unable,
     CompilerFailure(String),
+    ExceedsMemory { larger_worker: NodeIndex, message: String },
     TimedOut,
 }
 
@@ -211,6 +212,9 @@ impl State {
                 tracing::warn!(?ticket, task.timeout_count, "an execution timed out; retrying");
                 self.timeout_count += 1;
                 StepResult::TimedOut
+            }
+            Stop::ExceedsMemory { larger_worker, message } => {
+                StepResult::ExceedsMemory { larger_worker, message }
             }
             Stop::Faulted => StepResult::Faulted,
             Stop::Unable => StepResult::Unable,

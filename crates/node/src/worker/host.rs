@@ -323,8 +323,8 @@ impl Host for NodeHost<'_> {
         let start_time = Instant::now();
         let result = self.worker.reserve_memory(self.cancellation_group, size_bytes);
         self.blocked_time += start_time.elapsed();
-        result.inspect(|size_bytes| self.reserved_bytes = *size_bytes).map_err(|stop| {
-            self.interruption = Some(Ending::Stopped(stop));
+        result.inspect(|size_bytes| self.reserved_bytes = *size_bytes).map_err(|ending| {
+            self.interruption = Some(*ending);
             Abort::Cancelled
         })
     }

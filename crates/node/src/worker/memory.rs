@@ -6,7 +6,8 @@
 //! observes none of this (I1, I2).
 
 use super::Worker;
-use super::execution::Stop;
+use super::continuation::Suspension;
+use super::execution::{Ending, Stop};
 use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
 use hashfold_model::{Set, TenantId, UNRESERVED_MEMORY_BYTES};
@@ -15,8 +16,15 @@ use tokio::time::Instant;
 
 /// Reservations grow by this much, so that few allocations take the worker's lock.
 const INCREMENT_BYTES: u64 = UNRESERVED_MEMORY_BYTES;
+const FIRST_RESERVED_PERIOD: Duration = Duration::from_millis(500);
+/// Reserved periods take at most one part in this many of a node's time.
+const PERIOD_INTERVAL_FACTOR: u32 = 4;
 
 impl RunningExecution {
+    fn has_reserved_period(&self) -> bool {
+        self.period_end_time.is_some_and(|time| Instant::now() < time)
+    }
+
     fn get_demand_bytes(&self) -> u64 {
         match self.phase {
             Phase::AwaitingMemory { demand_bytes, .. } => demand_bytes,
@@ -49,7 +57,33 @@ impl RunningExecutions {
         let Phase::AwaitingMemory { has_preempted, .. } = other.phase else { return false };
         waiter.reserved_bytes == 0
             && other.cancellation_group < waiter.cancellation_group
-            && (has_preempted || other.get_tenant() == waiter.get_tenant())
+            && (has_preempted
+                || other.has_reserved_period()
+                || other.get_tenant() == waiter.get_tenant())
+    }
+
+    /// Gives a step that smaller ones keep displacing or overtaking a period in which they wait for
+    /// it. Its periods double, so it finishes if it is finite. The node's are far apart, so an
+    /// endless step cannot stop other tenants.
+    fn claim_reserved_period(&mut self, group: u64, wait: Duration) {
+        let (waiter, now) = (self.get(group), Instant::now());
+        let period_count = waiter.history.period_count;
+        let has_precedence = |other: &RunningExecution| {
+            other.history.is_displaced
+                && other.history.period_count < period_count
+                && self.is_first_of_tenant(other)
+        };
+        if (waiter.history.is_displaced || wait >= PERIOD_INTERVAL_FACTOR * FIRST_RESERVED_PERIOD)
+            && self.next_period_time.is_none_or(|time| time <= now)
+            && self.is_first_of_tenant(waiter)
+            && !self.iter().any(has_precedence)
+        {
+            let period = FIRST_RESERVED_PERIOD * 2u32.saturating_pow(period_count);
+            self.next_period_time = Some(now + PERIOD_INTERVAL_FACTOR * period);
+            let waiter = self.get_mut(group);
+            (waiter.period_end_time, waiter.history.period_count) =
+                (Some(now + period), period_count + 1);
+        }
     }
 
     fn can_reserve(&self, waiter: &RunningExecution, budget_bytes: u64) -> bool {
@@ -63,8 +97,8 @@ impl RunningExecutions {
         self.iter().map(count_bytes).sum::<u64>() <= budget_bytes
     }
 
-    /// Whether `waiter` is a new step that keeps its tenant within an equal share. No protection holds
-    /// against it, or an endless step would make such steps wait ever longer.
+    /// Whether `waiter` is a new step that keeps its tenant within an equal share. Only a reserved
+    /// period holds against it, or an endless step would make all such steps wait ever longer.
     fn is_entitled(&self, waiter: &RunningExecution, budget_bytes: u64) -> bool {
         let users = self.iter().filter(|entry| entry.get_demand_bytes() > 0);
         let tenants: Set<TenantId> = users.map(RunningExecution::get_tenant).collect();
@@ -97,7 +131,10 @@ impl RunningExecutions {
             let is_younger = holder.cancellation_group > waiter.cancellation_group;
             if holder.is_expendable || is_deadlocked && is_younger && holder.is_awaiting_memory() {
                 Some(0)
-            } else if holder.get_tenant() == waiter.get_tenant() || wait < QUANTUM {
+            } else if holder.get_tenant() == waiter.get_tenant()
+                || wait < QUANTUM
+                || holder.has_reserved_period()
+            {
                 None
             } else if !self.is_first_of_tenant(holder) {
                 (takes_turn || sum_tenant(holder.get_tenant()) > share_bytes).then_some(1)
@@ -127,14 +164,10 @@ impl RunningExecutions {
 
 impl Worker {
     /// Blocks until the execution may use `size_bytes` in all, and returns how much it may use.
-    pub(super) fn reserve_memory(&self, group: u64, size_bytes: u64) -> Result<u64, Stop> {
+    pub(super) fn reserve_memory(&self, group: u64, size_bytes: u64) -> Result<u64, Box<Ending>> {
         let budget_bytes = self.options.step_memory_bytes;
         if size_bytes > budget_bytes {
-            return Err(Stop::Aborted(format!(
-                "the step needs more than the {budget_bytes} bytes of memory that node {} has for \
-                 all its steps; split the step, or give the nodes more --memory",
-                self.index
-            )));
+            return Err(Ending::Suspended(Suspension::Memory(size_bytes)).into());
         }
         let (start_time, mut has_preempted) = (Instant::now(), false);
         let mut state = self.state.lock();
@@ -151,9 +184,10 @@ impl Worker {
             let executions = &mut state.executions;
             executions.set_phase(group, Phase::AwaitingMemory { demand_bytes, has_preempted });
             executions.get_mut(group).history.memory_bytes = demand_bytes;
+            executions.claim_reserved_period(group, start_time.elapsed());
             let waiter = executions.get(group);
             if waiter.is_interrupted() {
-                break Err(Stop::Unable);
+                break Err(Ending::Stopped(Stop::Unable).into());
             }
             // The simulation cannot block an execution.
             if executions.can_reserve(waiter, budget_bytes) || self.tasks.is_simulated() {
@@ -170,7 +204,10 @@ impl Worker {
             }
             has_preempted = true;
             let is_entitled = executions.is_entitled(waiter, budget_bytes);
-            victims.into_iter().for_each(|victim| executions.preempt(victim, !is_entitled));
+            for victim in victims {
+                executions.get_mut(victim).history.is_displaced |= is_entitled;
+                executions.preempt(victim, !is_entitled);
+            }
             executions.take_cancellations().into_iter().for_each(|g| self.engine.cancel(g));
             self.memory_available.notify_all();
         };

@@ -13,6 +13,7 @@ mod group_writes;
 mod handover;
 mod holds;
 mod host;
+mod larger_nodes;
 mod lending;
 mod lookups;
 mod memory;
@@ -148,6 +149,7 @@ pub struct WorkerParts {
     trees: tree_cache::TreeCache,
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
+    memory_survey: tokio::sync::Mutex<larger_nodes::MemorySurvey>,
     group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
@@ -211,9 +213,11 @@ impl Worker {
             trees: Default::default(),
             evaluations: Default::default(),
             credits: Default::default(),
+            memory_survey: Default::default(),
             group_batches,
         });
         worker.tasks.spawn(worker.clone().write_for_group(group_receiver));
+        worker.register_memory_handlers();
         worker.start_tasks(releases)?;
         Ok(worker)
     }

@@ -48,6 +48,10 @@ pub(super) struct History {
     /// The executions that outlasted their protection, and were then preempted.
     pub expiry_count: u32,
     pub memory_bytes: u64,
+    /// A step within its tenant's share of the memory has preempted it.
+    pub is_displaced: bool,
+    /// The reserved periods that it has had. See `claim_reserved_period`.
+    pub period_count: u32,
 }
 
 impl History {
@@ -76,6 +80,8 @@ pub(super) struct RunningExecution {
     pub phase: Phase,
     pub reserved_bytes: u64,
     pub history: History,
+    /// The end of its reserved period.
+    pub period_end_time: Option<Instant>,
     interruption: Option<Interruption>,
     /// Ends the current wait for thunks.
     await_cancellation: Option<CancellationToken>,
@@ -110,6 +116,8 @@ pub(super) struct RunningExecutions {
     next_cancellation_group: u64,
     /// The groups that the engine has yet to be told to cancel.
     cancellations: Vec<u64>,
+    /// No reserved period starts before this.
+    pub next_period_time: Option<Instant>,
 }
 
 impl RunningExecutions {
@@ -130,6 +138,7 @@ impl RunningExecutions {
             phase: Phase::Running,
             reserved_bytes: 0,
             history: task.continuation.as_ref().map(|known| known.history).unwrap_or_default(),
+            period_end_time: None,
             interruption: None,
             await_cancellation: None,
         });

@@ -6,6 +6,8 @@ use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 
 /// If the compiler fails on this many nodes, the cause is the module and not a machine.
 const MAX_COMPILER_FAILURE_COUNT: usize = 3;
+/// The larger workers may all be excluded, as the executor of a checked step is.
+const MAX_MEMORY_FAILURE_COUNT: u8 = 8;
 
 impl Progress {
     pub(super) fn handle_step_report(&mut self, node: NodeIndex, report: StepReport) {
@@ -38,6 +40,16 @@ impl Progress {
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => self.retry_on_other_node(step, node),
+            StepResult::ExceedsMemory { larger_worker, message } => {
+                let attempt = self.attempts.open_attempt(step);
+                attempt.memory_failure_count = attempt.memory_failure_count.saturating_add(1);
+                if attempt.memory_failure_count > MAX_MEMORY_FAILURE_COUNT {
+                    self.abort_step(step, &message);
+                } else {
+                    attempt.preferred_worker = Some(larger_worker);
+                    self.retry_on_other_node(step, node);
+                }
+            }
             StepResult::CompilerFailure(message) => {
                 let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
                 nodes.insert(node);
