@@ -220,8 +220,8 @@ impl Submission<'_> {
         self.wait_for_job(report, Some(staging)).await.map(Some)
     }
 
-    /// Lets the cluster execute the first steps of the graph file at `path`, while the caller reads
-    /// all of it. A failure costs only time.
+    /// Lets the cluster compile the procedures of the first steps of the graph file at `path`, while
+    /// the caller reads all of it. A failure costs only time.
     pub async fn send_prefix(&self, path: &Path) {
         let file = open_large_file(path, MIN_PREFIXED_FILE_BYTES).filter(|_| self.allows_prefix);
         let Some((file, _)) = file else { return };

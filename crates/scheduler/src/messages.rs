@@ -27,8 +27,6 @@ pub struct RunContext {
     /// The run repeats earlier executions. It pays nothing, returns nothing, and is sampled only
     /// if it is also resumed.
     pub is_check: bool,
-    /// The run has the first steps of a job that has not started, and may never.
-    pub is_prefix: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
     pub is_resumed: bool,
     /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
@@ -59,7 +57,7 @@ pub struct RunContext {
 impl RunContext {
     /// Whether the job's stored description has the run's steps.
     pub fn is_described(&self) -> bool {
-        self.depth == 0 && !self.is_prefix
+        self.depth == 0
     }
 
     /// The context of a job's description.
@@ -70,7 +68,6 @@ impl RunContext {
             depth: 0,
             executes_twice: false,
             is_check: false,
-            is_prefix: false,
             is_resumed: false,
             suspects: Vec::new(),
             requires_bytes: false,

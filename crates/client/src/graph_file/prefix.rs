@@ -1,4 +1,4 @@
-//! Takes the first steps of a large file, which can execute while the rest is read.
+//! Takes the first steps of a large file, whose procedures can be compiled while the rest is read.
 
 use super::{GraphFile, Retention};
 use hashfold_model::{Graph, Set};

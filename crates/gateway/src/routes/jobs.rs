@@ -347,7 +347,7 @@ async fn submit_job(
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
 }
 
-/// Start the first steps of a graph that is about to be submitted
+/// Compile the procedures of the first steps of a graph that is about to be submitted
 #[utoipa::path(
     post, path = "/v1/jobs/{job}/prefix", params(("job" = String, Path)),
     request_body(content((String = "application/vnd.hashfold.binary"))),
@@ -363,7 +363,7 @@ async fn submit_prefix(
     gateway.write_limiter.admit_request(caller.tenant)?;
     let (description, _reservation) =
         gateway.read_body(caller.tenant, body, MAX_PREFIX_BYTES).await?;
-    gateway.node.jobs.start_prefix(caller.tenant, job, &description).map_err(convert_error(job))?;
+    gateway.node.start_prefix(caller.tenant, &description).map_err(convert_error(job))?;
     Ok(StatusCode::NO_CONTENT)
 }
 

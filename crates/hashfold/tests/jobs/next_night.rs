@@ -93,7 +93,8 @@ fn first_steps_of_a_large_file_are_sent_before_the_rest_is_parsed() {
     };
     run_with_last_line("invalid").expect_invalid_input(&["expected one JSON object"]);
     wait_until("the prefix has ended", || count_messages(&cluster, "ended the prefix") == 1);
-    assert!(cluster.sum_metric("hashfold_executions_total") > 0);
+    assert_eq!(count_messages(&cluster, "module_count=1"), 1);
+    assert_eq!(cluster.sum_metric("hashfold_executions_total"), 0);
     assert!(cluster.expect_success(&["jobs"]).parse_records().is_empty());
 
     let line =

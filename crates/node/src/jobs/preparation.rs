@@ -73,7 +73,7 @@ impl Jobs {
         base: Option<(Arc<Base>, StepOrigins)>,
         authorization: Authorization,
     ) -> Result<(RunDriver, Vec<Hash>), JobError> {
-        let RunContext { job, tenant, is_resumed, is_prefix, executes_twice, .. } = context;
+        let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
         let topology = base.as_ref().filter(|base| base.shares_template(&description));
         let topology = topology.map(|base| base.manifest.topology.clone());
@@ -138,8 +138,7 @@ impl Jobs {
         let is_inherited = |step| inheritance.as_ref().is_some_and(|i| i.has_value(step));
         self.coordinator.resolve_stored_selections(&mut progress, is_inherited).await;
         tracing::debug!(%job, "located the inputs");
-        let goal = if is_prefix { RunGoal::Evaluate } else { RunGoal::Return };
-        let mut driver = RunDriver::new(&self.coordinator, progress, goal);
+        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
         if let Some((base, inheritance)) = base.zip(inheritance)
             && base.view_version == driver.get_confirmed_view_version()
         {

@@ -93,13 +93,13 @@ impl Client {
         Ok(job)
     }
 
-    /// The job follows before, while or after its prefix executes.
+    /// The job follows before, while or after its prefix is compiled.
     async fn send_prefix(&mut self, job: &Job) {
         let step = self.random.draw_count(0..job.graph.step_count()) as StepIndex;
         tracing::info!(id = %job.id, step, "sending a prefix");
         if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
             let description = extract_ancestry(&job.graph, step).encode();
-            node.jobs.start_prefix(job.tenant, job.id, &description).expect("the graph is valid");
+            node.start_prefix(job.tenant, &description).expect("the graph is valid");
         }
         tokio::time::sleep(self.random.draw_duration(500)).await;
     }

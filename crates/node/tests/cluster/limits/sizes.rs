@@ -188,7 +188,7 @@ async fn graph_that_would_exhaust_its_node_is_refused_by_every_request() {
             jobs.submit_job(TENANT, job, description.clone(), JobOptions::default()).await,
             jobs.lookup_outputs(TENANT, description.clone()).await.map(drop),
             jobs.estimate_job(TENANT, description.clone()).await.map(drop),
-            jobs.start_prefix(TENANT, job, &description),
+            cluster.get_gateway().start_prefix(TENANT, &description),
         ] {
             let Err(JobError::TooLarge(message)) = result else { panic!("{result:?}") };
             assert!(message.contains("has 8388608 for one graph"), "{message}");
