@@ -17,7 +17,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 ## Possible wrong answers
 
 - With `--execute-twice` and a budget, a failure outcome is published without its check (`list_new_publications`).
-- A submission that repeats a job ID with `execute_twice` or a lower `budget` joins the earlier job without an error.
 - A node whose results are only doubted still executes, and can return a new wrong result until a check proves it faulty.
 - A witness has no code origin if the module leaves both caches during the execution.
 - `would_check_own_reduction` takes an unreachable record as absent, so a node may then check its own tail call.
@@ -42,7 +41,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers. No backoff
   protects the cluster from a job that still kills its node.
 - Step records and the control log can fill a disk's reserve. A read error under a spilled result is a `SIGBUS`.
-- 1,024 open uploads of one tenant fill a holder's limit for all tenants. Revoked tokens count toward a tenant's limit for good.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
 - The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`. A multipart upload whose lease expires is not aborted.

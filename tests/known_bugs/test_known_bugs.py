@@ -24,7 +24,6 @@ DETERMINISTIC_SCRIPTS = {
     "lost-zarr-chunk-reads-as-zero",
     "other-tenants-result-ignores-limits",
     "skipped-netcdf-values-read-as-data",
-    "storage-quota-refuses-stored-object",
 }
 
 

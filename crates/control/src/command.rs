@@ -128,7 +128,8 @@ pub enum Command {
     ExpectToken {
         hash: Hash,
     },
-    /// Rejected if the tenant has `limit` tokens other than `hash`. Guards the rest of its batch.
+    /// Rejected if the tenant has `limit` active tokens other than `hash`, and otherwise drops all but
+    /// its `limit` newest revoked ones. Guards the rest of its batch.
     ExpectTokenCapacity {
         tenant: TenantId,
         hash: Hash,
@@ -170,7 +171,7 @@ pub enum Attachment {
 pub struct JobSpec {
     pub tenant: TenantId,
     pub description: Attachment,
-    /// Opaque to the control log.
+    /// See [`Self::encode_options`].
     pub options: Bytes,
     pub submitted_at_ms: u64,
 }
@@ -258,7 +259,7 @@ impl Principal {
     }
 }
 
-/// `None` is unlimited. `Start` enforces `unfinished_job_count`; the others are only stored here.
+/// `None` is unlimited. `Start` enforces them, apart from `storage_bytes`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quotas {
     pub storage_bytes: Option<u64>,

@@ -46,6 +46,10 @@ pub enum Rejection {
     UnknownNode(NodeIndex),
     #[error("the tenant has reached its quota of {limit} unfinished jobs")]
     QuotaExceeded { limit: u32 },
+    #[error("the tenant would have {step_count} queued steps; queued_step_count is {limit}")]
+    TooManyQueuedSteps { step_count: u64, limit: u64 },
+    #[error("the tenant has reached its share of the cluster's unfinished jobs")]
+    TooManyJobs,
     #[error("tenant {} began or ended a removal concurrently", .0.0)]
     StaleDeletionState(TenantId),
     #[error("job {0} has ended, or a concurrent job has paid for one of its steps")]

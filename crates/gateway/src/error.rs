@@ -66,7 +66,9 @@ impl ApiError {
                 Self::new(ErrorCode::NotFound, format!("{subject} was not found"))
             }
             JobError::Conflict => {
-                Self::new(ErrorCode::Conflict, format!("{subject} names a different submission"))
+                let options = "its graph, execute_twice, budget or expire_after_ms differs";
+                let message = format!("{subject} names a different submission: {options}");
+                Self::new(ErrorCode::Conflict, message)
             }
             // A quota on queued work frees up as the tenant's jobs finish.
             JobError::OverQuota(message) => {

@@ -15,6 +15,7 @@ mod isolation;
 mod limits;
 mod metrics;
 mod routes;
+mod storage_quota;
 
 pub use buckets::BucketEndpoint;
 pub use limits::GatewayOptions;

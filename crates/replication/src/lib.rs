@@ -27,6 +27,7 @@ pub use transfer::TransferMeter;
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
     QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
+    UploadContents,
 };
 pub use write_gate::DrainMark;
 
@@ -428,16 +429,16 @@ impl Replication {
         Ok(self.state.read_inventory(tenant, true).await?.trees.into_iter().collect())
     }
 
-    /// Runs `upload`, which stores at most `size_bytes`, unless the tenant's stored bytes and its
+    /// Runs `upload`, which stores at most `contents`, unless the tenant's stored bytes and its
     /// uploads in progress on all nodes would then exceed `limit_bytes`.
     pub async fn run_within_quota<T>(
         &self,
         tenant: TenantId,
         limit_bytes: u64,
-        size_bytes: u64,
+        contents: impl Into<UploadContents>,
         upload: impl Future<Output = T>,
     ) -> Result<T, QuotaError> {
-        self.state.run_within_quota(tenant, limit_bytes, size_bytes, upload).await
+        self.state.run_within_quota(tenant, limit_bytes, contents.into(), upload).await
     }
 
     /// Only with `merges_replicas` can a grant be complete.

@@ -131,6 +131,7 @@ pub struct CheckSpace {
 #[derive(Serialize, Deserialize)]
 pub struct WriteUploadChunk {
     pub upload: UploadId,
+    pub tenant: TenantId,
     pub successors: NodeList,
     pub index: u64,
     #[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")]
@@ -216,6 +217,8 @@ pub struct ReadInventory {
     pub epoch: u64,
     pub lists_trees: bool,
     pub excluded_nodes: Vec<NodeIndex>,
+    /// The hash prefixes, sorted, of objects that must be listed and not summed.
+    pub listed_prefixes: Vec<u64>,
     pub view_version: u64,
     /// The sender's, since a confirmation changes it within one version.
     pub stability: hashfold_model::Stability,
@@ -226,6 +229,9 @@ pub struct Inventory {
     pub stored_bytes: u64,
     /// The hash's prefix and the size of each object that `stored_bytes` of no node includes.
     pub unsummed_objects: Vec<(u64, u64)>,
+    /// The same for the records that the receiver has as a substitute, and that their summing node
+    /// may or may not have.
+    pub stray_objects: Vec<(u64, u64)>,
     /// Every tree that the receiver's records show as the tenant's upload.
     pub trees: Vec<Hash>,
     /// As in [`FoundRecords`].
@@ -238,7 +244,7 @@ pub struct ReserveStorage {
     pub id: UploadId,
     /// `None` renews a reservation.
     pub limit_bytes: Option<u64>,
-    pub size_bytes: u64,
+    pub contents: crate::UploadContents,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -170,6 +170,27 @@ impl From<Unavailable> for StoreError {
     }
 }
 
+/// What an upload stores. Of its objects, a quota counts only those that the tenant lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UploadContents {
+    /// The size of the objects whose hashes are not known yet.
+    pub(crate) unhashed_bytes: u64,
+    /// The hash and the size of each other object.
+    pub(crate) objects: Vec<(Hash, u64)>,
+}
+
+impl From<u64> for UploadContents {
+    fn from(unhashed_bytes: u64) -> Self {
+        Self { unhashed_bytes, objects: Vec::new() }
+    }
+}
+
+impl FromIterator<(Hash, u64)> for UploadContents {
+    fn from_iter<I: IntoIterator<Item = (Hash, u64)>>(objects: I) -> Self {
+        Self { unhashed_bytes: 0, objects: objects.into_iter().collect() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum QuotaError {
     #[error(

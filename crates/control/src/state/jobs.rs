@@ -171,12 +171,9 @@ impl<R: Records> Transaction<'_, R> {
         }
         let state = &mut *self.state;
         let tenant = state.get_tenant(spec.tenant)?;
-        if let Some(limit) = tenant.quotas.unfinished_job_count {
-            let jobs = state.unfinished_jobs.values().filter(|job| job.spec.tenant == tenant.id);
-            if jobs.count() >= limit as usize {
-                return Err(Rejection::QuotaExceeded { limit }.into());
-            }
-        }
+        let jobs = (state.unfinished_jobs.values())
+            .map(|job| (&**job, job.spec.decode_options().0.unwrap_or(0)));
+        tenant.check_job_limits(spec.decode_options().0, jobs, state.tenants.len() as u64)?;
         let key = derive_tenant_job_key(tenant.id, tenant.job_count);
         let record = Record { log_index: self.log_index, value: Value::TenantJob(id) };
         self.records.put_record(key, record)?;

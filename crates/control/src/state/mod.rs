@@ -5,6 +5,7 @@
 //!
 //! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
 
+mod admission;
 mod disk_ledger;
 mod drains;
 mod history;
@@ -249,7 +250,8 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::ExpectToken { hash } => self.state.expect_token(hash)?,
             Command::ExpectTokenCapacity { tenant, hash, limit } => {
-                self.state.expect_token_capacity(tenant, hash, limit)?;
+                let counts_revoked = self.format_version < 5;
+                self.state.expect_token_capacity(tenant, hash, limit, counts_revoked)?;
             }
             Command::MarkSuspect { node, is_suspect } => {
                 self.state.edit_member(node)?.is_suspect = is_suspect;

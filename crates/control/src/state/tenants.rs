@@ -79,14 +79,25 @@ impl State {
     }
 
     pub(super) fn expect_token_capacity(
-        &self,
+        &mut self,
         tenant: TenantId,
         hash: Hash,
         limit: u32,
+        counts_revoked: bool,
     ) -> Result<(), Rejection> {
-        let is_counted = |token: &&Token| token.principal.tenant == tenant && token.hash != hash;
-        let has_capacity = self.tokens.values().filter(is_counted).count() < limit as usize;
-        has_capacity.then_some(()).ok_or(Rejection::TooManyTokens { limit })
+        let is_listed = |token: &&Token| token.principal.tenant == tenant && token.hash != hash;
+        let (mut revoked, counted): (Vec<&Token>, Vec<_>) = (self.tokens.values())
+            .filter(is_listed)
+            .partition(|token| token.is_revoked && !counts_revoked);
+        if counted.len() >= limit as usize {
+            return Err(Rejection::TooManyTokens { limit });
+        }
+        // This bounds the state. No repeated `CreateToken` is delayed past `limit` later tokens.
+        revoked.sort_by_key(|token| std::cmp::Reverse(token.created_at_ms));
+        for hash in Vec::from_iter(revoked.iter().skip(limit as usize).map(|token| token.hash)) {
+            Arc::make_mut(&mut self.tokens).remove(&hash);
+        }
+        Ok(())
     }
 
     pub(super) fn is_last_operator_token(&self, hash: Hash) -> bool {

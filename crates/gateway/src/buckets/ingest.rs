@@ -64,13 +64,7 @@ impl GatewayState {
         let blobs: Vec<_> =
             self.run_blocking(move || contents.into_iter().map(hash_blob).collect()).await;
         let handles = blobs.iter().map(|(blob, _)| blob.handle()).collect();
-        let size = objects.iter().map(|object| object.size).sum();
-        self.run_upload(
-            uploader.tenant,
-            Some(size),
-            self.node.retention.upload_objects(uploader, blobs),
-        )
-        .await?;
+        self.upload_batch(uploader, blobs).await?;
         Ok(handles)
     }
 
@@ -87,13 +81,7 @@ impl GatewayState {
             io::Error::other("the bucket could not be read")
         });
         let expected = ExpectedBlob { hash: None, size_bytes: Some(object.size) };
-        let upload = self.node.retention.upload_stream(
-            uploader,
-            self.draw_local_position(),
-            expected,
-            chunks,
-        );
-        let result = self.run_upload(uploader.tenant, Some(object.size), upload).await;
+        let result = self.upload_blob(uploader, self.draw_local_position(), expected, chunks).await;
         read_error.map_or(result, Err)
     }
 }

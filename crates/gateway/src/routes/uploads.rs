@@ -60,13 +60,9 @@ async fn put_blob(
     });
     let chunks =
         stream_body(body, size.unwrap_or(0), size.unwrap_or(gateway.options.max_blob_bytes));
-    let upload = gateway.node.retention.upload_stream(
-        create_uploader(tenant, input),
-        position,
-        ExpectedBlob { hash, size_bytes: size },
-        chunks,
-    );
-    Ok(Json(gateway.run_upload(tenant, size, upload).await?.into()))
+    let (uploader, expected) =
+        (create_uploader(tenant, input), ExpectedBlob { hash, size_bytes: size });
+    Ok(Json(gateway.upload_blob(uploader, position, expected, chunks).await?.into()))
 }
 
 fn create_uploader(tenant: TenantId, input: Option<bool>) -> Uploader {
@@ -114,31 +110,11 @@ async fn upload_objects(
     let (frame, _reservation) =
         gateway.read_body(tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
-    let size = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
-    let upload = gateway.node.retention.upload_objects(create_uploader(tenant, input), objects);
-    gateway.run_upload(tenant, Some(size), upload).await?;
+    gateway.upload_batch(create_uploader(tenant, input), objects).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 impl GatewayState {
-    /// Runs an upload of `size` bytes within the tenant's storage quota, if it has one.
-    pub(crate) async fn run_upload<T>(
-        &self,
-        tenant: TenantId,
-        size: Option<u64>,
-        upload: impl Future<Output = Result<T, StoreError>>,
-    ) -> Result<T> {
-        let quota =
-            self.node.control().get_tenant(tenant).and_then(|tenant| tenant.quotas.storage_bytes);
-        let Some(limit_bytes) = quota else { return Ok(upload.await?) };
-        let size = size.ok_or_else(|| {
-            ApiError::from_invalid_input("under a storage quota, a chunked body needs ?size=BYTES")
-        })?;
-        let result =
-            self.node.replication().run_within_quota(tenant, limit_bytes, size, upload).await;
-        Ok(result.map_err(|error| ApiError::from_job_error(error.into(), "the upload"))??)
-    }
-
     pub(super) async fn read_hashes(
         &self,
         tenant: TenantId,

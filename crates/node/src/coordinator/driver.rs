@@ -228,6 +228,19 @@ impl RunDriver {
         }
     }
 
+    /// Makes the outputs durable that a stopped job pays for. Call it after `flush_records`. The job
+    /// obtains no further answer meanwhile.
+    pub async fn flush_outputs(&mut self) {
+        self.persist_outputs();
+        while self.is_persisting() {
+            match self.receiver.recv().await.expect("the driver holds a sender") {
+                event @ Event::Report(..) => self.reports.push_back(event),
+                event => self.handle_event(event, Instant::now()),
+            }
+            self.persist_outputs();
+        }
+    }
+
     /// Compares the run with the faults that this node knows, and returns their count.
     pub fn apply_faults(&mut self) -> u64 {
         let faults = self.coordinator.get_faults();

@@ -196,7 +196,7 @@ impl Coordinator {
                     drop(transport.call(payer.run.coordinator, report, CALL_TIMEOUT).await)
                 });
             }
-            progress.find_abort().is_some()
+            progress.find_final_abort().is_some()
                 || progress.find_irreplaceable_object().is_some()
                 || !progress.unlocated_objects().is_empty()
         };
@@ -273,7 +273,7 @@ fn build_graph(
 }
 
 fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
-    match progress.find_abort() {
+    match progress.find_final_abort() {
         Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
         Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
         None => {}
@@ -294,6 +294,9 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
             // A procedure sees only that the thunk failed, so its argument's failure stands for it.
             StepResolution::Error { error: StepError::Failure { failure, .. }, .. } => {
                 Outcome::Failure(*failure)
+            }
+            StepResolution::Error { error: error @ StepError::Aborted(_), .. } => {
+                return Err(Stop::Aborted(describe_step_error(error)));
             }
             StepResolution::Error { .. } | StepResolution::Pending => return Err(Stop::Unable),
         };

@@ -103,6 +103,10 @@ impl RunDriver {
         is_due
     }
 
+    pub(super) fn is_persisting(&self) -> bool {
+        self.persistence.call_counts.values().any(|count| *count > 0)
+    }
+
     pub(super) fn persist_outputs(&mut self) {
         for step in self.progress.take_unpersisted_outputs() {
             if self.goal == RunGoal::Return {

@@ -4,14 +4,13 @@ use super::JobError;
 use super::Jobs;
 use super::Storage;
 use super::types::JobSettings;
-use hashfold_control::{ControlError, Rejection};
-use hashfold_model::{GraphError, GraphSize, JobId, Map, SharedLimit, TenantId};
+use hashfold_control::{ControlError, JobEntry};
+use hashfold_model::{GraphError, GraphSize, JobId, SharedLimit, TenantId};
 use std::time::Duration;
 
 /// Bounds a coordinator's memory. A single job is limited only by `check_graph_memory`.
 const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
-const MAX_UNFINISHED_JOB_COUNT: u64 = 2048;
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 // What a coordinator needs for each item of a graph, besides the decoded tables.
 const STEP_STATE_BYTES: u64 = 768;
@@ -80,61 +79,53 @@ impl Jobs {
             earlier_counts
         };
         let admission = Admission { jobs: self, tenant, step_count };
-        let (mut job_counts, mut queued_step_count) = (Map::default(), step_count);
         for entry in self.control.list_unfinished_jobs() {
-            let (owner, count) = (entry.spec.tenant, JobSettings::from_entry(&entry).step_count);
-            *job_counts.entry(owner).or_default() += 1;
             if entry.coordinator == self.index {
-                *local_step_counts.entry(owner).or_default() += count;
+                *local_step_counts.entry(entry.spec.tenant).or_default() +=
+                    count_queued_steps(&entry);
             }
-            queued_step_count += if owner == tenant { count } else { 0 };
-        }
-        let quota = self.control.get_tenant(tenant).and_then(|t| t.quotas.queued_step_count);
-        if let Some(quota) = quota.filter(|quota| step_count > *quota) {
-            return Err(JobError::TooLarge(format!(
-                "the job has {step_count} steps; the quota queued_step_count is {quota}"
-            )));
-        }
-        if let Some(quota) = quota.filter(|quota| queued_step_count > *quota) {
-            return Err(JobError::OverQuota(format!(
-                "the tenant would have {queued_step_count} queued steps; queued_step_count is {quota}"
-            )));
         }
         let tenant_count = self.control.count_tenants();
         let capacity =
             MAX_COORDINATED_STEP_COUNT.min(self.options.graph_memory_bytes / STEP_STATE_BYTES);
         let step_limit = SharedLimit { capacity, tenant_count };
-        let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };
-        let has_room = step_limit.admits_whole(&local_step_counts, tenant, step_count);
-        if !has_room || !job_limit.admits(&job_counts, tenant, 1) {
+        if !step_limit.admits_whole(&local_step_counts, tenant, step_count) {
             return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
         }
         Ok(admission)
     }
 
-    /// The log enforces the quota, but by then the job has stored its description and may have
+    /// The log enforces these limits, but by then the job has stored its description and may have
     /// executed.
     pub(super) async fn check_job_quota(
         &self,
         tenant: TenantId,
         job: JobId,
+        step_count: u64,
     ) -> Result<(), JobError> {
-        let find_reached_limit = || {
-            let limit = self.control.get_tenant(tenant)?.quotas.unfinished_job_count?;
-            let jobs = self.control.list_unfinished_jobs().into_iter();
-            (jobs.filter(|entry| entry.spec.tenant == tenant).count() >= limit as usize)
-                .then_some(limit)
+        let check_limits = || {
+            let Some(tenant) = self.control.get_tenant(tenant) else { return Ok(()) };
+            if let Some(quota) = tenant.quotas.queued_step_count.filter(|n| step_count > *n) {
+                return Err(JobError::TooLarge(format!(
+                    "the job has {step_count} steps; the quota queued_step_count is {quota}"
+                )));
+            }
+            let jobs = self.control.list_unfinished_jobs();
+            let jobs = jobs.iter().map(|entry| (&**entry, count_queued_steps(entry)));
+            (tenant.check_job_limits(Some(step_count), jobs, self.control.count_tenants()))
+                .map_err(|rejection| ControlError::Rejected(rejection).into())
         };
-        if find_reached_limit().is_none() {
+        if check_limits().is_ok() {
             return Ok(());
         }
         // This node may not know yet that a job has finished, or that `job` has started.
         self.control.wait_for_read_barrier().await?;
-        match (find_reached_limit(), self.control.get_job(job)?) {
-            (Some(limit), None) => {
-                Err(ControlError::Rejected(Rejection::QuotaExceeded { limit }).into())
-            }
-            _ => Ok(()),
-        }
+        let result = check_limits();
+        if self.control.get_job(job)?.is_some() { Ok(()) } else { result }
     }
+}
+
+/// A job that started before its options had this count has only its labels.
+fn count_queued_steps(entry: &JobEntry) -> u64 {
+    entry.spec.decode_options().0.unwrap_or_else(|| JobSettings::from_entry(entry).step_count)
 }

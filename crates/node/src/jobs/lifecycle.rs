@@ -235,6 +235,9 @@ impl Jobs {
             }
             // A report that arrived since the run ended may have made an output incomplete.
             let is_stopped = observer.observe(&mut driver.progress);
+            if is_stopped {
+                driver.flush_outputs().await;
+            }
             if driver.reconfirm_outputs() || !is_stopped && !driver.progress.is_finished() {
                 driver.drive(|progress| observer.observe(progress)).await;
                 driver.flush_records().await;

@@ -214,8 +214,10 @@ fn is_withheld(progress: &Progress, step: StepIndex, resolution: &StepResolution
         StepResolution::Error { cause, error: StepError::Failure { .. } } => {
             progress.is_beyond_budget(*cause)
         }
-        StepResolution::Error { error: StepError::Aborted(message), .. } => {
+        // The step's log could show the value of an input.
+        StepResolution::Error { cause, error: StepError::Aborted(message) } => {
             *message == describe_budget_stop(progress.context().budget)
+                || progress.has_withheld_input(*cause)
         }
         StepResolution::Error { .. } | StepResolution::Pending => false,
     }

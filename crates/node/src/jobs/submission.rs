@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use hashfold_control::{Attachment, Command, JobSpec, MAX_INLINE_BYTES};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Set, StepIndex, StepOrigins, TenantId};
+use hashfold_replication::UploadContents;
 use hashfold_scheduler::ValueId;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -56,12 +57,20 @@ impl Jobs {
                 Attachment::Inline(bytes) => *bytes == description,
                 Attachment::Stored(handle) => handle.hash == Kind::Blob.hash_bytes(&description),
             };
-            return (is_same && entry.spec.tenant == tenant)
-                .then_some(())
-                .ok_or(JobError::Conflict);
+            return match is_same && entry.spec.tenant == tenant {
+                true => self.check_job_options(job, &options),
+                false => Err(JobError::Conflict),
+            };
         }
         let (jobs, received) = (self.clone(), ReceivedGraph::Whole(description));
         self.run_detached(async move { jobs.start_job(tenant, job, received, options).await }).await
+    }
+
+    /// Refuses a submission that has joined an earlier one which does not do what `options` ask.
+    fn check_job_options(&self, job: JobId, options: &JobOptions) -> Result<(), JobError> {
+        let settings = self.control.get_job(job)?.map(|entry| JobSettings::from_entry(&entry));
+        let is_satisfied = settings.is_none_or(|known| known.options.satisfies_request(options));
+        is_satisfied.then_some(()).ok_or(JobError::Conflict)
     }
 
     /// Starts `future` at once in a task of its own, so that a caller that stops waiting leaves
@@ -112,8 +121,8 @@ impl Jobs {
         let encoding = encoding.shared();
         tracing::debug!(%job, "decoded the description");
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
+        self.check_job_quota(tenant, job, step_count).await?;
         let _admission = self.admit_job(tenant, step_count)?;
-        self.check_job_quota(tenant, job).await?;
         let guard = RemovalGuard::new(&self.retention, tenant);
         let options = JobOptions { removal_epoch: guard.epoch, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
@@ -156,14 +165,15 @@ impl Jobs {
             },
             None => {
                 let (prepared, _) = authorized.as_mut().map_err(|error| error.clone())?;
-                let (limit_bytes, size) =
-                    (quota.unwrap_or_default(), encoding.clone().await?.len());
+                let (limit_bytes, bytes) = (quota.unwrap_or_default(), encoding.clone().await?);
                 let storing = async { store_description().await };
-                let attachment = match size {
+                let attachment = match bytes.len() {
                     ..=MAX_INLINE_BYTES => storing.await,
-                    _ => {
+                    size => {
+                        let hash = self.tasks.run_blocking(move || Kind::Blob.hash_bytes(&bytes));
+                        let contents = UploadContents::from_iter([(hash.await, size as u64)]);
                         self.replication
-                            .run_within_quota(tenant, limit_bytes, size as u64, storing)
+                            .run_within_quota(tenant, limit_bytes, contents, storing)
                             .await?
                     }
                 };
@@ -174,12 +184,12 @@ impl Jobs {
         let description = encoding.await?;
         let starting = async {
             let (prepared, inputs) = authorized?;
-            let options =
-                JobSettings { options, step_count: graph.labels().len() as u64 }.encode().into();
+            let settings =
+                JobSettings { options: options.clone(), step_count: graph.labels().len() as u64 };
             let spec = JobSpec {
                 tenant,
                 description: attachment?,
-                options,
+                options: settings.encode(step_count).into(),
                 submitted_at_ms: self.read_clock_ms(),
             };
             self.commit_start(job, spec, prepared, guard, inputs, &description).await
@@ -189,7 +199,7 @@ impl Jobs {
             let hash = self.tasks.run_blocking(move || Kind::Blob.hash_bytes(&description)).await;
             self.retention.discard_description(tenant, hash).await;
         }
-        result
+        result.and_then(|()| self.check_job_options(job, &options))
     }
 
     /// The stored objects that `graph` names. Those that a base or a parent has verified are not

@@ -1,6 +1,7 @@
 //! What clients learn about jobs. A `JobReport` is stored, so its layout is versioned.
 
-use hashfold_control::{ControlError, EndState, JobEntry, JobTotals, Rejection};
+use super::admission::RETRY_AFTER;
+use hashfold_control::{ControlError, EndState, JobEntry, JobSpec, JobTotals, Rejection};
 pub use hashfold_model::{Answer, AnswerStatus};
 use hashfold_model::{Hash, JobId, NodeIndex, TenantId, wire};
 use hashfold_replication::QuotaError;
@@ -18,7 +19,7 @@ pub enum JobError {
     UnknownObjects(Vec<Hash>),
     #[error("not found")]
     NotFound,
-    #[error("the job identifier is already used for another graph")]
+    #[error("the job identifier is already used for another graph, or with other options")]
     Conflict,
     #[error("{0}")]
     OverQuota(String),
@@ -54,8 +55,12 @@ impl From<ControlError> for JobError {
         match error {
             ControlError::Rejected(Rejection::JobConflict(_)) => Self::Conflict,
             ControlError::Rejected(Rejection::UnknownJob(_)) => Self::NotFound,
-            ControlError::Rejected(rejection @ Rejection::QuotaExceeded { .. }) => {
-                Self::OverQuota(rejection.to_string())
+            ControlError::Rejected(
+                rejection
+                @ (Rejection::QuotaExceeded { .. } | Rejection::TooManyQueuedSteps { .. }),
+            ) => Self::OverQuota(rejection.to_string()),
+            ControlError::Rejected(Rejection::TooManyJobs) => {
+                Self::Overloaded { retry_after: RETRY_AFTER }
             }
             error => Self::Unavailable(error.to_string()),
         }
@@ -82,6 +87,16 @@ pub struct JobOptions {
     pub removal_epoch: u64,
 }
 
+impl JobOptions {
+    /// Whether a job with these options does what a repeated submission with `requested` asks for.
+    pub(super) fn satisfies_request(&self, requested: &Self) -> bool {
+        let get_lifetime_ms = |options: &Self| options.expire_after_ms.unwrap_or(u64::MAX);
+        (self.execute_twice || !requested.execute_twice)
+            && (requested.budget.is_none() || requested.budget == self.budget)
+            && get_lifetime_ms(self) >= get_lifetime_ms(requested)
+    }
+}
+
 /// The contents of `JobSpec::options`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct JobSettings {
@@ -90,8 +105,9 @@ pub(super) struct JobSettings {
 }
 
 impl JobSettings {
-    pub fn encode(&self) -> Vec<u8> {
-        wire::encode_versioned(SETTINGS_FORMAT_VERSION, self)
+    pub fn encode(&self, queued_step_count: u64) -> Vec<u8> {
+        let settings = wire::encode_versioned(SETTINGS_FORMAT_VERSION, self);
+        JobSpec::encode_options(queued_step_count, &settings)
     }
 
     /// Whether the job started in store format 1, whose deletions left no tombstones.
@@ -111,7 +127,7 @@ impl JobSettings {
                 };
                 Self { options, step_count }
             };
-        let bytes = &entry.spec.options;
+        let (_, bytes) = entry.spec.decode_options();
         wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
             // Defaults would drop the job's budget and its checks.

@@ -16,15 +16,15 @@ use tokio::sync::oneshot;
 use tower_service::Service;
 
 /// The cluster's first token.
-const OPERATOR_TOKEN: &str = "t";
+pub const OPERATOR_TOKEN: &str = "t";
 
-fn open_gateway(cluster: &Cluster, node: NodeIndex) -> Router {
+pub fn open_gateway(cluster: &Cluster, node: NodeIndex) -> Router {
     let signer = Signer::from_secret(b"test");
     create_router(cluster.nodes[&node].clone(), signer, GatewayOptions::default())
 }
 
 /// `route` is a method, a space and a path.
-async fn send_request(
+pub async fn send_request(
     mut gateway: Router,
     token: &str,
     route: &str,
@@ -47,7 +47,7 @@ fn create_token_command(token: &str, tenant: TenantId) -> Command {
     Command::CreateToken { hash: hash_token(token), principal, created_at_ms: 0 }
 }
 
-async fn apply_on_all_nodes(cluster: &Cluster, command: Command) {
+pub async fn apply_on_all_nodes(cluster: &Cluster, command: Command) {
     cluster.get_gateway().control().propose(command).await.unwrap();
     for node in cluster.nodes.values() {
         node.control().wait_for_read_barrier().await.unwrap();
@@ -139,4 +139,29 @@ async fn node_that_cannot_apply_a_revocation_refuses_the_token_once_it_has_retur
     let status = revoke_token(open_gateway(&cluster, leader), OPERATOR_TOKEN, "second").await;
     assert_eq!(status, StatusCode::OK);
     assert_eq!(read_key().await.0, StatusCode::SERVICE_UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn revoked_tokens_leave_the_limit_and_only_the_newest_are_kept() {
+    let (cluster, tenant) = (Cluster::start(3).await, TenantId(1));
+    apply_on_all_nodes(&cluster, Command::CreateTenant { name: "other".into() }).await;
+    let control = cluster.get_gateway().control();
+    let create_token = async |created_at_ms: u64| {
+        let (hash, principal) =
+            (hash_token(&created_at_ms.to_string()), Principal { tenant, role: Role::Admin });
+        let guard = Command::ExpectTokenCapacity { tenant, hash, limit: 2 };
+        let command = Command::CreateToken { hash, principal, created_at_ms };
+        control.propose(Command::Batch(vec![guard, command])).await.map(|_| hash)
+    };
+    for created_at_ms in 0..5 {
+        let hash = create_token(created_at_ms).await.unwrap();
+        control.propose(Command::RevokeToken { hash }).await.unwrap();
+    }
+    for created_at_ms in 5..8 {
+        assert_eq!(create_token(created_at_ms).await.is_ok(), created_at_ms < 7);
+    }
+    let tokens = control.list_tokens().into_iter().filter(|token| token.principal.tenant == tenant);
+    let mut tokens = Vec::from_iter(tokens.map(|token| (token.created_at_ms, token.is_revoked)));
+    tokens.sort_unstable();
+    assert_eq!(tokens, [(3, true), (4, true), (5, false), (6, false)]);
 }

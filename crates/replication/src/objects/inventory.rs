@@ -1,7 +1,8 @@
 //! What each tenant stores, summed over the object records.
 //!
 //! Each node sums the segments of which it is the first stable, responsive holder, so every object
-//! counts once. If a segment has no such holder, all nodes list their objects in it.
+//! counts once. If a segment has no such holder, all nodes list their objects in it. A record on
+//! a substitute may be missing from that holder, so a second round lists those objects too.
 //! Nothing is maintained on the write path; a node scans its table when it is asked.
 
 use super::ObjectRecord;
@@ -23,6 +24,22 @@ impl State {
         lists_trees: bool,
     ) -> Result<Inventory, Unavailable> {
         self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
+        let inventory = self.collect_inventory(tenant, lists_trees, Map::default()).await?;
+        if lists_trees || inventory.stray_objects.is_empty() {
+            return Ok(inventory);
+        }
+        self.collect_inventory(tenant, false, inventory.stray_objects.into_iter().collect()).await
+    }
+
+    /// `sizes` has objects that count once whichever nodes have them, by their hashes' prefixes.
+    async fn collect_inventory(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        lists_trees: bool,
+        mut sizes: Map<u64, u64>,
+    ) -> Result<Inventory, Unavailable> {
+        let mut listed_prefixes = Vec::from_iter(sizes.keys().copied());
+        listed_prefixes.sort_unstable();
         let (mut failed_nodes, epoch) = (Vec::new(), self.get_closed_epoch(tenant));
         for _ in 0..=REPLICA_COUNT {
             let router = self.create_router();
@@ -37,11 +54,12 @@ impl State {
                 epoch,
                 lists_trees,
                 excluded_nodes,
+                listed_prefixes: listed_prefixes.clone(),
                 view_version: view.version(),
                 stability: view.stability().clone(),
             };
-            let size_bytes =
-                if lists_trees || !view.stability().is_confirmed() { 64 << 20 } else { 0 };
+            let is_large = lists_trees || !view.stability().is_confirmed();
+            let size_bytes = if is_large { 64 << 20 } else { 8 * listed_prefixes.len() as u64 };
             let replies =
                 join_all(nodes.iter().map(|node| self.call(*node, request.clone(), size_bytes)))
                     .await;
@@ -58,10 +76,11 @@ impl State {
                 {
                     return Err(Unavailable);
                 }
-                let (mut total, mut sizes) = (Inventory::default(), Map::default());
+                let mut total = Inventory::default();
                 for reply in replies.into_iter().flatten() {
                     total.stored_bytes += reply.stored_bytes;
                     total.trees.extend(reply.trees);
+                    total.stray_objects.extend(reply.stray_objects);
                     sizes.extend(reply.unsummed_objects);
                 }
                 total.stored_bytes += sizes.values().sum::<u64>();
@@ -81,7 +100,8 @@ impl State {
             request.stability.is_stable(*node) && !request.excluded_nodes.contains(node)
         };
         let mut summing_nodes = SegmentCache::new(&view, |position: Position| {
-            view.select_holders(position).into_iter().find(is_summing)
+            let holders = view.select_holders(position);
+            (holders.iter().copied().find(is_summing), !holders.contains(&self.local_index))
         });
         let is_incomplete = self.is_incomplete(&self.object_table);
         let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
@@ -90,18 +110,22 @@ impl State {
             let page = log_storage_error(self.object_table.table.scan(start, PAGE_RECORD_COUNT))?;
             for (hash, value) in &page {
                 // Trees are listed by every replica, since a missed one would lose its entries.
-                let summing_node = *summing_nodes.get(hash.get_prefix());
+                let (summing_node, is_stray) = *summing_nodes.get(hash.get_prefix());
                 let is_counted = summing_node.is_none_or(|node| node == self.local_index);
-                let record = (is_counted || request.lists_trees)
+                let record = (is_counted || is_stray || request.lists_trees)
                     .then(|| ObjectRecord::decode(value))
                     .flatten();
                 let Some(record) = record else { continue };
                 let object = self.find_granted_object(request.tenant, *hash, record).ok()?;
                 let Some(object) = object else { continue };
-                if summing_node.is_none() {
-                    inventory.unsummed_objects.push((hash.get_prefix(), object.get_stored_bytes()));
+                let entry @ (prefix, size_bytes) = (hash.get_prefix(), object.get_stored_bytes());
+                if summing_node.is_none() || request.listed_prefixes.binary_search(&prefix).is_ok()
+                {
+                    inventory.unsummed_objects.push(entry);
                 } else if is_counted {
-                    inventory.stored_bytes += object.get_stored_bytes();
+                    inventory.stored_bytes += size_bytes;
+                } else if is_stray && !request.lists_trees {
+                    inventory.stray_objects.push(entry);
                 }
                 let is_tree = object.record.kind == Kind::Tree;
                 if request.lists_trees && is_tree && object.may_be_upload(false) {

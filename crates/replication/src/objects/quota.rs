@@ -1,11 +1,12 @@
 //! Admits a tenant's uploads under its storage quota, on one node: the tenant's *accountant*.
 //!
 //! The accountant keeps an upper bound: its last measurement, the uploads that were in progress
-//! when that began, and those that it has admitted since. It measures again before it refuses.
+//! when that began, and those that it has admitted since. It measures again before it refuses,
+//! and then counts each object once, whether it is stored already or is in several uploads.
 
 use crate::messages::{ReleaseStorage, ReserveStorage, UploadId};
-use crate::{QuotaError, state::State};
-use hashfold_model::{ClusterView, Map, NodeIndex, TenantId};
+use crate::{QuotaError, UploadContents, state::State};
+use hashfold_model::{ClusterView, Hash, Kind, Map, NodeIndex, Set, TenantId};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -21,10 +22,26 @@ pub struct Accounts(Mutex<Map<TenantId, Arc<Account>>>);
 
 #[derive(Default)]
 struct Account {
-    /// The bound, and when its measurement began. Locked during an admission.
-    bound: tokio::sync::Mutex<Option<(u64, Instant)>>,
-    /// The size of each upload in progress, and when it was last renewed.
-    reservations: Mutex<Map<UploadId, (u64, Instant)>>,
+    /// Locked during an admission.
+    bound: tokio::sync::Mutex<Option<Bound>>,
+    /// Each upload in progress, and when it was last renewed.
+    reservations: Mutex<Map<UploadId, (UploadContents, Instant)>>,
+}
+
+#[derive(Clone, Copy)]
+struct Bound {
+    size_bytes: u64,
+    /// When its measurement began.
+    measured_at: Instant,
+    /// In a later view, another accountant may have admitted uploads.
+    view_version: u64,
+}
+
+/// The hash and the size of objects. The size is part of the key, since a client may declare any.
+type ObjectSet = Set<(Hash, u64)>;
+
+fn sum_sizes<'a>(unhashed_bytes: u64, objects: impl IntoIterator<Item = &'a (Hash, u64)>) -> u64 {
+    objects.into_iter().fold(unhashed_bytes, |sum, (_, size_bytes)| sum.saturating_add(*size_bytes))
 }
 
 /// Ends the reservation of a cancelled upload.
@@ -47,7 +64,7 @@ impl State {
         self: &Arc<Self>,
         tenant: TenantId,
         limit_bytes: u64,
-        size_bytes: u64,
+        contents: UploadContents,
         upload: impl Future<Output = T>,
     ) -> Result<T, QuotaError> {
         let id = self.create_upload_id();
@@ -55,12 +72,21 @@ impl State {
             ReservationGuard { state: self.clone(), request: Some(ReleaseStorage { tenant, id }) };
         let reserve_storage = async |limit_bytes| {
             let accountant = self.select_accountant(tenant)?;
-            self.call(accountant, ReserveStorage { tenant, id, limit_bytes, size_bytes }, 0).await
+            let size_bytes = size_of_val(&contents.objects[..]) as u64;
+            let request = ReserveStorage { tenant, id, limit_bytes, contents: contents.clone() };
+            self.call(accountant, request, size_bytes).await
         };
+        let mut views = self.view.clone();
+        drop(views.borrow_and_update());
         reserve_storage(Some(limit_bytes)).await.unwrap_or(Err(QuotaError::Unavailable))?;
         let renew_reservation = async {
             loop {
-                sleep(RENEWAL_INTERVAL).await;
+                // A new accountant must learn of the upload before it admits others.
+                tokio::select! {
+                    biased;
+                    Ok(()) = views.changed() => {}
+                    () = sleep(RENEWAL_INTERVAL) => {}
+                }
                 reserve_storage(None).await;
             }
         };
@@ -90,46 +116,93 @@ impl State {
     fn get_account(&self, tenant: TenantId) -> Arc<Account> {
         self.accounts.0.lock().entry(tenant).or_default().clone()
     }
+
+    /// Those of `objects` that are known to be among the stored bytes of the tenant.
+    async fn select_counted_objects(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        objects: &ObjectSet,
+    ) -> ObjectSet {
+        if objects.is_empty() {
+            return ObjectSet::default();
+        }
+        let hashes = Vec::from_iter(objects.iter().map(|(hash, _)| *hash));
+        let results = objects.iter().zip(self.locate_objects(Some(tenant), &hashes).await);
+        let stored = results.filter(|((_, size_bytes), result)| {
+            let handle = result.as_ref().map(|location| location.handle);
+            handle.is_ok_and(|handle| handle.kind != Kind::Blob || handle.size == *size_bytes)
+        });
+        stored.map(|(object, _)| *object).collect()
+    }
+
+    async fn measure_bound(self: &Arc<Self>, tenant: TenantId, account: &Account) -> Option<Bound> {
+        let (measured_at, view_version) = (Instant::now(), self.get_view().version());
+        let (unhashed_bytes, objects) = account.merge_reservations();
+        // The inventory surely has an object only if that was stored before and after it.
+        let stored = self.select_counted_objects(tenant, &objects).await;
+        let measured_bytes = self.read_inventory(tenant, false).await.ok()?.stored_bytes;
+        let stored = self.select_counted_objects(tenant, &stored).await;
+        let reserved_bytes = sum_sizes(unhashed_bytes, objects.difference(&stored));
+        let size_bytes = measured_bytes.saturating_add(reserved_bytes);
+        Some(Bound { size_bytes, measured_at, view_version })
+    }
 }
 
 impl Account {
-    fn sum_reservations(&self) -> u64 {
+    /// The unhashed bytes and the distinct objects of the uploads in progress.
+    fn merge_reservations(&self) -> (u64, ObjectSet) {
         let mut reservations = self.reservations.lock();
         reservations.retain(|_, (_, renewed_at)| renewed_at.elapsed() < RESERVATION_LIFETIME);
-        reservations.values().fold(0, |sum, (size_bytes, _)| sum.saturating_add(*size_bytes))
+        let uploads = reservations.values().map(|(contents, _)| contents);
+        let unhashed_sizes = uploads.clone().map(|contents| contents.unhashed_bytes);
+        let objects = uploads.flat_map(|contents| contents.objects.iter().copied());
+        (unhashed_sizes.fold(0, u64::saturating_add), objects.collect())
     }
 }
 
 pub async fn handle_reserve_storage(
     state: Arc<State>,
     _sender: NodeIndex,
-    ReserveStorage { tenant, id, limit_bytes, size_bytes }: ReserveStorage,
+    ReserveStorage { tenant, id, limit_bytes, contents }: ReserveStorage,
 ) -> Option<Result<(), QuotaError>> {
     let account = state.get_account(tenant);
     let Some(limit_bytes) = limit_bytes else {
-        account.reservations.lock().insert(id, (size_bytes, Instant::now()));
+        let is_new = account.reservations.lock().insert(id, (contents, Instant::now())).is_none();
+        if is_new {
+            *account.bound.lock().await = None;
+        }
         return Some(Ok(()));
     };
     let received_at = Instant::now();
-    let mut bound = account.bound.lock().await;
-    let has_room = |stored_bytes: u64| stored_bytes.saturating_add(size_bytes) <= limit_bytes;
-    let is_usable = |(stored_bytes, measured_at): &(u64, Instant)| {
-        *measured_at > received_at
-            || has_room(*stored_bytes) && measured_at.elapsed() < MEASUREMENT_LIFETIME
+    let mut last_bound = account.bound.lock().await;
+    let mut size_bytes = sum_sizes(contents.unhashed_bytes, &contents.objects);
+    let has_room =
+        |bound: &Bound, size_bytes: u64| bound.size_bytes.saturating_add(size_bytes) <= limit_bytes;
+    let usable_bound = last_bound.filter(|bound| {
+        bound.view_version == state.get_view().version()
+            && (bound.measured_at > received_at
+                || has_room(bound, size_bytes)
+                    && bound.measured_at.elapsed() < MEASUREMENT_LIFETIME)
+    });
+    let bound = match usable_bound {
+        Some(bound) => bound,
+        None => *last_bound.insert(state.measure_bound(tenant, &account).await?),
     };
-    let (stored_bytes, measured_at) = match bound.filter(is_usable) {
-        Some(usable) => usable,
-        None => {
-            let (measured_at, reserved_bytes) = (Instant::now(), account.sum_reservations());
-            let measured_bytes = state.read_inventory(tenant, false).await.ok()?.stored_bytes;
-            *bound.insert((measured_bytes.saturating_add(reserved_bytes), measured_at))
-        }
-    };
-    if !has_room(stored_bytes) {
+    // The requests that share a measurement do not repeat it, so each must add only its new bytes.
+    if bound.measured_at >= received_at {
+        let (_, reserved) = account.merge_reservations();
+        let objects = contents.objects.iter().filter(|object| !reserved.contains(*object));
+        let objects: ObjectSet = objects.copied().collect();
+        let stored = state.select_counted_objects(tenant, &objects).await;
+        size_bytes = sum_sizes(contents.unhashed_bytes, objects.difference(&stored));
+    }
+    let adds_nothing = size_bytes == 0 && !contents.objects.is_empty();
+    if !has_room(&bound, size_bytes) && !adds_nothing {
+        let stored_bytes = bound.size_bytes;
         return Some(Err(QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes }));
     }
-    *bound = Some((stored_bytes + size_bytes, measured_at));
-    account.reservations.lock().insert(id, (size_bytes, Instant::now()));
+    *last_bound = Some(Bound { size_bytes: bound.size_bytes + size_bytes, ..bound });
+    account.reservations.lock().insert(id, (contents, Instant::now()));
     Some(Ok(()))
 }
 

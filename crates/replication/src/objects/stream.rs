@@ -10,7 +10,9 @@ use crate::{ExpectedBlob, StoreError};
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream, Fuse, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT};
+use hashfold_model::{
+    Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT, SharedLimit, TenantId,
+};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -23,7 +25,8 @@ const CHUNKS_IN_FLIGHT: usize = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// No further substitute is asked for space after this long.
 const CHAIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_INCOMING_UPLOAD_COUNT: usize = 1024;
+/// Each tenant has its share of it.
+const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
 /// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
 const CONCURRENT_WRITE_COUNT: usize = 4;
 
@@ -41,6 +44,7 @@ impl Default for IncomingUploads {
 }
 
 struct IncomingUpload {
+    tenant: TenantId,
     /// `None` after a storage error. The node then only forwards.
     writer: Mutex<Option<BlobWriter>>,
     has_successor_failed: AtomicBool,
@@ -143,7 +147,8 @@ impl State {
         let mut chunk_count = 0;
         while let Some(bytes) = next_chunk {
             let successors = successors.clone();
-            let request = WriteUploadChunk { upload, successors, index: chunk_count, bytes };
+            let (tenant, index) = (grant.tenant, chunk_count);
+            let request = WriteUploadChunk { upload, tenant, successors, index, bytes };
             writes.push(async move {
                 // A call to this node would copy the chunk.
                 if head == self.local_index {
@@ -246,17 +251,26 @@ impl State {
         UploadId::from_le_bytes(bytes)
     }
 
-    fn open_upload(self: &Arc<Self>, id: UploadId) -> Option<Arc<IncomingUpload>> {
+    fn open_upload(
+        self: &Arc<Self>,
+        id: UploadId,
+        tenant: TenantId,
+    ) -> Option<Arc<IncomingUpload>> {
         let mut uploads = self.incoming_uploads.uploads.lock();
         if let Some(upload) = uploads.get(&id) {
             upload.is_active.store(true, Relaxed);
             return Some(upload.clone());
         }
-        if uploads.len() >= MAX_INCOMING_UPLOAD_COUNT {
+        let mut counts = Map::from_iter([(tenant, 0)]);
+        uploads.values().for_each(|upload| *counts.entry(upload.tenant).or_default() += 1);
+        let limit =
+            SharedLimit { capacity: MAX_INCOMING_UPLOAD_COUNT, tenant_count: counts.len() as u64 };
+        if !limit.admits(&counts, tenant, 1) {
             return None;
         }
         let writer = self.is_voter().then(|| self.store.create_blob_writer(None));
         let upload = Arc::new(IncomingUpload {
+            tenant,
             writer: Mutex::new(writer.and_then(log_storage_error)),
             has_successor_failed: AtomicBool::new(false),
             is_active: AtomicBool::new(true),
@@ -299,7 +313,7 @@ pub async fn handle_write_chunk(
     _sender: NodeIndex,
     request: WriteUploadChunk,
 ) -> Option<()> {
-    let upload = state.open_upload(request.upload)?;
+    let upload = state.open_upload(request.upload, request.tenant)?;
     let forward_chunk = async {
         let (next, successors) = upload.find_successor(&request.successors)?;
         let request = WriteUploadChunk { successors, bytes: request.bytes.clone(), ..request };

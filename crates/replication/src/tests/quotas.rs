@@ -1,7 +1,8 @@
 use super::cluster::*;
 use super::collection::TombstoneLog;
-use crate::QuotaError;
-use futures::future::join_all;
+use crate::{Grant, QuotaError, UploadContents};
+use futures::{StreamExt, future::join_all, stream};
+use hashfold_model::ClusterView;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -84,4 +85,82 @@ async fn stored_bytes_stay_exact_while_new_disks_are_filled() {
         .await
         .unwrap();
     assert_eq!(cluster.get_replication(0).measure_stored_bytes(TENANT).await, Ok(20_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_counts_once_if_it_is_stored_or_in_several_uploads() {
+    let cluster = TestCluster::start(5);
+    let upload_named_blob = async |seed: u64, size_bytes: usize| {
+        let (replication, blob) = (cluster.get_replication(0), create_blob(seed, size_bytes));
+        let contents = UploadContents::from_iter([(blob.handle().hash, size_bytes as u64)]);
+        let upload = async {
+            sleep(Duration::from_secs(20)).await;
+            replication.store_objects(TENANT, seed, vec![blob]).await.unwrap();
+        };
+        replication.run_within_quota(TENANT, 1000, contents, upload).await.is_ok()
+    };
+    assert_eq!(join_all([0, 0, 0].map(|seed| upload_named_blob(seed, 600))).await, [true; 3]);
+    let uploads = [(0, 600), (1, 400), (1, 400), (0, 600)];
+    assert_eq!(
+        join_all(uploads.map(|(seed, size)| upload_named_blob(seed, size))).await,
+        [true; 4]
+    );
+    assert!(!upload_named_blob(2, 100).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_include_the_records_on_substitutes() {
+    let mut cluster = TestCluster::start(5);
+    // The view does not change, as after a cut link or a quick restart.
+    cluster.crash_node(4);
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..100)).await.unwrap();
+    cluster.restart_node(4);
+    replication
+        .state
+        .transport
+        .call(4, crate::messages::CheckSpace { size_bytes: 0 }, Duration::from_secs(5))
+        .await
+        .ok();
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(10_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_accountant_counts_the_uploads_in_progress() {
+    let cluster = TestCluster::start(6);
+    let position = ClusterView::find_owned_position(TENANT.0, 0);
+    let accountant = cluster.get_view().select_holders(position)[0];
+    let replication = cluster.get_replication((accountant + 1) % 6);
+    let slow_upload =
+        replication.run_within_quota(TENANT, 1000, 1000, sleep(Duration::from_secs(60)));
+    let late_upload = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.crash_node(accountant);
+        cluster.set_up(accountant, false);
+        sleep(Duration::from_millis(500)).await;
+        replication.run_within_quota(TENANT, 1000, 100, async {}).await
+    };
+    let results = tokio::join!(slow_upload, late_upload);
+    assert!(matches!(results, (Ok(()), Err(QuotaError::Exceeded { .. }))), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_uploads_of_one_tenant_leave_room_for_another() {
+    let (cluster, blob) = (TestCluster::start(1), create_blob(0, 1 << 20));
+    let store_blob = async |tenant, delay_s| {
+        let ending = stream::once(sleep(Duration::from_secs(delay_s))).filter_map(async |()| None);
+        let body = stream::iter([Ok(blob.bytes().clone())]).chain(ending);
+        let grant = Grant::for_upload(tenant, 0);
+        cluster.get_replication(0).store_stream(&grant, 0, None, body).await.is_ok()
+    };
+    let open_uploads = join_all((0..1024).map(|_| store_blob(TENANT, 60)));
+    let late_uploads = async {
+        sleep(Duration::from_secs(30)).await;
+        [store_blob(TENANT, 0).await, store_blob(OTHER_TENANT, 0).await]
+    };
+    tokio::select! {
+        biased;
+        _ = open_uploads => panic!("the open uploads ended early"),
+        results = late_uploads => assert_eq!(results, [false, true]),
+    }
 }

@@ -1,10 +1,13 @@
 //! Passes aborts and determinism faults on to the steps that depend on them.
 
 use super::{Progress, StepError};
-use hashfold_model::{Hash, StepIndex};
+use hashfold_model::{Hash, Limit, StepIndex};
 
 impl Progress {
     pub(super) fn abort_step(&mut self, step: StepIndex, message: &str) {
+        if message.starts_with(Limit::MESSAGE_PREFIX) {
+            self.await_logged_inputs(step);
+        }
         let message = self.steps.diagnostic_budget.copy_diagnostic(message);
         self.fail_step(step, StepError::Aborted(message));
     }
@@ -28,13 +31,19 @@ impl Progress {
     pub(super) fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
         let topology = self.topology.clone();
         let is_fault = self.steps.errors[&cause] == StepError::DeterminismFault;
+        let is_failure = matches!(self.steps.errors[&cause], StepError::Failure { .. });
+        let overrides_abort = is_failure && self.evaluates_all_demands();
+        // A plan may have left out the other demands of a blocked step.
+        self.needs_replanning |= self.evaluates_all_demands();
         let mut stack = topology.get_consumers(first).to_vec();
         while let Some(step) = stack.pop() {
             let state = &self.steps[step];
             let is_unaffected = match state.cause {
-                Some(known) => {
-                    !is_fault || self.steps.errors[&known] == StepError::DeterminismFault
-                }
+                Some(known) => match self.steps.errors[&known] {
+                    StepError::DeterminismFault => true,
+                    StepError::Aborted(_) => !is_fault && !overrides_abort,
+                    StepError::Failure { .. } => !is_fault,
+                },
                 // A result must not count as executed twice if one of its ancestors was not.
                 None => {
                     !is_fault

@@ -8,6 +8,7 @@
 mod attempts;
 mod charges;
 mod checks;
+mod demands;
 mod errors;
 mod hits;
 mod limits;
@@ -92,6 +93,10 @@ pub struct Progress {
     ledger: Ledger,
     /// The settled steps with `is_paid`.
     paid_step_count: u64,
+    /// This many demanded steps, from the first, are known to have an outcome or an error.
+    closed_demand_count: usize,
+    /// See [`Self::await_logged_inputs`].
+    logged_inputs: Vec<StepIndex>,
     buffer: Vec<u8>,
 }
 
@@ -128,6 +133,8 @@ impl Progress {
             spending: Spending::default(),
             ledger: Ledger::default(),
             paid_step_count: 0,
+            closed_demand_count: 0,
+            logged_inputs: Vec::new(),
             graph,
             hashes,
             topology,
@@ -220,7 +227,9 @@ impl Progress {
         while self.outputs.find_first_open().is_some_and(|step| self.is_output_complete(step)) {
             self.outputs.close_first();
         }
-        self.outputs.find_first_open().is_none() && self.checks.is_empty()
+        self.outputs.find_first_open().is_none()
+            && self.checks.is_empty()
+            && !self.has_open_demand()
     }
 
     /// An error other than a deterministic failure, if any step has one.

@@ -65,9 +65,15 @@ impl Outputs {
 }
 
 impl Progress {
-    /// Settled outputs to make durable. Pass each to `handle_persistence` afterwards.
+    /// Settled outputs to make durable. Pass each to `handle_persistence` afterwards. A durable
+    /// output is granted to the tenant, so a job's stays queued until its budget pays for it.
     pub fn take_unpersisted_outputs(&mut self) -> Vec<StepIndex> {
-        self.outputs.take_unpersisted(&self.steps)
+        let mut steps = self.outputs.take_unpersisted(&self.steps);
+        if self.context.depth == 0 && self.context.budget.is_some() {
+            let withheld = steps.extract_if(.., |step| self.is_beyond_budget(*step)).collect();
+            self.outputs.unpersisted = withheld;
+        }
+        steps
     }
 
     /// Queues every durable output again, after some of its holders may have failed.

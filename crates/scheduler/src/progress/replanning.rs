@@ -237,6 +237,8 @@ impl Progress {
         let (mut work, mut impossible) = (RemainingWork::default(), Vec::new());
         self.objects.unlocated.clear();
         self.checks.blocked_steps.clear();
+        self.logged_inputs.iter().for_each(|step| demands[*step as usize] = Demand::Outcome);
+        let evaluates_all_demands = self.evaluates_all_demands();
         for step in self.topology.clone().order().iter().rev().copied() {
             let is_blocked_check = self.is_check_blocked(step);
             self.checks.blocked_steps.extend(is_blocked_check.then_some(step));
@@ -246,6 +248,7 @@ impl Progress {
                 true if !state.is_persisted => Demand::Bytes,
                 // Its worker made it durable, but it is not returned until its ancestors settle.
                 true if !state.is_settled() => Demand::Outcome,
+                false if evaluates_all_demands && !state.is_settled() => Demand::Outcome,
                 _ => Demand::None,
             };
             let demand = own_demand.max(demands[step as usize]);

@@ -145,7 +145,8 @@ impl Progress {
             is_returned: self.context.is_described()
                 && !self.context.is_check
                 && state.is_output
-                && !state.is_settled(),
+                && !state.is_settled()
+                && !self.is_beyond_budget(step),
             is_transient: mode == ExecutionMode::First && self.is_transient(step),
             is_movable: !self.checks.is_pending(step)
                 && attempt.is_none_or(|a| !a.is_immovable && a.excluded_nodes.is_empty()),

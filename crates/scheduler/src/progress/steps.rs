@@ -87,6 +87,11 @@ impl StepState {
         matches!(self.phase, Phase::Settled(_))
     }
 
+    /// Whether the step has a final outcome or an error.
+    pub fn is_closed(&self) -> bool {
+        self.is_settled() || self.cause.is_some()
+    }
+
     pub fn is_lost(&self) -> bool {
         self.availability == Availability::Lost
     }

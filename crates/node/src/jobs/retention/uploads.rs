@@ -100,6 +100,20 @@ impl Retention {
         self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
     }
 
+    /// Like [`Self::upload_stream`], for a blob whose bytes the cluster has at `location`.
+    pub async fn upload_stored_blob(
+        &self,
+        uploader: Uploader,
+        location: Location,
+    ) -> Result<Handle, StoreError> {
+        let (guard, handle) = (self.create_upload_guard(uploader.tenant).await?, location.handle);
+        let grant = uploader.create_grant(guard.epoch);
+        for result in self.replication.persist_objects(grant, vec![location]).await {
+            result.map_err(convert_error)?;
+        }
+        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+    }
+
     /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed
     /// attempt of that deletion, so the epoch is read after a barrier.
     async fn create_upload_guard(&self, tenant: TenantId) -> Result<RemovalGuard, StoreError> {

@@ -1,0 +1,52 @@
+//! The limits on unfinished jobs, which `Start` enforces and a node checks beforehand.
+
+use crate::{JobEntry, JobSpec, Rejection, Tenant};
+use hashfold_model::{Map, SharedLimit, wire};
+
+const MAX_UNFINISHED_JOB_COUNT: u64 = 2048;
+/// Options of earlier versions are wholly opaque, and their `Start` has only the quota on jobs.
+const OPTIONS_FORMAT_VERSION: u8 = 4;
+
+impl JobSpec {
+    /// Prefixes a node's opaque `settings` with the steps that count toward `queued_step_count`.
+    pub fn encode_options(queued_step_count: u64, settings: &[u8]) -> Vec<u8> {
+        wire::encode_versioned(OPTIONS_FORMAT_VERSION, &(queued_step_count, settings))
+    }
+
+    /// The arguments of [`Self::encode_options`]. Options of an earlier version have no count.
+    pub fn decode_options(&self) -> (Option<u64>, &[u8]) {
+        wire::decode_versioned::<(u64, &[u8])>(OPTIONS_FORMAT_VERSION, &self.options)
+            .map_or((None, &self.options[..]), |(count, settings)| (Some(count), settings))
+    }
+}
+
+impl Tenant {
+    /// Whether the tenant may start a job beside the cluster's unfinished `jobs`, which are listed
+    /// with their queued steps. A job without a `step_count` has only the quota on jobs.
+    pub fn check_job_limits<'a>(
+        &self,
+        step_count: Option<u64>,
+        jobs: impl Iterator<Item = (&'a JobEntry, u64)>,
+        tenant_count: u64,
+    ) -> Result<(), Rejection> {
+        let (mut job_counts, mut queued_count) = (Map::default(), step_count.unwrap_or(0));
+        for (job, count) in jobs {
+            *job_counts.entry(job.spec.tenant).or_default() += 1;
+            if job.spec.tenant == self.id {
+                queued_count = queued_count.saturating_add(count);
+            }
+        }
+        let job_count = job_counts.get(&self.id).copied().unwrap_or(0);
+        if let Some(limit) = self.quotas.unfinished_job_count.filter(|n| job_count >= (*n).into()) {
+            return Err(Rejection::QuotaExceeded { limit });
+        }
+        if step_count.is_none() {
+            return Ok(());
+        }
+        if let Some(limit) = self.quotas.queued_step_count.filter(|limit| queued_count > *limit) {
+            return Err(Rejection::TooManyQueuedSteps { step_count: queued_count, limit });
+        }
+        let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };
+        job_limit.admits(&job_counts, self.id, 1).then_some(()).ok_or(Rejection::TooManyJobs)
+    }
+}

@@ -1,0 +1,92 @@
+//! A succeeded job's price depends on its graph alone, and a budget withholds what it does not pay for.
+
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use hashfold_model::Kind;
+use hashfold_node::{JobOptions, JobState};
+use hashfold_replication::LocateError;
+use serde_json::{Value, json};
+
+/// The output awaits a thunk with the inputs `failing` and `sibling`, and handles its failure. Each
+/// is the last step of a chain of the given length, so the shorter chain ends first.
+async fn create_awaiting_graph(
+    cluster: &mut Cluster,
+    (failing_length, sibling_length): (usize, usize),
+    sibling_fuel: u64,
+) -> Vec<Value> {
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    for (name, length, command) in
+        [("failing", failing_length, "exit 1"), ("sibling", sibling_length, "spin 3000000 echo")]
+    {
+        let mut input = format!("{name}-0");
+        lines.push(json!({"name": input, "text": "1"}));
+        for index in 1..length {
+            let (step, command) = (format!("{name}-{index}"), format!("await-nested {index}"));
+            lines.push(create_step(&step, "recursion", &command, &[&input]));
+            input = step;
+        }
+        lines.push(create_step(name, "toolbox", command, &[&input]));
+    }
+    lines.last_mut().unwrap()["limits"] = json!({"fuel": sibling_fuel});
+    lines.push(create_step("consumer", "toolbox", "length", &["sibling", "failing"]));
+    lines.push(json!({"name": "output", "procedure": "recursion", "args": ["try"],
+        "thunks": ["consumer"], "limits": {"fuel": sibling_fuel}}));
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_thunk_with_a_failed_input_is_charged_for_its_other_inputs() {
+    for node_count in [1, 5] {
+        let mut cluster = Cluster::start(node_count).await;
+        let lines = create_awaiting_graph(&mut cluster, (1, 6), 1 << 40).await;
+        let status = cluster.run_checked(&lines).await.status;
+        assert_eq!(status.state, JobState::Succeeded);
+        assert_eq!(status.totals.price, cluster.compute_price(&lines));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_input_of_an_awaited_thunk_overrides_an_aborted_one_in_either_order() {
+    for lengths in [(1, 6), (6, 1)] {
+        let mut cluster = Cluster::start(5).await;
+        let lines = create_awaiting_graph(&mut cluster, lengths, 1_000_000).await;
+        assert_eq!(cluster.run_checked(&lines).await.status.state, JobState::Succeeded);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outputs_are_granted_and_returned_exactly_if_the_budget_pays_for_them() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    let texts = Vec::from_iter((0..20).map(|index| format!("answer-{index}")));
+    lines.extend(
+        texts.iter().map(|text| create_step(text, "toolbox", &format!("echo {text}"), &[])),
+    );
+    let options = JobOptions { budget: Some(7), ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let report = cluster.wait_for_report(job).await;
+    let returned_count = report.outputs.iter().filter_map(|answer| answer.get_result()).count();
+    assert_eq!((report.status.totals.price, returned_count), (7, 7));
+    for answer in &report.outputs {
+        let hash = Kind::Blob.hash_bytes(answer.name.as_ref().unwrap().as_bytes());
+        let results =
+            cluster.get_gateway().replication().locate_objects(Some(TENANT), &[hash]).await;
+        let expected = answer.get_result().ok_or(LocateError::NotFound);
+        assert_eq!(results[0].clone().map(|location| location.handle), expected, "{answer:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_of_an_aborted_step_is_withheld_with_its_input() {
+    let mut cluster = Cluster::start(1).await;
+    let mut reader = create_step("reader", "toolbox", "spin forever", &["unpaid"]);
+    reader["limits"] = json!({"fuel": 1000});
+    let unpaid = create_step("unpaid", "toolbox", "generate 4000000 1", &[]);
+    let lines = [cluster.upload_module("toolbox").await, unpaid, reader];
+    let budget = cluster.compute_price(&lines[..2]) - 1;
+    let options = JobOptions { budget: Some(budget), ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let report = cluster.wait_for_report(job).await;
+    let message = crate::harness::get_error(&report, 0);
+    assert!(message.contains("budget") && !message.contains("fuel"), "{message}");
+}

@@ -1,0 +1,56 @@
+//! Keeps a run open for the demands of steps that have an error, where the bill depends on them.
+//!
+//! A nested run evaluates every demand of a thunk that has a failed one, as the evaluator does. The
+//! awaiting procedure can handle the failure, so its job may succeed. Neither its price nor its
+//! outcome may then depend on which demand ended first.
+
+use super::{Progress, StepError};
+use hashfold_model::StepIndex;
+
+impl Progress {
+    /// A run without limits repeats a step that has an outcome, and its other demands may never end.
+    pub(super) fn evaluates_all_demands(&self) -> bool {
+        let is_bounded = |step: &StepIndex| !self.graph.get_limits(*step).is_unbounded();
+        self.context.depth > 0
+            && !self.context.is_check
+            && !self.steps.errors.is_empty()
+            && self.outputs().first().is_some_and(is_bounded)
+    }
+
+    /// The log of a step that exceeded a limit may show its inputs, whose reports may come later.
+    /// A job with a budget waits for those, to learn whether it pays for them.
+    pub(super) fn await_logged_inputs(&mut self, step: StepIndex) {
+        if self.context.depth == 0 && self.context.budget.is_some() {
+            let inputs = self.graph.iterate_demands(step);
+            self.logged_inputs.extend(inputs.filter(|input| !self.steps[*input].is_closed()));
+        }
+    }
+
+    /// Whether the step may have read a value that the job has stopped without paying for.
+    pub fn has_withheld_input(&self, step: StepIndex) -> bool {
+        self.ledger.exceeds_budget()
+            && self.graph.iterate_demands(step).any(|input| self.is_beyond_budget(input))
+    }
+
+    /// Whether a demanded step that the run must evaluate has neither an outcome nor an error.
+    pub(super) fn has_open_demand(&mut self) -> bool {
+        self.logged_inputs.retain(|step| !self.steps[*step].is_closed());
+        if !self.evaluates_all_demands() {
+            return !self.logged_inputs.is_empty();
+        }
+        let remaining_steps = self.topology.order()[self.closed_demand_count..].iter();
+        self.closed_demand_count +=
+            remaining_steps.take_while(|step| self.steps[**step].is_closed()).count();
+        self.closed_demand_count < self.topology.order().len()
+    }
+
+    /// Like [`Self::find_abort`], without the aborts that the failure of another demand may override.
+    pub fn find_final_abort(&self) -> Option<&StepError> {
+        let is_overridable = self.evaluates_all_demands();
+        self.steps.errors.iter().find_map(|(step, error)| match error {
+            StepError::Failure { .. } => None,
+            StepError::Aborted(_) if is_overridable && !self.steps[*step].is_output => None,
+            _ => Some(error),
+        })
+    }
+}
