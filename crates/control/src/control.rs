@@ -20,6 +20,7 @@ use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport, watch};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
@@ -31,6 +32,7 @@ const INPUT_QUEUE_LENGTH: usize = 16 << 10;
 const MAX_PUBLISH_ENTRY_COUNT: usize = 3000;
 /// The parts of one `Publish` that are in flight at once.
 const PUBLISH_WINDOW: usize = 8;
+const UNAVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_COMMAND_BYTES: usize = 16 << 20;
 
 /// Clones share one node's control log. It stops when the node's tasks shut down.
@@ -90,10 +92,12 @@ impl Control {
             std::future::ready(())
         });
         snapshot::register_handlers(&shared);
+        crate::rollback::register_handlers(&shared);
 
         let lease_duration = options.tuning.lease_duration;
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
+        tasks.spawn(control.clone().report_unavailability());
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);
         transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));
@@ -116,6 +120,28 @@ impl Control {
                 let _ = self.propose(Command::UpdateMember { node, incarnation, descriptor }).await;
             } else if view.changed().await.is_err() {
                 return;
+            }
+        }
+    }
+
+    /// Logs why a member does not serve, as long as that lasts.
+    async fn report_unavailability(self) {
+        let mut was_ready = true;
+        loop {
+            tokio::time::sleep(UNAVAILABILITY_CHECK_INTERVAL).await;
+            let ControlStatus { is_ready, leader, applied_index, commit_index, .. } =
+                self.get_status();
+            if std::mem::replace(&mut was_ready, is_ready) || is_ready || applied_index == 0 {
+                continue;
+            }
+            if self.shared.is_rolled_back.load(Ordering::SeqCst) {
+                tracing::warn!("not serving: the data directory is an old copy");
+            } else if let Some(leader) = leader {
+                tracing::warn!(leader, applied_index, commit_index, "not serving: catching up");
+            } else {
+                tracing::warn!(
+                    "not serving: no majority of the voters is up with its current disk"
+                );
             }
         }
     }

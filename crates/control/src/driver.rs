@@ -4,12 +4,14 @@
 //! task are in flight, each on another thread.
 
 use crate::applier::{TaskResult, clear_table, run_task};
-use crate::consensus::{Consensus, ConsensusOptions, Packet, SavedState, Termination};
+use crate::consensus::{Consensus, ConsensusOptions, LogWrite, Packet, SavedState, Termination};
 use crate::entry::Applicant;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
+use crate::rollback::{report_lost_entries, wait_for_rolled_back_majority};
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
-use crate::state::Membership;
+use crate::snapshot::fetch_diverged_state;
+use crate::state::{Membership, State};
 use crate::{Applied, ControlOptions, Rejection};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
@@ -75,53 +77,90 @@ impl Supervisor {
             self.shared.transport.set_incarnation(saved.incarnation);
             // No other node has heard of a new cluster yet, so a crash before this loses nothing.
             self.joiner.revoke_founding_permit().await;
-            let termination = self.run_incarnation(saved, random.random()).await;
-            self.shared.lease.send_replace(LeaseStatus::default());
-            self.shared.table.set_complete(false);
-            if termination == Termination::Removed {
+            let Some(next) = self.run_incarnation(saved, &mut random).await else {
                 return tracing::warn!(
                     "this node was removed or replaced; empty its disk to add it again"
                 );
-            }
-            contents = LogContents::Damaged;
+            };
+            contents = next;
         }
     }
 
-    /// The old files stay untouched until the cluster has admitted the node.
     async fn join_cluster(
-        &mut self,
+        &self,
         disk_nonce: u64,
         is_new_disk: bool,
         random: &mut Xoshiro256PlusPlus,
     ) -> SavedState {
+        let admission = self.wait_for_admission(disk_nonce, random).await;
+        self.save_admission(admission, is_new_disk).await
+    }
+
+    /// The old files stay untouched until the cluster has admitted the node.
+    async fn wait_for_admission(
+        &self,
+        disk_nonce: u64,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> (u32, State) {
         let index = self.shared.transport.get_local_index();
         let applicant =
             Applicant { index, disk_nonce, descriptor: self.options.descriptor.clone() };
-        let (incarnation, state) = self.joiner.join_cluster(applicant, random).await;
+        self.joiner.join_cluster(applicant, random).await
+    }
+
+    async fn save_admission(&self, (incarnation, state): (u32, State), is_new: bool) -> SavedState {
         tracing::info!(incarnation, "admitted to the cluster");
-        // What the table holds may be from another cluster.
+        self.discard_table().await;
+        let disk = (self.shared.transport.get_local_index(), incarnation);
+        self.log_file.save_admission(disk, state.clone()).await;
+        SavedState::new(incarnation, state, is_new)
+    }
+
+    /// What the table holds may be from another log.
+    async fn discard_table(&self) {
         while self.shared.table.has_records()
             && let Err(error) = clear_table(&self.shared).await
         {
             tracing::warn!(%error, "cannot clear the control table; retrying");
             sleep(Duration::from_secs(1)).await;
         }
-        self.log_file.save_admission((index, incarnation), state.clone()).await;
-        SavedState::new(incarnation, state, is_new_disk)
     }
 
-    async fn run_incarnation(&mut self, saved: SavedState, seed: u64) -> Termination {
+    /// Replaces the log and the table of a diverged node. It keeps its vote, which the cluster may
+    /// need, because the rolled-back node loses its own.
+    async fn adopt_state(&self, mut driver: Driver, checkpoint: State) -> LogContents {
+        driver.finish_work().await;
+        report_lost_entries(&driver.consensus, &checkpoint);
+        let (index, incarnation) = driver.disk;
+        if checkpoint.membership.members.get(&index).is_none_or(|m| m.incarnation != incarnation) {
+            return LogContents::Damaged;
+        }
+        // After a crash in between, the old log still diverges.
+        self.discard_table().await;
+        let update = driver.consensus.create_replacement_update(&checkpoint);
+        let write = LogWrite { checkpoint: Some(checkpoint.clone()), update: update.clone() };
+        self.log_file.clone().save_write(driver.disk, write).await;
+        let updates = vec![update];
+        LogContents::Intact(SavedState { incarnation, checkpoint, updates, is_new: false })
+    }
+
+    /// Returns what the next incarnation starts from, or `None` if the node was removed.
+    async fn run_incarnation(
+        &mut self,
+        saved: SavedState,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> Option<LogContents> {
         let (shared, options) = (&self.shared, &self.options);
         let disk = (shared.transport.get_local_index(), saved.incarnation);
         let consensus_options = ConsensusOptions {
             local_index: disk.0,
             address: options.descriptor.address.clone(),
             seed_peers: options.peers.iter().map(|(node, _)| *node).collect(),
-            seed,
+            seed: random.random(),
             tuning: options.tuning.clone(),
         };
         let Some(consensus) = Consensus::new(Instant::now(), consensus_options, saved) else {
-            return Termination::StaleDisk;
+            return Some(LogContents::Damaged);
         };
         let mut driver = Driver {
             shared: shared.clone(),
@@ -137,12 +176,43 @@ impl Supervisor {
             proposal_replies: Map::default(),
         };
         driver.publish_state();
-        let termination = driver.run_events(&mut self.inputs).await;
-        // A write or a table update that outlived its incarnation could undo the next one's.
-        OptionFuture::from(driver.write).await;
-        let _ = tokio::time::timeout(Duration::from_secs(5), OptionFuture::from(driver.state_task))
-            .await;
-        termination
+        loop {
+            let termination = driver.run_events(&mut self.inputs).await;
+            shared.lease.send_replace(LeaseStatus::default());
+            let state = driver.consensus.get_state();
+            match termination {
+                Termination::Removed | Termination::StaleDisk => {
+                    driver.finish_work().await;
+                    return (termination == Termination::StaleDisk).then_some(LogContents::Damaged);
+                }
+                Termination::Diverged { leader } => {
+                    if let Some(state) = fetch_diverged_state(shared, state, leader).await {
+                        return Some(self.adopt_state(driver, state).await);
+                    }
+                    driver.consensus.cancel_termination();
+                }
+                Termination::RolledBack { sync_count } => {
+                    tracing::warn!("the control log is stale; joining with a new ID");
+                    shared.is_rolled_back.store(true, Ordering::SeqCst);
+                    let voters = state.membership.list_voters();
+                    tokio::select! {
+                        biased;
+                        admission = self.wait_for_admission(random.random(), random) => {
+                            driver.finish_work().await;
+                            let saved = self.save_admission(admission, true).await;
+                            return Some(LogContents::Intact(saved));
+                        }
+                        () = wait_for_rolled_back_majority(shared, &voters) => {}
+                    }
+                    tracing::error!(
+                        "most voters were restored from old copies; continuing with the newest \
+                         copy of the control log, without what was acknowledged after the copies"
+                    );
+                    driver.consensus.set_time(Instant::now());
+                    driver.consensus.accept_rollback(sync_count);
+                }
+            }
+        }
     }
 }
 
@@ -172,6 +242,14 @@ enum Event {
 }
 
 impl Driver {
+    /// A write or a table update that outlived its incarnation could undo the next one's.
+    async fn finish_work(&mut self) {
+        OptionFuture::from(self.write.take()).await;
+        let state_task = OptionFuture::from(self.state_task.take());
+        let _ = tokio::time::timeout(Duration::from_secs(5), state_task).await;
+        self.shared.table.set_complete(false);
+    }
+
     async fn run_events(&mut self, receiver: &mut mpsc::Receiver<Input>) -> Termination {
         let mut disconnections = self.shared.transport.subscribe_disconnections();
         let mut timer = pin!(sleep_until(Instant::now()));

@@ -24,6 +24,7 @@ mod lookup;
 mod options;
 mod record;
 mod retention;
+mod rollback;
 mod root_set;
 mod shared;
 mod snapshot;

@@ -8,7 +8,7 @@ use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -58,6 +58,8 @@ pub struct Shared {
     pub is_cut_off: AtomicBool,
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
+    /// A peer has reported a rollback of this node's disk, and the node has had no lease since.
+    pub is_rolled_back: AtomicBool,
 }
 
 impl Shared {
@@ -77,6 +79,7 @@ impl Shared {
             barrier: watch::Sender::default(),
             is_cut_off: AtomicBool::new(false),
             wakeup,
+            is_rolled_back: AtomicBool::new(false),
         }
     }
 
@@ -94,8 +97,11 @@ impl Shared {
     }
 
     pub fn publish_lease(&self, lease: LeaseStatus) {
-        if !self.has_view() && lease.is_valid() {
-            self.publish_view();
+        if lease.is_valid() {
+            self.is_rolled_back.store(false, Ordering::SeqCst);
+            if !self.has_view() {
+                self.publish_view();
+            }
         }
         self.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
     }

@@ -7,7 +7,7 @@
 use crate::ControlError;
 use crate::record::{Record, TABLE_NAME, derive_marker_key};
 use crate::shared::Shared;
-use crate::state::State;
+use crate::state::{HistoryPoint, State};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use hashfold_model::{Hash, NodeIndex, wire};
@@ -33,6 +33,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 struct Requirement {
     cluster_id: u64,
     log_index: u64,
+    /// The receiver's, whose table must not mix the records of two logs.
+    history_point: HistoryPoint,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,8 +69,14 @@ impl Rpc for FetchRecords {
 }
 
 impl Requirement {
+    fn new(local: &State, log_index: u64) -> Self {
+        Self { cluster_id: local.cluster_id, log_index, history_point: local.get_history_point() }
+    }
+
     fn is_met_by(&self, state: &State) -> bool {
-        state.cluster_id == self.cluster_id && state.position.index >= self.log_index
+        state.cluster_id == self.cluster_id
+            && state.position.index >= self.log_index
+            && !state.contradicts(self.history_point)
     }
 }
 
@@ -163,10 +171,22 @@ pub async fn fetch_snapshot(
     local: &State,
     log_index: u64,
 ) -> Result<State, ControlError> {
-    let request = FetchState(Requirement { cluster_id: local.cluster_id, log_index });
+    let request = FetchState(Requirement::new(local, log_index));
     let snapshot = Sources::new(shared, local, 0).call_source(shared, request).await?;
     copy_records(shared, &snapshot, local.position.index).await?;
     Ok(snapshot)
+}
+
+/// The state of `node`, if it proves that no log contains both its entries and those of `local`.
+pub async fn fetch_diverged_state(
+    shared: &Shared,
+    local: &State,
+    node: NodeIndex,
+) -> Option<State> {
+    let history_point = HistoryPoint::default();
+    let request = FetchState(Requirement { history_point, ..Requirement::new(local, 0) });
+    let state = shared.transport.call(node, request, CALL_TIMEOUT).await.ok()??;
+    state.contradicts(local.get_history_point()).then_some(state)
 }
 
 /// Makes a table that is complete through `after_log_index` complete for `state`, and syncs it.
@@ -175,7 +195,7 @@ pub async fn copy_records(
     state: &State,
     after_log_index: u64,
 ) -> Result<(), ControlError> {
-    let requirement = Requirement { cluster_id: state.cluster_id, log_index: state.table_index };
+    let requirement = Requirement::new(state, state.table_index);
     let copy_partition = async |partition: usize| {
         let mut sources = Sources::new(shared, state, partition);
         let (mut start, mut end) = (Hash([0; 32]), Hash([u8::MAX; 32]));

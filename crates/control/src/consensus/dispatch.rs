@@ -48,7 +48,8 @@ impl Consensus {
             Body::PollReply(reply) => self.handle_poll_reply(from, reply),
             Body::CounterRegression { disk, stamp } => {
                 if disk == self.disk && stamps::indicates_rollback(stamp, self.stamp) {
-                    self.termination = Some(Termination::StaleDisk);
+                    self.termination =
+                        Some(Termination::RolledBack { sync_count: stamp.sync_count });
                 }
             }
             Body::Retired { disk, successor_address } if disk == self.disk => {
@@ -62,6 +63,10 @@ impl Consensus {
             }
             _ if !self.is_verified() => {}
 
+            Body::Diverged if self.find_live_leader() == Some(from.0) => {
+                self.termination.get_or_insert(Termination::Diverged { leader: from.0 });
+            }
+            Body::Diverged => {}
             Body::Raft(message) => self.handle_raft_message(from, message),
             Body::FetchEntries { after } => self.send_entries(from.0, after),
             Body::Entries { after, entries, commit } => self.handle_entries(after, entries, commit),
@@ -155,6 +160,7 @@ impl Consensus {
             round: if term == self.raft.term { round } else { 0 },
             durable_commit_index: self.get_durable_commit_index(),
             applied_index: self.state.position.index,
+            history_point: self.state.get_history_point(),
             is_current: self.is_current(),
         };
         self.send_message(from.0, Body::HeartbeatReply(reply));

@@ -310,6 +310,9 @@ impl Consensus {
         else {
             return;
         };
+        if self.state.contradicts(reply.history_point) {
+            return self.send_message(from.0, Body::Diverged);
+        }
         let Some(previous) = leadership.detector.record_reply(from, &reply, last_index) else {
             return;
         };

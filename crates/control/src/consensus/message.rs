@@ -1,7 +1,7 @@
 //! The messages between nodes.
 
 use crate::entry::{Applicant, Entry, Position, Proposal};
-use crate::state::Membership;
+use crate::state::{HistoryPoint, Membership};
 use hashfold_model::{DiskId, NodeIndex};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -100,6 +100,8 @@ pub enum Body {
         entries: Vec<Entry>,
         commit: Position,
     },
+    /// From a leader whose applied entries contradict those of the receiver.
+    Diverged,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,6 +144,7 @@ pub struct HeartbeatReply {
     /// The sender's log is committed and synced through this entry.
     pub durable_commit_index: u64,
     pub applied_index: u64,
+    pub history_point: HistoryPoint,
     /// The sender holds a lease, its disk works, and it reaches enough members.
     pub is_current: bool,
 }

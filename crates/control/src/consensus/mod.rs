@@ -17,6 +17,7 @@ mod poll;
 mod proposer;
 mod quorum;
 mod raft_adapter;
+mod rollback;
 mod router;
 mod stamps;
 #[cfg(test)]
@@ -71,8 +72,17 @@ pub struct ConsensusOptions {
 /// Why this incarnation of the node must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Termination {
-    /// The disk is older than what the cluster has seen of it. The node joins again.
+    /// The disk has been replaced, or its log is inconsistent. The node joins again.
     StaleDisk,
+    /// A peer has seen `sync_count` of this disk, which has less. The node joins again, unless too
+    /// few voters are left to admit it.
+    RolledBack {
+        sync_count: u64,
+    },
+    /// `leader` says that this node has applied entries that the cluster has lost.
+    Diverged {
+        leader: NodeIndex,
+    },
     Removed,
 }
 

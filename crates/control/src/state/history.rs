@@ -25,7 +25,49 @@ struct TermStart {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History(VecDeque<TermStart>);
 
+/// Identifies a state's last applied entry in the history of another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPoint {
+    index: u64,
+    start: Option<TermStart>,
+}
+
+impl TermStart {
+    fn contradicts(&self, other: &Self) -> bool {
+        (self.term, self.first_index) != (other.term, other.first_index)
+            || self.checksum.zip(other.checksum).is_some_and(|(left, right)| left != right)
+    }
+}
+
 impl State {
+    pub fn get_history_point(&self) -> HistoryPoint {
+        HistoryPoint { index: self.position.index, start: self.history.0.back().copied() }
+    }
+
+    /// True only if no log contains the entries of both this state and `point`.
+    pub fn contradicts(&self, point: HistoryPoint) -> bool {
+        let (Some(other), starts) = (point.start, &self.history.0) else { return false };
+        if other.first_index > self.position.index {
+            return starts.back().is_some_and(|last| last.term >= other.term);
+        }
+        let mut earlier_starts = starts.iter().rev().filter(|s| s.first_index <= point.index);
+        earlier_starts.next().is_some_and(|start| start.contradicts(&other))
+    }
+
+    /// The first entry at which the logs of this state and `other` may differ.
+    pub fn find_divergence_index(&self, other: &Self) -> u64 {
+        let find_first_foreign = |own: &History, other: &History| {
+            let first_index = other.0.front().map_or(0, |start| start.first_index);
+            let is_foreign = |start: &&TermStart| {
+                start.first_index >= first_index && other.0.iter().all(|s| s.contradicts(start))
+            };
+            own.0.iter().find(is_foreign).map(|start| start.first_index)
+        };
+        let (left, right) = (&self.history, &other.history);
+        let indexes = [find_first_foreign(left, right), find_first_foreign(right, left)];
+        indexes.into_iter().flatten().min().unwrap_or(0)
+    }
+
     pub(super) fn record_history(&mut self, entry: &Entry) {
         let (last, has_payload) = (self.history.0.back().copied(), !entry.data.is_empty());
         let is_recorded = last.is_some()

@@ -26,6 +26,7 @@ mod version_3;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use drains::{DrainState, MembershipCommand};
+pub use history::HistoryPoint;
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};

@@ -4,4 +4,5 @@ mod commands;
 mod failures;
 mod harness;
 mod membership;
+mod rollbacks;
 mod seeded_faults;
