@@ -1,9 +1,10 @@
-//! The fragments on this node's disk: at most one of each pack.
+//! The fragments on this node's disk: at most one of each encoding of a pack.
 //!
 //! A table maps each pack to its fragment's hash. An entry is written before its fragment, and both
 //! are synced before the fragment is acknowledged. The scrub repairs either from the other.
 
 use crate::coding::Fragment;
+use crate::encodings::NAME_PREFIX_BYTES;
 use crate::state::{decode_record, open_table, put_record, visit_records};
 use hashfold_model::{Hash, Object};
 use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions, Result, Table, Update};
@@ -50,9 +51,10 @@ impl FragmentStore {
         })
     }
 
-    /// Selects by the name's last bytes, since each voter rebuilds a range of the first ones.
+    /// Selects by the last bytes of the name's prefix, since each voter rebuilds a range of the
+    /// first ones.
     fn get_insertion_lock(&self, pack: &Hash) -> &RwLock<()> {
-        let suffix = u16::from_le_bytes([pack.0[30], pack.0[31]]);
+        let suffix = u16::from_le_bytes([2, 1].map(|offset| pack.0[NAME_PREFIX_BYTES - offset]));
         &self.insertion_locks[usize::from(suffix) % INSERTION_LOCK_COUNT]
     }
 

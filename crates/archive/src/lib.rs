@@ -8,6 +8,7 @@
 
 mod background;
 mod coding;
+mod encodings;
 mod expiry;
 mod fragments;
 mod manifest;
@@ -110,7 +111,7 @@ impl Archive {
             restorer: restore::Restorer::default(),
             unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
             delegation_count: Default::default(),
-            surveyed_voters: Default::default(),
+            last_survey: Default::default(),
             drain_survey: Default::default(),
             view: control.subscribe_view(),
             started_at: tokio::time::Instant::now(),
@@ -200,6 +201,13 @@ impl Archive {
     /// Whether a pack that this node surveys may still need the fragment of a draining voter.
     pub fn is_refill_blocking_drains(&self) -> bool {
         self.state.is_refill_blocking_drains()
+    }
+
+    /// Whether an unfinished job should replace `coverage`, which would soon keep every later pack
+    /// from expiring.
+    pub fn needs_renewal(&self, coverage: &Coverage) -> bool {
+        let margin_ms = self.state.get_retention_ms() / 4;
+        coverage.get_max_pack_horizon_ms() < self.state.control.get_pack_horizon_ms() + margin_ms
     }
 
     /// The size of the fragments on this node's disk.

@@ -6,12 +6,15 @@
 //! decodes a pack once for many lost disks. The voters that are not draining do the same among
 //! themselves, while the fragments of the others can still be read. A drain cannot wait for a voter
 //! that is down, so the next live voter surveys its share.
+//!
+//! A pack whose layout cannot survive a minority of the current voters gets a further encoding.
 
 use crate::coding::PackLayout;
+use crate::encodings::{get_name_range, iterate_layouts};
 use crate::packer::BATCH_BYTES;
 use crate::{ArchiveError, Result, state::State};
 use futures::future::join_all;
-use hashfold_model::{DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex};
+use hashfold_model::{ClusterView, DiskId, Hash, MAX_VOTERS_WITHOUT_PACKS, MemberRole, NodeIndex};
 use hashfold_replication::split_by_size;
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -20,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The fragments that all nodes together list in one round.
 const ROUND_FRAGMENT_COUNT: usize = 1 << 18;
 /// A survey is skipped while at most one in this many disks has changed since the last. It then
@@ -29,20 +32,22 @@ const TOLERANCE_DIVISOR: usize = 50;
 /// The packs that are examined or rebuilt at once. Most are far smaller than a batch, and one at a
 /// time they would be rebuilt no faster than a busy cluster creates them.
 const CONCURRENT_PACK_COUNT: usize = 64;
+/// Every pack was created on a majority of at least seven voters.
+const MIN_HOLDER_COUNT: usize = MAX_VOTERS_WITHOUT_PACKS / 2 + 1;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct ListFragments {
-    first_pack: Hash,
-    last_pack: Hash,
-    limit: usize,
+pub struct ListFragments {
+    pub first_pack: Hash,
+    pub last_pack: Hash,
+    pub limit: usize,
 }
 
 #[derive(Serialize, Deserialize)]
-struct FragmentPage {
+pub struct FragmentPage {
     /// Each pack's name, the fragment's index and its renewal time.
-    fragments: Vec<(Hash, usize, u64)>,
+    pub fragments: Vec<(Hash, usize, u64)>,
     /// The page covers the names up to this one.
     last_pack: Hash,
 }
@@ -58,6 +63,35 @@ struct PackSurvey {
     /// The fragment of each node that has one, also of those that the refill does not count.
     indexes: BTreeMap<NodeIndex, usize>,
     renewed_at_ms: u64,
+}
+
+impl PackSurvey {
+    /// The distinct fragments on `nodes`.
+    fn list_indexes(&self, nodes: &[NodeIndex]) -> BTreeSet<usize> {
+        nodes.iter().filter_map(|node| self.indexes.get(node).copied()).collect()
+    }
+
+    fn count_readable_fragments(&self) -> usize {
+        BTreeSet::from_iter(self.indexes.values()).len()
+    }
+}
+
+/// The last refill of this node's own share of the packs.
+#[derive(Default)]
+pub struct ShareSurvey {
+    /// Packs that are created during a drain suit these, so its end needs another survey.
+    all_voters: Vec<DiskId>,
+    staying_voters: Vec<DiskId>,
+    /// The survey has missed any pack that only these nodes hold.
+    silent_nodes: BTreeSet<NodeIndex>,
+}
+
+impl ShareSurvey {
+    /// Whether the survey may have missed a pack that another one would find now.
+    fn may_find_missed_packs(&self, view: &ClusterView) -> bool {
+        let down_count = self.silent_nodes.iter().filter(|node| !view.is_up(**node)).count();
+        self.silent_nodes.len() >= MIN_HOLDER_COUNT && down_count < MIN_HOLDER_COUNT
+    }
 }
 
 /// The shares whose packs do not depend on the draining voters.
@@ -81,7 +115,8 @@ struct SurveyAnswers {
     /// Only the voters that the refill counts.
     nodes: Vec<NodeIndex>,
     voter_count: usize,
-    /// The voters that have not answered, including those that are draining.
+    /// The voters that have not answered, including those that are draining, but not those that
+    /// are removed while they are down.
     silent_count: usize,
     /// They are all down, and the scope does not wait for those.
     is_silence_excused: bool,
@@ -89,11 +124,13 @@ struct SurveyAnswers {
 
 /// The fragments to rebuild for one pack.
 struct Refill {
+    /// An encoding that can be decoded.
+    source: Hash,
     layout: PackLayout,
     /// Each node with the index of its new fragment.
     targets: Vec<(NodeIndex, usize)>,
     renewed_at_ms: u64,
-    /// The pack then has enough fragments, or can get no more.
+    /// The pack then has enough fragments.
     is_sufficient: bool,
 }
 
@@ -143,13 +180,17 @@ impl State {
     }
 
     pub fn is_refill_pending(&self) -> bool {
-        let (voter_count, voters) = (self.control.get_voters().len(), self.list_staying_voters());
-        // As while a cluster forms: no disk has been replaced, drained or removed.
-        let has_all_first_disks = !self.control.has_removed_members()
-            && voters.iter().copied().eq((0..voter_count as u32).map(|n| (n, 0)));
-        voter_count > MAX_VOTERS_WITHOUT_PACKS
-            && !has_all_first_disks
-            && exceeds_tolerance(&voters, &self.surveyed_voters.lock())
+        let (all_voters, voters) = (self.control.get_voters(), self.list_staying_voters());
+        // No disk has been added, replaced, drained or removed since the founding.
+        let has_only_founders = !self.control.has_removed_members()
+            && self.control.get_placement_log_index() == 0
+            && voters.iter().copied().eq((0..all_voters.len() as u32).map(|n| (n, 0)));
+        let (view, survey) = (self.get_view(), self.last_survey.lock());
+        all_voters.len() > MAX_VOTERS_WITHOUT_PACKS
+            && !has_only_founders
+            && (survey.may_find_missed_packs(&view)
+                || exceeds_tolerance(&voters, &survey.staying_voters)
+                || exceeds_tolerance(&all_voters, &survey.all_voters))
     }
 
     /// The owners of the shares that this node must survey before a draining voter may leave: itself,
@@ -185,7 +226,12 @@ impl State {
             // A leaving voter that is down must not hold up the others' removal.
             result = self.refill_share(&voters, owner, RefillScope::AllVoters).await;
         }
-        result.map(|()| *self.surveyed_voters.lock() = voters)
+        let survey = ShareSurvey { all_voters, staying_voters: voters, silent_nodes: result? };
+        if survey.may_find_missed_packs(&self.get_view()) {
+            return Err(ArchiveError::Unavailable);
+        }
+        *self.last_survey.lock() = survey;
+        Ok(())
     }
 
     async fn refill_shares_for_drains(&self) -> Result<()> {
@@ -227,15 +273,17 @@ impl State {
         }
     }
 
-    /// Succeeds if every pack of the share of `owner` has enough fragments, or can get no more.
+    /// Succeeds if every pack of the share of `owner` has enough fragments, or cannot be decoded.
+    /// Returns the voters that did not answer.
     async fn refill_share(
         &self,
         voters: &[DiskId],
         owner: NodeIndex,
         scope: RefillScope,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<NodeIndex>> {
+        let mut silent_nodes = BTreeSet::new();
         let Some(ordinal) = voters.iter().position(|(node, _)| *node == owner) else {
-            return Ok(());
+            return Ok(silent_nodes);
         };
         let (first_pack, last_pack) = compute_share(ordinal, voters.len());
         let (mut next_pack, mut result) = (Some(first_pack), Ok(()));
@@ -260,7 +308,10 @@ impl State {
             let mut silent = view.members().iter().filter(|member| {
                 member.role != MemberRole::Learner && !pages.contains_key(&member.index)
             });
-            let silent_count = silent.clone().count();
+            silent_nodes.extend(silent.clone().map(|member| member.index));
+            let removals = self.control.list_blocked_removals();
+            let is_staying = |node: NodeIndex| removals.iter().all(|(other, _)| *other != node);
+            let silent_count = silent.clone().filter(|member| is_staying(member.index)).count();
             let is_silence_excused = scope == RefillScope::LiveVoters && silent.all(|m| !m.is_up);
             let mut nodes: Vec<NodeIndex> = pages.into_keys().collect();
             nodes.retain(|node| voters.binary_search_by_key(node, |(node, _)| *node).is_ok());
@@ -270,22 +321,28 @@ impl State {
                 silent_count,
                 is_silence_excused,
             };
-            let packs: Vec<_> =
-                packs.into_iter().filter(|(pack, _)| *pack <= covered_pack).collect();
-            for packs in packs.chunks(CONCURRENT_PACK_COUNT) {
+            // The end of a page must not separate the encodings of one pack.
+            let range_start = get_name_range(covered_pack).0;
+            next_pack = match covered_pack < last_pack && range_start > first_pack {
+                true => Some(range_start),
+                false => covered_pack.get_successor(),
+            };
+            let is_covered = |pack: &Hash| next_pack.is_none_or(|next| *pack < next);
+            let encodings = Vec::from_iter(packs.into_iter().filter(|(pack, _)| is_covered(pack)));
+            let packs = encodings.chunk_by(|a, b| get_name_range(a.0) == get_name_range(b.0));
+            for packs in Vec::from_iter(packs).chunks(CONCURRENT_PACK_COUNT) {
                 result = self.refill_packs(packs, &answers).await.and(result);
             }
-            next_pack = covered_pack.get_successor();
         }
-        result
+        result.map(|()| silent_nodes)
     }
 
     async fn refill_packs(
         &self,
-        packs: &[(Hash, PackSurvey)],
+        packs: &[&[(Hash, PackSurvey)]],
         answers: &SurveyAnswers,
     ) -> Result<()> {
-        let plans = packs.iter().map(|(pack, survey)| self.plan_refill(*pack, survey, answers));
+        let plans = packs.iter().map(|encodings| self.plan_refill(encodings, answers));
         let (mut refills, mut result) = (Vec::new(), Ok(()));
         for plan in join_all(plans).await {
             result = plan.map(|refill| refills.extend(refill)).and(result);
@@ -301,49 +358,72 @@ impl State {
         result
     }
 
+    /// `surveys` has the encodings of one pack, of which one must have enough fragments.
     async fn plan_refill(
         &self,
-        pack: Hash,
-        survey: &PackSurvey,
+        surveys: &[(Hash, PackSurvey)],
         answers: &SurveyAnswers,
     ) -> Result<Option<Refill>> {
         let SurveyAnswers { ref nodes, voter_count, silent_count, is_silence_excused } = *answers;
-        let indexes: BTreeSet<usize> =
-            nodes.iter().filter_map(|node| survey.indexes.get(node).copied()).collect();
-        if indexes.len() == voter_count || survey.renewed_at_ms < self.control.get_pack_horizon_ms()
-        {
+        let renewed_at_ms = surveys.iter().map(|(_, s)| s.renewed_at_ms).max().unwrap_or(0);
+        if renewed_at_ms < self.control.get_pack_horizon_ms() {
             return Ok(None);
         }
-        let holder = *survey.indexes.keys().next().expect("a surveyed pack has a holder");
-        let layout @ PackLayout { data_count, fragment_count, .. } =
-            self.read_layout(holder, pack).await?;
-        let required_count = data_count + (voter_count - 1) / 2 + voter_count / TOLERANCE_DIVISOR;
-        if indexes.len() >= required_count.min(fragment_count) {
+        let mut encodings = Vec::new();
+        for (pack, survey) in surveys {
+            let holder_offset = pack.get_prefix() as usize % survey.indexes.len();
+            let holder = survey.indexes.keys().nth(holder_offset).expect("the offset is in range");
+            encodings.push((self.read_layout(*holder, *pack).await?, survey));
+        }
+        let has_all_answers = nodes.len() == voter_count;
+        let source = encodings.iter().find(|(l, s)| s.count_readable_fragments() >= l.data_count);
+        // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
+        let Some(&(source, _)) = source else {
+            let is_undecodable = (has_all_answers || is_silence_excused)
+                && encodings.iter().all(|(layout, survey)| {
+                    survey.count_readable_fragments() + silent_count < layout.data_count
+                });
+            return is_undecodable.then_some(None).ok_or(ArchiveError::Unavailable);
+        };
+
+        let count_required = |layout: &PackLayout| {
+            layout.data_count + (voter_count - 1) / 2 + voter_count / TOLERANCE_DIVISOR
+        };
+        // An encoding that expires before another would not last for the job that renewed that one.
+        encodings.retain(|(layout, survey)| {
+            let holder_count = nodes.iter().filter(|n| survey.indexes.contains_key(n)).count();
+            let max_count = survey.list_indexes(nodes).len() + voter_count - holder_count;
+            survey.renewed_at_ms == renewed_at_ms
+                && max_count.min(layout.fragment_count) >= count_required(layout)
+        });
+        let count_lacking = |(layout, survey): &(PackLayout, &PackSurvey)| {
+            count_required(layout).saturating_sub(survey.list_indexes(nodes).len())
+        };
+        let empty_survey = PackSurvey::default();
+        let encoding = encodings.into_iter().min_by_key(count_lacking).or_else(|| {
+            let is_unused = |layout: &PackLayout| surveys.iter().all(|s| s.0 != layout.pack);
+            Some((iterate_layouts(source, voter_count).find(is_unused)?, &empty_survey))
+        });
+        let encoding @ (layout, survey) = encoding.ok_or(ArchiveError::Unavailable)?;
+        if count_lacking(&encoding) == 0 {
             return Ok(None);
         }
-        let lost_indexes = (0..fragment_count).filter(|index| !indexes.contains(index));
+
+        let indexes = survey.list_indexes(nodes);
+        let lost_indexes = (0..layout.fragment_count).filter(|index| !indexes.contains(index));
         let free_nodes = nodes.iter().copied().filter(|node| !survey.indexes.contains_key(node));
         let targets: Vec<(NodeIndex, usize)> = free_nodes.zip(lost_indexes).collect();
-        let has_all_answers = nodes.len() == voter_count;
-        let readable_count = BTreeSet::from_iter(survey.indexes.values()).len();
-        // Fewer fragments are left of a failed attempt to pack, or after the loss of a majority.
-        if readable_count < data_count {
-            let is_undecodable = (has_all_answers || is_silence_excused)
-                && readable_count + silent_count < data_count;
-            return is_undecodable.then_some(None).ok_or(ArchiveError::Unavailable);
-        }
         let refilled_count = indexes.len() + targets.len();
-        let is_sufficient = has_all_answers
-            || refilled_count >= required_count
-            || is_silence_excused && refilled_count >= data_count;
+        let is_sufficient = refilled_count >= count_required(&layout)
+            || is_silence_excused && refilled_count >= layout.data_count;
         if targets.is_empty() {
             return is_sufficient.then_some(None).ok_or(ArchiveError::Unavailable);
         }
-        Ok(Some(Refill { layout, targets, renewed_at_ms: survey.renewed_at_ms, is_sufficient }))
+        Ok(Some(Refill { source: source.pack, layout, targets, renewed_at_ms, is_sufficient }))
     }
 
     async fn rebuild_fragments(&self, refill: &Refill) -> Result<()> {
-        let (layout, payload) = self.read_payload(refill.layout.pack).await?;
+        let (layout, (_, payload)) = (refill.layout, self.read_payload(refill.source).await?);
         let fragments = self.tasks.run_blocking(move || layout.encode_fragments(payload)).await;
         let fragments = fragments.ok_or(ArchiveError::Unavailable)?;
         let selected = refill.targets.iter().map(|(node, index)| (*node, &fragments[*index]));

@@ -4,10 +4,10 @@ use crate::ArchiveOptions;
 use crate::background::BackgroundQueue;
 use crate::fragments::FragmentStore;
 use crate::pack_index::PackIndex;
-use crate::refill::DrainSurvey;
+use crate::refill::{DrainSurvey, ShareSurvey};
 use crate::restore::Restorer;
 use hashfold_control::Control;
-use hashfold_model::{ClusterView, DiskId, Hash, NodeIndex, wire};
+use hashfold_model::{ClusterView, Hash, NodeIndex, wire};
 use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
 use hashfold_transport::{Rpc, Tasks, Transport, watch};
@@ -38,8 +38,7 @@ pub struct State {
     pub unsynced_budget: Semaphore,
     /// Rotates the choice of the node that builds a coverage.
     pub delegation_count: AtomicUsize,
-    /// The voters for which this node last rebuilt the lost fragments of its share of the packs.
-    pub surveyed_voters: parking_lot::Mutex<Vec<DiskId>>,
+    pub last_survey: parking_lot::Mutex<ShareSurvey>,
     pub drain_survey: parking_lot::Mutex<DrainSurvey>,
 }
 

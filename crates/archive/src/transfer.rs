@@ -248,6 +248,14 @@ impl State {
     /// Asks the members for fragments of `pack` until it decodes. Those that are unavailable, or
     /// that a relay did not reach, are asked last and directly.
     pub async fn read_payload(&self, pack: Hash) -> Result<(PackLayout, Vec<u8>)> {
+        self.collect_payload(pack, true).await
+    }
+
+    pub async fn collect_payload(
+        &self,
+        pack: Hash,
+        asks_unavailable_nodes: bool,
+    ) -> Result<(PackLayout, Vec<u8>)> {
         let view = self.get_view();
         let (available, unavailable): (Vec<NodeIndex>, Vec<_>) = view
             .members()
@@ -259,7 +267,9 @@ impl State {
         groups.rotate_left(first);
         let mut queue: VecDeque<_> =
             groups.into_iter().map(|nodes| (nodes, Route::SkipStragglers)).collect();
-        queue.extend(unavailable.into_iter().map(|node| (vec![node], Route::Direct)));
+        if asks_unavailable_nodes {
+            queue.extend(unavailable.into_iter().map(|node| (vec![node], Route::Direct)));
+        }
         let (mut calls, mut shards) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut missing_count, mut requested_count, mut known_layout) = (1, 0, None);
         let layout = loop {
@@ -298,7 +308,7 @@ impl State {
     }
 
     pub async fn read_pieces(&self, pack: Hash) -> Result<Vec<Piece>> {
-        let (_, payload) = self.read_payload(pack).await?;
+        let payload = self.read_any_encoding(pack).await?;
         let pieces = self.tasks.run_blocking(move || decode_pieces(&payload)).await;
         pieces.ok_or(ArchiveError::Unavailable)
     }

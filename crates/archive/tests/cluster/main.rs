@@ -2,6 +2,7 @@
 
 mod harness;
 mod large;
+mod resizing;
 mod survey;
 
 use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};

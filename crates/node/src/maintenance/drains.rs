@@ -76,7 +76,8 @@ impl Maintenance {
         })
     }
 
-    /// On the leader, marks the leaving members that are down once repair has replaced their copies.
+    /// On the leader, marks the leaving members that are down once repair has replaced their copies
+    /// and fragments.
     pub(super) async fn mark_repaired_members(self) {
         loop {
             self.control.wait_until_ready().await;
@@ -85,7 +86,9 @@ impl Maintenance {
                 let survey = self.survey_and_expedite_repairs().await;
                 let has_all_data = survey.is_repair_complete()
                     && survey.reports.values().all(|report| {
-                        !report.has_unacknowledged_objects && report.unreachable_segment_count == 0
+                        !report.has_unacknowledged_objects
+                            && report.unreachable_segment_count == 0
+                            && !report.is_refill_blocking_drains
                     });
                 // A development cluster confirms no placement while a member is down.
                 let view = &survey.view;
