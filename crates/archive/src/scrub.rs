@@ -11,33 +11,45 @@ use tokio::time::sleep;
 const VERIFICATION_DELAY: Duration = Duration::from_millis(20);
 /// The pause before the first check, and before a failed repair is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The fragments are verified in this many parts, so that a restart repeats little.
+const PART_COUNT: u32 = 8;
 
 impl State {
-    /// A check without reads runs after a start and after a loss, and a full one at each interval.
+    /// A check without reads runs after a start and after a loss. Each interval verifies all parts.
     pub async fn run_scrub(self: Arc<Self>) {
-        let mut losses = self.fragments.objects.subscribe_losses();
-        let mut full_scrub_at = tokio::time::Instant::now() + self.options.scrub_interval;
+        let objects = self.fragments.objects.clone();
+        let (mut losses, interval) =
+            (objects.subscribe_losses(), self.options.scrub_interval / PART_COUNT);
+        let mut cursor =
+            self.tasks.run_blocking(move || objects.find_scrub_cursor()).await.unwrap_or(0);
+        let mut verification_at = tokio::time::Instant::now() + interval;
         let mut retry_delay = Some(RETRY_DELAY);
         loop {
-            let reads_fragments = tokio::select! {
+            let part = tokio::select! {
                 biased;
-                () = tokio::time::sleep_until(full_scrub_at) => true,
-                () = sleep(retry_delay.unwrap_or_default()), if retry_delay.is_some() => false,
-                _ = losses.recv(), if retry_delay.is_none() => false,
+                () = tokio::time::sleep_until(verification_at) => Some(cursor),
+                () = sleep(retry_delay.unwrap_or_default()), if retry_delay.is_some() => None,
+                _ = losses.recv(), if retry_delay.is_none() => None,
             };
             self.control.wait_until_ready().await;
-            retry_delay = match self.scrub_fragments(reads_fragments).await {
+            retry_delay = match self.scrub_fragments(part).await {
                 Ok(()) => None,
                 Err(_) => Some(retry_delay.map_or(RETRY_DELAY, |delay| 2 * delay)),
             };
-            if reads_fragments {
-                full_scrub_at = tokio::time::Instant::now() + self.options.scrub_interval;
+            if part.is_some() {
+                cursor = (cursor + 1) % PART_COUNT;
+                let objects = self.fragments.objects.clone();
+                let saving = self.tasks.run_blocking(move || objects.save_scrub_cursor(cursor));
+                if let Err(error) = saving.await {
+                    tracing::debug!(%error, "cannot save the scrub's cursor");
+                }
+                verification_at = tokio::time::Instant::now() + interval;
                 retry_delay = retry_delay.map(|_| RETRY_DELAY);
             }
         }
     }
 
-    async fn scrub_fragments(&self, reads_fragments: bool) -> Result<()> {
+    async fn scrub_fragments(&self, verified_part: Option<u32>) -> Result<()> {
         let fragments = self.fragments.clone();
         // A record is written before its fragment, so in this order a new fragment has its record.
         let list = move || -> Result<_> {
@@ -53,7 +65,7 @@ impl State {
         }
         let mut result = Ok(());
         for (pack, record) in records {
-            if reads_fragments {
+            if verified_part == Some(u32::from(pack.0[0]) % PART_COUNT) {
                 sleep(VERIFICATION_DELAY).await;
                 let objects = self.fragments.objects.clone();
                 self.tasks.run_blocking(move || objects.verify_object(&record.hash)).await?;

@@ -8,12 +8,12 @@
 //! Records stay in memory until a sync succeeds. A retry after a failed sync therefore writes them
 //! again, and never relies on pages that the kernel may have marked clean.
 
-use crate::Result;
 use crate::disk::{
     Disk, DiskFile, RELEASE_BLOCK_BYTES, TemporaryFile, append_checksum, read_u32, read_u64,
     run_commit, strip_checksum,
 };
 use crate::error::ignore_corruption;
+use crate::{Error, Result};
 use bytes::Bytes;
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
@@ -320,7 +320,15 @@ impl Log {
         let kept_length = (end_position - position) as usize;
         let length_in_file = kept_length.saturating_sub(writer.unsynced.len());
         let offset = writer.header.synced_length - length_in_file as u64;
-        frames.extend(writer.file.read_range(offset, length_in_file)?);
+        let kept_frames = writer.file.read_range(offset, length_in_file)?;
+        // A write after a truncation leaves zeros in place of the lost records.
+        let mut unchecked = &kept_frames[..];
+        while !unchecked.is_empty() {
+            let create_error = || Error::corrupt(&self.0.file_name, "a synced record is damaged");
+            let record = parse_frame(unchecked).ok_or_else(create_error)?;
+            unchecked = &unchecked[record.len() + FRAME_BYTES..];
+        }
+        frames.extend(kept_frames);
         frames.extend(&writer.unsynced[writer.unsynced.len() - (kept_length - length_in_file)..]);
         *writer = replace_file(&self.0.disk, &self.0.file_name, &frames)?;
         writer.rewritten_position = position;

@@ -167,9 +167,9 @@ async fn a_copy_whose_file_cannot_be_opened_is_reported_lost() {
         process.restart(false);
         let faults = Faults { pattern, has_damaged_inode: true, ..Faults::default() };
         let store = open_store(&process, faults);
-        let mut losses = store.subscribe_losses();
+        assert!(store.has_lost_data() && !store.is_durable(&hash), "{pattern}");
+        assert_eq!(store.get_usage().durable_count, 0, "{pattern}");
         assert!(!store.verify_object(&hash).unwrap(), "{pattern}");
-        assert_eq!(losses.try_recv().unwrap().handle.hash, hash);
     }
 }
 

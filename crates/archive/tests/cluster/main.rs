@@ -255,6 +255,28 @@ async fn the_scrub_repairs_fragments_and_their_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_scrub_of_a_node_that_restarts_often_verifies_every_fragment() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    cluster.crash_node(6);
+    for _ in 0..30 {
+        cluster.disks[&6].flip_random_bit("fragments.durable.0").unwrap();
+    }
+    for _ in 0..6 {
+        cluster.start_node(6).await;
+        sleep(SCRUB_INTERVAL / 3).await;
+        cluster.disks[&6].sync_directory().unwrap();
+        cluster.crash_node(6);
+    }
+    cluster.start_node(6).await;
+    cluster.wait_for_voter_count(7).await;
+    // Any three fragments decode, so every pack needs that of node 6.
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn packs_expire_unless_a_job_is_unfinished_or_renews_them() {
     let mut cluster = Cluster::start(7, 0).await;
     let objects = cluster.upload_tree(&SMALL_SIZES).await;

@@ -32,7 +32,7 @@ const MAX_DEFERRED_COUNT: usize = 1 << 16;
 
 /// Lists the local durable copies in pages.
 pub struct ReplicaScanner {
-    next_hash: Option<Hash>,
+    pub next_hash: Option<Hash>,
     pub has_failed: bool,
 }
 

@@ -9,9 +9,9 @@ use crate::placement::{has_voted, is_voting};
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
 use futures::future::join_all;
-use hashfold_model::{ClusterView, NodeIndex, REPLICA_COUNT};
+use hashfold_model::{ClusterView, Hash, NodeIndex, REPLICA_COUNT};
 use hashfold_store::Replica;
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio::time::sleep;
 
@@ -19,6 +19,9 @@ use tokio::time::sleep;
 const SCRUB_RATE_DIVISOR: u64 = 8;
 /// A short object costs as much as a disk block.
 const MIN_READ_BYTES: u64 = 4096;
+/// The scrub saves its progress after each of this many ranges of hashes, so that a node that
+/// restarts often still verifies all. It divides 256.
+const SCRUB_PART_COUNT: u32 = 64;
 
 pub fn start_tasks(state: &Arc<State>) {
     state.tasks.spawn(recover_from_restart(state.clone()));
@@ -101,11 +104,22 @@ async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>
     }
 }
 
-/// Returns false after a storage error.
-async fn verify_copies(state: &Arc<State>, rate_divisor: u64) -> bool {
+/// Verifies the copies whose hashes start with one of `first_bytes`. Returns false after a storage
+/// error.
+async fn verify_copies(
+    state: &Arc<State>,
+    first_bytes: RangeInclusive<u8>,
+    rate_divisor: u64,
+) -> bool {
     let (mut pacer, mut scanner, mut is_complete) = (Pacer::new(), ReplicaScanner::new(), true);
+    let mut start = Hash::default();
+    start.0[0] = *first_bytes.start();
+    scanner.next_hash = Some(start);
     while let Some(page) = scanner.read_page(state).await {
         for Replica { handle, .. } in page {
+            if !first_bytes.contains(&handle.hash.0[0]) {
+                return is_complete;
+            }
             let size_bytes = estimate_length(&handle).max(MIN_READ_BYTES);
             pacer.reserve_bytes(state, size_bytes.saturating_mul(rate_divisor)).await;
             // The store reports a corrupt copy on its channel of losses.
@@ -131,7 +145,7 @@ async fn verify_replacement_disks(state: Arc<State>) {
         }
         let _pending = state.repair.count_request();
         if !state.store.is_verified(incarnation).unwrap_or(false) {
-            while !verify_copies(&state, 1).await {
+            while !verify_copies(&state, 0..=u8::MAX, 1).await {
                 sleep(MAX_RETRY_DELAY).await;
             }
             let mark = move |state: &Arc<State>| state.store.mark_verified(incarnation);
@@ -142,20 +156,29 @@ async fn verify_replacement_disks(state: Arc<State>) {
 }
 
 async fn run_scrubs(state: Arc<State>) {
-    let interval = state.options.scrub_interval;
-    // A random phase spreads the nodes, and lets a node that restarts often still scrub.
+    let interval = state.options.scrub_interval / SCRUB_PART_COUNT;
+    // A random phase spreads the nodes.
     let random_bits = ClusterView::find_owned_position(
         state.local_index ^ (state.options.seed >> 6) as u32,
         state.options.seed,
     );
     sleep(interval.mul_f64(random_bits as f64 / u64::MAX as f64)).await;
+    let cursor = state.run_blocking(|state| state.store.find_scrub_cursor()).await;
+    let mut part = cursor.unwrap_or((random_bits >> 32) as u32) % SCRUB_PART_COUNT;
     loop {
-        verify_copies(&state, SCRUB_RATE_DIVISOR).await;
-        // The comparison reads, and so verifies, every record.
-        state.schedule_repair(state.local_index, Cause::Scrub);
-        if state.store.has_lost_data() {
-            request_repair(&state, true).await;
+        let width = 256 / SCRUB_PART_COUNT;
+        let first_bytes = (part * width) as u8..=(part * width + width - 1) as u8;
+        verify_copies(&state, first_bytes, SCRUB_RATE_DIVISOR).await;
+        part = (part + 1) % SCRUB_PART_COUNT;
+        if part == 0 {
+            // The comparison reads, and so verifies, every record.
+            state.schedule_repair(state.local_index, Cause::Scrub);
+            if state.store.has_lost_data() {
+                request_repair(&state, true).await;
+            }
         }
+        let save_cursor = move |state: &Arc<State>| state.store.save_scrub_cursor(part);
+        log_storage_error(state.run_blocking(save_cursor).await);
         sleep(interval).await;
     }
 }

@@ -249,6 +249,30 @@ async fn the_scrub_replaces_corrupt_copies_and_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_scrub_of_a_node_that_restarts_often_verifies_every_copy() {
+    let scrub_interval = Duration::from_secs(1000);
+    let mut cluster = TestCluster::start_with_options(
+        5,
+        ReplicationOptions { scrub_interval, ..ReplicationOptions::new(1) },
+    );
+    let data = TestData::store(&cluster, 0).await;
+    let index = cluster.list_expected_holders(0)[0];
+    sleep(Duration::from_secs(5)).await;
+    let disk = cluster.get_node(index).disk.clone();
+    (0..20).for_each(|_| _ = disk.flip_random_bit("objects.durable.0").unwrap());
+    for _ in 0..40 {
+        hashfold_store::Disk::sync_directory(&disk).unwrap();
+        cluster.crash_node(index);
+        cluster.restart_node(index);
+        sleep(scrub_interval / 30).await;
+    }
+    let store = &cluster.get_node(index).store;
+    for hash in list_hashes(&data.objects).iter().filter(|hash| store.is_durable(hash)) {
+        assert!(store.verify_object(hash).unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_table_proves_no_absence_until_its_records_are_replaced() {
     let mut cluster = TestCluster::start(5);
     let hashes = list_hashes(&TestData::store(&cluster, 0).await.objects);

@@ -68,6 +68,10 @@ pub trait DiskFile: Send + Sync {
     fn get_length(&self) -> Result<u64>;
     fn truncate(&self, length: u64) -> Result<()>;
     fn sync(&self) -> Result<()>;
+    /// Whether the file has lost its name, so that its contents end with this process.
+    fn is_unlinked(&self) -> bool {
+        false
+    }
     /// Starts writing a range to the device without waiting, which shortens a later sync.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
     /// Frees the page cache of a synced range that will hardly be read. Later writes then reuse

@@ -10,7 +10,7 @@ use crate::{Error, Result};
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -227,6 +227,10 @@ impl DiskFile for RealFile {
 
     fn get_length(&self) -> Result<u64> {
         self.convert_result(self.file.metadata().map(|metadata| metadata.len()))
+    }
+
+    fn is_unlinked(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
     }
 
     fn truncate(&self, length: u64) -> Result<()> {

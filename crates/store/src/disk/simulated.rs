@@ -339,6 +339,13 @@ impl DiskFile for SimulatedFile {
         Ok(self.inode.lock().current.len() as u64)
     }
 
+    fn is_unlinked(&self) -> bool {
+        let state = self.disk.0.lock();
+        let is_same = |inode: &Inode| Arc::ptr_eq(inode, &self.inode);
+        !state.directory.get(&self.name).is_some_and(is_same)
+            && !state.directory.values().any(is_same)
+    }
+
     fn truncate(&self, length: u64) -> Result<()> {
         self.lock_disk()?.count_operation(&self.name)?;
         let mut contents = self.inode.lock();

@@ -99,7 +99,7 @@ pub struct BlobSet {
     open_blobs: Cache<Hash, Arc<OpenBlob>>,
     temporary_count: AtomicU64,
     access_counter: Arc<AtomicU64>,
-    /// A durable file was truncated when the set was opened.
+    /// A durable file was truncated, or had a damaged inode, when the set was opened.
     pub has_lost_data: bool,
 }
 
@@ -118,7 +118,7 @@ impl BlobSet {
             let name = format!("{prefix}{}", info.format_suffix());
             let file = ignore_corruption(disk.open_file(&name))?.flatten();
             let length = file.map(|file| file.get_length()).transpose()?;
-            if length.is_some_and(|length| length < info.get_file_length()) {
+            if length.is_none_or(|length| length < info.get_file_length()) {
                 has_lost_data |= info.retention != Retention::Cached;
                 if let Err(error) = disk.remove_file(&name) {
                     tracing::warn!(%error, "cannot remove a damaged blob file");

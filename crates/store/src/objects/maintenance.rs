@@ -80,6 +80,27 @@ impl Shared {
         Ok(())
     }
 
+    /// If one of the durable `segments` has lost its file, moves the records of all such segments.
+    /// Those that no open descriptor reads are reported as lost.
+    pub(super) fn replace_lost_segments(&self, segments: &[u64]) -> Result<()> {
+        let (set, mut has_lost_file) = (&self.durable_segments, false);
+        for segment in segments {
+            has_lost_file |= set.is_file_lost(*segment)?;
+        }
+        if !has_lost_file {
+            return Ok(());
+        }
+        for segment in set.list_live_segments(usize::MAX) {
+            if set.is_file_lost(segment)? {
+                tracing::warn!(segment, store = self.options.name, "a segment file was deleted");
+                set.seal_segment(segment);
+                self.move_records(set, set.list_live_records(segment)?)?;
+                self.request_maintenance();
+            }
+        }
+        Ok(())
+    }
+
     /// Copies `records` to the active segment.
     fn move_records(&self, segments: &SegmentSet, records: Vec<(Hash, Extent)>) -> Result<()> {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);

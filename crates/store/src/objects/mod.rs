@@ -201,21 +201,39 @@ impl ObjectStore {
 
     /// Whether [`Self::mark_verified`] was called with `incarnation`, also before a restart.
     pub fn is_verified(&self, incarnation: u32) -> Result<bool> {
-        let suffixes = self.shared.disk.list_files(&self.format_marker_prefix())?;
-        Ok(suffixes.contains(&incarnation.to_string()))
+        Ok(self.read_marker("verified")?.contains(&incarnation))
     }
 
     /// Records that every durable copy was verified after the disk received `incarnation`.
     pub fn mark_verified(&self, incarnation: u32) -> Result<()> {
-        let (disk, prefix) = (&self.shared.disk, self.format_marker_prefix());
+        self.write_marker("verified", incarnation)
+    }
+
+    /// The part of the objects that the scrub verifies next, if it has saved one.
+    pub fn find_scrub_cursor(&self) -> Option<u32> {
+        self.read_marker("scrub").ok()?.pop()
+    }
+
+    pub fn save_scrub_cursor(&self, cursor: u32) -> Result<()> {
+        self.write_marker("scrub", cursor)
+    }
+
+    /// A marker is an empty file whose name holds a number. A crash may leave none, or two.
+    fn read_marker(&self, kind: &str) -> Result<Vec<u32>> {
+        let suffixes = self.shared.disk.list_files(&self.format_marker_prefix(kind))?;
+        Ok(suffixes.iter().filter_map(|suffix| suffix.parse().ok()).collect())
+    }
+
+    fn write_marker(&self, kind: &str, value: u32) -> Result<()> {
+        let (disk, prefix) = (&self.shared.disk, self.format_marker_prefix(kind));
         for suffix in disk.list_files(&prefix)? {
             disk.remove_file(&format!("{prefix}{suffix}"))?;
         }
-        disk.create_file(&format!("{prefix}{incarnation}")).map(drop)
+        disk.create_file(&format!("{prefix}{value}")).map(drop)
     }
 
-    fn format_marker_prefix(&self) -> String {
-        format!("{}.verified.", self.shared.options.name)
+    fn format_marker_prefix(&self, kind: &str) -> String {
+        format!("{}.{kind}.", self.shared.options.name)
     }
 
     /// May precede the insertion of the object.

@@ -141,6 +141,9 @@ impl ObjectStore {
     /// or it was damaged and has been dropped.
     pub fn verify_object(&self, hash: &Hash) -> Result<bool> {
         let shared = &self.shared;
+        if let Some(extent) = shared.durable_segments.find_extent(hash)? {
+            shared.replace_lost_segments(&[extent.segment])?;
+        }
         for segments in [&shared.durable_segments, &shared.cache_segments] {
             if segments.find_extent(hash)?.is_some() {
                 return Ok(shared.read_from_segments(segments, hash)?.is_some());

@@ -196,7 +196,12 @@ impl SegmentSet {
 
     /// Indexes the intact records beyond `indexed_length`, and drops entries beyond the file's end.
     fn replay_segment(&self, segment: u64, indexed_length: u64) -> Result<()> {
-        let Some(file) = self.open_segment(segment)? else { return Ok(()) };
+        let Some(file) = self.open_segment(segment)? else {
+            // Its inode is damaged. Entries that point into an unknown segment read as absent.
+            self.has_lost_data.store(true, Relaxed);
+            self.segments.write().remove(&segment);
+            return Ok(());
+        };
         let length = file.get_length()?;
         let mut changes = Vec::new();
         if length < indexed_length {
@@ -242,6 +247,22 @@ impl SegmentSet {
 
     pub fn has_lost_data(&self) -> bool {
         self.has_lost_data.load(Relaxed) || self.index.has_lost_data()
+    }
+
+    /// Whether the file of `segment` is gone, although an open descriptor may still read it.
+    pub fn is_file_lost(&self, segment: u64) -> Result<bool> {
+        Ok(self.open_segment(segment)?.is_none_or(|file| file.is_unlinked()))
+    }
+
+    /// The segments that have live records, newest first.
+    pub fn list_live_segments(&self, limit: usize) -> Vec<u64> {
+        let segments = self.segments.read();
+        let live = segments.iter().rev().filter(|(_, segment)| segment.summary.live_count > 0);
+        live.map(|(number, _)| *number).take(limit).collect()
+    }
+
+    pub fn seal_segment(&self, segment: u64) {
+        self.appender.lock().take_if(|appender| appender.segment == segment);
     }
 
     /// The totals of all summaries.
@@ -427,6 +448,11 @@ impl SegmentSet {
             let mut appender = slot.take().map_or_else(|| self.create_segment(), Ok)?;
             match self.append_to_segment(&mut appender, remaining) {
                 Ok(count) => remaining = &remaining[count..],
+                Err(Error::Corrupt { .. })
+                    if appender.length > 0 && appender.file.is_unlinked() =>
+                {
+                    continue;
+                }
                 Err(error) => {
                     // The segment stays sealed. After a failed sync its tail can be readable but
                     // not durable, so a restart must not replay it.
@@ -474,6 +500,9 @@ impl SegmentSet {
         }
         if self.is_durable {
             appender.file.sync()?;
+            if appender.file.is_unlinked() {
+                return Err(Error::corrupt(appender.file.name(), "the file was deleted"));
+            }
             if self.is_rarely_read {
                 appender.file.release_appended_range(appender.length..end);
             }

@@ -12,7 +12,8 @@ use std::time::Duration;
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shared {
-    /// Logs, tables and other programs use space without calling this store, so it polls.
+    /// Logs, tables and other programs use space, or delete files, without calling this store, so it
+    /// polls.
     pub(super) fn spawn_space_monitor(self: &Arc<Self>) {
         let weak_shared = Arc::downgrade(self);
         self.tasks.spawn(async move {
@@ -24,6 +25,11 @@ impl Shared {
                 let check_space = move || {
                     if shared.compute_shortage_bytes() > 0 {
                         shared.request_maintenance();
+                    }
+                    // A write may have replaced a deleted active segment since the last check.
+                    let newest_segments = shared.durable_segments.list_live_segments(2);
+                    if let Err(error) = shared.replace_lost_segments(&newest_segments) {
+                        tracing::debug!(%error, "cannot replace a lost segment");
                     }
                 };
                 tasks.run_blocking(check_space).await;

@@ -47,12 +47,25 @@ impl Shared {
         let mut entries = frozen.entries.iterate_sorted(&start_key, usize::MAX);
         entries.try_for_each(|entry| writer.append_entry(entry))?;
         let run = Arc::new(writer.finish()?);
-        self.log.rewrite_blocking(frozen.log_position, &[encode_flush_count(flushes.end)])?;
+        match self.log.rewrite_blocking(frozen.log_position, &[encode_flush_count(flushes.end)]) {
+            Err(Error::Corrupt { .. }) => self.rewrite_log_from_memory(flushes.end)?,
+            result => result?,
+        }
         let mut state = self.state.write();
         state.runs.insert(0, run);
         state.frozen = None;
         self.merge_trigger.notify_one();
         Ok(())
+    }
+
+    /// Commits a flush although the log is damaged. The active table has all later updates.
+    fn rewrite_log_from_memory(&self, flush_count: u64) -> Result<()> {
+        // Under this lock, the log and the memory table have the same updates.
+        let scan = self.scan_lock.read();
+        let entries = self.state.read().active.encode_sorted(&Hash::default(), usize::MAX);
+        let position = self.log.get_end_position();
+        drop(scan);
+        self.log.rewrite_blocking(position, &[encode_flush_count(flush_count), entries.into()])
     }
 
     /// Selects the newest runs up to the oldest one that is due, and marks them as merging.

@@ -288,8 +288,9 @@ impl Shared {
             self.flush_frozen_table()?;
             self.freeze_if_full(&mut self.state.write());
         }
+        let _scan = self.scan_lock.write();
         self.log.append(entries);
-        let (_scan, mut state) = (self.scan_lock.write(), self.state.write());
+        let mut state = self.state.write();
         state.active.insert_encoded(entries);
         self.freeze_if_full(&mut state);
         Ok(())
