@@ -1,10 +1,16 @@
 //! Cluster status, tenants and tokens.
 
-use crate::api::{ClusterStatus, Quotas, StopVerdict, TenantRecord, TokenRecord, TokenRequest};
+use crate::api::{
+    ClusterStatus, ErrorCode, Quotas, StopVerdict, TenantRecord, TokenRecord, TokenRequest,
+    compute_members_digest,
+};
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
 use hashfold_model::{Hash, NodeIndex};
 use hyper::Method;
+
+/// The members may change between reading them and acknowledging a loss.
+const MAX_ATTEMPT_COUNT: usize = 5;
 
 /// Checks that `name` is safe in a URL, a terminal and a spreadsheet.
 pub fn validate_tenant_name(name: &str) -> Result<()> {
@@ -38,21 +44,40 @@ impl Client {
         self.get_json(&format!("/v1/cluster/ok-to-stop{query}")).await
     }
 
+    /// Covers only the disks that are lost or leaving now, however late an attempt arrives.
     pub async fn acknowledge_loss(&self) -> Result<()> {
-        let request = Request::new_json(Method::POST, "/v1/cluster/acknowledge-loss");
-        self.connection.call(&request, &[], |_| Ok(())).await
+        let mut attempt_count = 0;
+        loop {
+            let digest = compute_members_digest(&self.get_cluster_status().await?.members);
+            let path = format!("/v1/cluster/acknowledge-loss?members_digest={digest}");
+            let request = Request::new_json(Method::POST, path);
+            attempt_count += 1;
+            match self.connection.call(&request, &[], |_| Ok(())).await {
+                Err(ClientError::Rejected(error))
+                    if error.code == ErrorCode::Conflict && attempt_count < MAX_ATTEMPT_COUNT => {}
+                result => return result,
+            }
+        }
     }
 
     /// Starts moving the replicas and steps of `node` to other nodes.
     pub async fn drain_node(&self, node: NodeIndex) -> Result<()> {
-        let request = Request::new_json(Method::POST, format!("/v1/nodes/{node}/drain"));
-        self.connection.call(&request, &[], |_| Ok(())).await
+        self.change_member(Method::POST, node, "/drain").await
     }
 
     /// Starts draining `node`, which then leaves the cluster.
     pub async fn remove_node(&self, node: NodeIndex) -> Result<()> {
-        let request = Request::new_json(Method::DELETE, format!("/v1/nodes/{node}"));
-        self.connection.call(&request, &[], |_| Ok(())).await
+        self.change_member(Method::DELETE, node, "").await
+    }
+
+    /// Names the member's current disk, so that a delayed attempt spares its replacement.
+    async fn change_member(&self, method: Method, node: NodeIndex, suffix: &str) -> Result<()> {
+        let members = self.get_cluster_status().await?.members;
+        let member = members.iter().find(|member| member.index == node);
+        // No later member has the greatest incarnation.
+        let incarnation = member.map_or(u32::MAX, |member| member.incarnation);
+        let path = format!("/v1/nodes/{node}{suffix}?incarnation={incarnation}");
+        self.connection.call(&Request::new_json(method, path), &[], |_| Ok(())).await
     }
 
     /// A retry may leave behind a token whose secret nobody knows.

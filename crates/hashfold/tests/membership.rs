@@ -195,3 +195,59 @@ fn drained_nodes_hand_off_later_uploads_before_they_leave() {
     cluster.kill_nodes(&[0, 3]);
     assert_readable(&cluster, 1, &hashes);
 }
+
+#[test]
+fn delayed_operator_commands_spare_a_replacement() {
+    let cluster = Cluster::start(5);
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let send = |route: &str| send_request(&endpoint, Some(&token), route, b"");
+    let status: hashfold_client::api::ClusterStatus =
+        serde_json::from_value(send("GET /v1/cluster").parse_json()).unwrap();
+    let digest = hashfold_client::api::compute_members_digest(&status.members);
+    cluster.kill_nodes(&[4]);
+    cluster.wipe_node(4);
+    cluster.start_node(4, &[]);
+    wait_until_ok_to_stop(&cluster);
+    send("DELETE /v1/nodes/4?incarnation=0").expect_status(400);
+    send("POST /v1/nodes/4/drain?incarnation=0").expect_status(400);
+    send(&format!("POST /v1/cluster/acknowledge-loss?members_digest={digest}")).expect_status(409);
+    assert_eq!(get_text(&find_member(&cluster, 4).unwrap(), "role"), "voter");
+    cluster.run_on_node(0, &["cluster", "acknowledge-loss"]).expect_status(0);
+    cluster.run_on_node(0, &["cluster", "remove", "4"]).expect_status(0);
+}
+
+fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-a").arg(source.join(".")).arg(target).status().unwrap().success());
+}
+
+#[test]
+fn a_cluster_that_is_restored_from_backups_serves_their_data() {
+    let (together, in_turn) = (vec![vec![0, 1, 2, 3, 4]], (0..5).map(|n| vec![n]).collect());
+    for groups in [together, in_turn] {
+        let cluster = Cluster::start(5);
+        let get_backup_path = |node| cluster.workspace.get_path(format!("backup-{node}"));
+        let hashes = put_blobs(&cluster, 0, 0..30);
+        for (ordinal, nodes) in groups.iter().enumerate() {
+            wait_until_ok_to_stop(&cluster);
+            cluster.kill_nodes(nodes);
+            for &node in nodes {
+                copy_directory(
+                    cluster.get_node(node).data_directory.as_ref(),
+                    &get_backup_path(node),
+                );
+            }
+            cluster.restart();
+            cluster.create_token(&format!("tenant-{ordinal}"), "submitter");
+        }
+        cluster.kill_all_nodes();
+        for node in 0..5 {
+            cluster.wipe_node(node);
+            copy_directory(&get_backup_path(node), cluster.get_node(node).data_directory.as_ref());
+        }
+        cluster.restart();
+        wait_until_ok_to_stop(&cluster);
+        assert_readable(&cluster, 0, &hashes);
+        assert_readable(&cluster, 4, &put_blobs(&cluster, 0, 100..105));
+    }
+}

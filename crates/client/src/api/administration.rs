@@ -99,3 +99,12 @@ pub struct TenantRecord {
     /// The total over finished jobs, in credits.
     pub price: u64,
 }
+
+/// Changes when a disk is added or replaced, or when another draining member is down. It does not
+/// change when such a member then leaves.
+pub fn compute_members_digest(members: &[Member]) -> u64 {
+    let kept = members.iter().filter(|m| m.is_up || m.role != hashfold_model::MemberRole::Draining);
+    let numbers = kept.flat_map(|member| [member.index, member.incarnation]);
+    let bytes = Vec::from_iter(numbers.flat_map(u32::to_le_bytes));
+    hashfold_model::Kind::Blob.hash_bytes(&bytes).get_prefix()
+}

@@ -26,6 +26,8 @@ pub enum MembershipCommand {
     ClearDrained { disk: DiskId },
     /// Rejected if [`Control::get_placement_log_index`] has passed `log_index`. Guards its batch.
     ExpectPlacement { log_index: u64 },
+    /// Rejected if the member at the index of `disk` has another incarnation. Guards its batch.
+    ExpectDisk { disk: DiskId },
 }
 
 impl Membership {
@@ -91,6 +93,9 @@ impl State {
                     self.clear_drained(node);
                 }
                 may_clear
+            }
+            MembershipCommand::ExpectDisk { disk: (node, incarnation) } => {
+                self.membership.members.get(&node).is_none_or(|m| m.incarnation == incarnation)
             }
             MembershipCommand::ExpectPlacement { log_index } => {
                 self.placement_log_index <= log_index

@@ -236,6 +236,20 @@ impl Membership {
         Ok(())
     }
 
+    /// Rejects a drain of the last member that can execute steps, which no command undoes.
+    pub(super) fn check_remaining_executors(&self, node: NodeIndex) -> Result<(), Rejection> {
+        let executors = self.members.iter().filter(|(_, member)| {
+            !member.is_draining && !member.is_suspect && member.descriptor.slot_count > 0
+        });
+        if executors.map(|(index, _)| *index).eq([node]) {
+            return Err(Rejection::InvalidCommand(format!(
+                "only node {node} can execute the steps of unfinished jobs; first add a node \
+                 with slots, or wait for the jobs"
+            )));
+        }
+        Ok(())
+    }
+
     pub(super) fn drain_member(
         &mut self,
         node: NodeIndex,

@@ -6,8 +6,10 @@ use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query};
 use crate::health_survey::list_counters;
 use axum::{Json, extract::State, http::StatusCode};
-use hashfold_client::api::{ClusterStatus, NodeCounters, StopVerdict};
-use hashfold_control::{Command, ControlError, Rejection};
+use hashfold_client::api::{
+    ClusterStatus, ErrorCode, NodeCounters, StopVerdict, compute_members_digest,
+};
+use hashfold_control::{Command, ControlError, MembershipCommand, Rejection};
 use hashfold_model::NodeIndex;
 use hashfold_node::HealthReport;
 use serde::Deserialize;
@@ -37,6 +39,29 @@ struct StatusParameters {
 struct StopParameters {
     /// The node to stop. Without it, the verdict holds for any one node.
     node: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct DiskParameters {
+    /// Rejects the request if the member has another incarnation, as its replacement has.
+    incarnation: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct LossParameters {
+    /// Rejects the request if a further disk was lost since the client read the members.
+    members_digest: Option<u64>,
+}
+
+/// Keeps a delayed attempt of `command` from applying to the replacement of `node`.
+fn guard_disk(node: NodeIndex, incarnation: Option<u32>, command: Command) -> Command {
+    let expectation = |incarnation| MembershipCommand::ExpectDisk { disk: (node, incarnation) };
+    let guard = incarnation.map(expectation).map(Command::Membership);
+    Command::Batch(guard.into_iter().chain([command]).collect())
 }
 
 fn convert_report(node: NodeIndex, report: &HealthReport) -> NodeCounters {
@@ -105,11 +130,20 @@ async fn check_stop(
 
 /// Accept that the data of the lost ring segments is gone
 #[utoipa::path(
-    post, path = "/v1/cluster/acknowledge-loss",
+    post, path = "/v1/cluster/acknowledge-loss", params(LossParameters),
     responses((status = 204, description = "`lost_segment_count` is 0 again"))
 )]
-async fn acknowledge_loss(State(gateway): State<Gateway>, caller: Caller) -> Result<StatusCode> {
+async fn acknowledge_loss(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    Query(LossParameters { members_digest }): Query<LossParameters>,
+) -> Result<StatusCode> {
     caller.require_operator()?;
+    gateway.node.control().wait_for_read_barrier().await?;
+    let view = gateway.node.control().subscribe_view().borrow().clone();
+    if members_digest.is_some_and(|digest| digest != compute_members_digest(view.members())) {
+        return Err(ApiError::new(ErrorCode::Conflict, Rejection::StaleMembership));
+    }
     gateway.node.maintenance.acknowledge_loss().await.map_err(|error| {
         ApiError::from(error)
             .with_message("the repair after the loss is not complete, or no majority is up")
@@ -119,30 +153,36 @@ async fn acknowledge_loss(State(gateway): State<Gateway>, caller: Caller) -> Res
 
 /// Move a node's replicas and steps to other nodes
 #[utoipa::path(
-    post, path = "/v1/nodes/{index}/drain", params(("index" = u32, Path)),
+    post, path = "/v1/nodes/{index}/drain", params(("index" = u32, Path), DiskParameters),
     responses((status = 202, description = "The node is draining"))
 )]
 async fn drain_node(
     State(gateway): State<Gateway>,
     caller: Caller,
     Path(node): Path<u32>,
+    Query(DiskParameters { incarnation }): Query<DiskParameters>,
 ) -> Result<StatusCode> {
     caller.require_operator()?;
-    caller.propose_command(&gateway, Command::Drain { node }).await?;
+    caller
+        .propose_command(&gateway, guard_disk(node, incarnation, Command::Drain { node }))
+        .await?;
     Ok(StatusCode::ACCEPTED)
 }
 
 /// Drain a node, and then remove it from the cluster
 #[utoipa::path(
-    delete, path = "/v1/nodes/{index}", params(("index" = u32, Path)),
+    delete, path = "/v1/nodes/{index}", params(("index" = u32, Path), DiskParameters),
     responses((status = 202, description = "The node leaves once no accepted job depends on it"))
 )]
 async fn remove_node(
     State(gateway): State<Gateway>,
     caller: Caller,
     Path(node): Path<u32>,
+    Query(DiskParameters { incarnation }): Query<DiskParameters>,
 ) -> Result<StatusCode> {
     caller.require_operator()?;
-    caller.propose_command(&gateway, Command::Remove { node }).await?;
+    caller
+        .propose_command(&gateway, guard_disk(node, incarnation, Command::Remove { node }))
+        .await?;
     Ok(StatusCode::ACCEPTED)
 }

@@ -29,7 +29,9 @@ impl Maintenance {
             }
         }
         blockers.extend(list_loss_blockers(&survey));
-        let executors = Vec::from_iter(survey.view.members().iter().filter(|m| m.can_execute()));
+        // A member that is down may return, unless it is stopped for good.
+        let may_execute = |m: &&Member| Member { is_up: true, ..(*m).clone() }.can_execute();
+        let executors = Vec::from_iter(survey.view.members().iter().filter(may_execute));
         if let [Member { index, .. }] = executors[..]
             && target.is_none_or(|target| target == *index)
             && !self.control.list_unfinished_jobs().is_empty()
