@@ -60,8 +60,9 @@ impl Jobs {
             if is_accepted && priority == Priority::Background {
                 return;
             }
-            if coverage.is_some_and(|coverage| !self.lacks_replica_holder(&coverage))
-                && !self.control.list_blocking_jobs().contains(&entry.id)
+            if coverage.is_some_and(|coverage| {
+                !self.lacks_replica_holder(&coverage) && !self.archive.needs_renewal(&coverage)
+            }) && !self.control.list_blocking_jobs().contains(&entry.id)
             {
                 retry_delay = MIN_RETRY_DELAY;
                 tokio::time::timeout(MAX_RETRY_DELAY, views.changed()).await.ok();

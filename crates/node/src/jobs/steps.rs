@@ -62,7 +62,7 @@ impl Jobs {
         }
     }
 
-    /// Returns an answer for each of `steps`, in any order, and publishes and stores those that are not.
+    /// Returns an answer for each of `steps`, in any order, and keeps their results while a job has them.
     /// `graph` is the ancestry of the first of `steps`, and `hashes` are its computation hashes.
     pub async fn publish_steps(
         &self,
@@ -73,17 +73,13 @@ impl Jobs {
     ) -> Result<Vec<Answer>, JobError> {
         let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
         let answers = self.lookup_results(tenant, &keys).await?;
+        // A stored result needs an evaluation too, or the release of the job that returned it would
+        // remove it although another job has the step.
         let is_missing = |answer: &Answer| {
             matches!(answer.status, AnswerStatus::NotFound | AnswerStatus::Unconfirmed)
         };
-        if !answers.iter().any(is_missing) {
-            // A publication outlasts its bytes, which a release may have removed.
-            let results = answers.iter().filter_map(Answer::get_result);
-            let result_hashes: Vec<Hash> = results.map(|result| result.hash).collect();
-            let locations = self.retention.locate_current_objects(tenant, &result_hashes).await;
-            if locations.iter().all(Result::is_ok) {
-                return Ok(answers);
-            }
+        if !answers.iter().any(is_missing) && answers.iter().any(|a| a.get_result().is_none()) {
+            return Ok(answers);
         }
         let parent = self.locate_step(tenant, keys[0]).await?.job;
         Ok(self

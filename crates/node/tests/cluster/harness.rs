@@ -143,9 +143,13 @@ impl Cluster {
     }
 
     pub async fn add_node(&mut self) {
+        self.add_node_with_engine(ENGINE.clone()).await;
+    }
+
+    pub async fn add_node_with_engine(&mut self, engine: Arc<dyn Engine>) {
         let node = self.disks.len() as NodeIndex;
         self.disks.push(SimulatedDisk::new(node.into()));
-        self.engines.push(ENGINE.clone());
+        self.engines.push(engine);
         self.start_node(node).await;
         self.nodes[&node].control().wait_until_ready().await;
     }

@@ -557,4 +557,53 @@ async fn the_only_node_with_slots_may_not_stop_while_a_job_is_unfinished() {
     for target in [Some(4), None] {
         assert!(list_blockers(&cluster, target).await.contains("only node 4 can execute"));
     }
+    let control = cluster.get_gateway().control().clone();
+    use hashfold_control::Command::{Drain, Remove};
+    for command in [Drain { node: 4 }, Remove { node: 4 }] {
+        let error = control.propose(command).await.unwrap_err();
+        assert!(error.to_string().contains("only node 4 can execute"), "{error}");
+    }
+    cluster.crash_node(4);
+    wait_until("node 4 is down", async || !control.subscribe_view().borrow().is_up(4)).await;
+    assert!(list_blockers(&cluster, Some(4)).await.contains("only node 4 can execute"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_job_renews_its_packs_and_lets_the_horizon_advance() {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    let (mut cluster, engines) = start_faulty_cluster(|_| {}).await;
+    set_refusal(&engines, |_| true);
+    for _ in 0..2 {
+        cluster.add_node_with_engine(engines[0].clone()).await;
+    }
+    let control = cluster.get_gateway().control().clone();
+    wait_until("seven voters", async || control.get_voters().len() == 7).await;
+    let lines = [cluster.upload_module("toolbox").await, create_step("a", "toolbox", "echo", &[])];
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    for _ in 0..20 {
+        let before_ms = control.get_pack_horizon_ms() + DAY_MS;
+        control.propose(hashfold_control::Command::ExpirePacks { before_ms }).await.unwrap();
+        assert_eq!(control.get_pack_horizon_ms(), before_ms);
+        sleep(Duration::from_secs(10)).await;
+    }
+    assert_eq!(control.get_job(job).unwrap().unwrap().end, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_packs_of_a_finished_job_survive_any_minority_after_removals() {
+    let mut cluster = Cluster::start(10).await;
+    let inputs = upload_inputs(&mut cluster, 300).await;
+    run_accepted_job(&mut cluster, &inputs).await;
+    remove_nodes(&cluster, 7..10).await;
+    (7..10).for_each(|node| cluster.crash_node(node));
+    replace_disks(&mut cluster, &[1, 3, 5]).await;
+    cluster.wait_until_ready().await;
+    wait_until_repaired(&cluster).await;
+    wait_until("every input is readable", async || {
+        let is_readable =
+            |(_, hash): &(Value, Hash)| crate::deletion::is_readable(cluster.get_gateway(), *hash);
+        !futures::future::join_all(inputs.iter().map(is_readable)).await.contains(&false)
+    })
+    .await;
 }

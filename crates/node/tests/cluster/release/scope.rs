@@ -40,6 +40,24 @@ async fn an_evaluation_stays_until_the_last_job_with_its_step_is_released() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_result_in_a_receipt_stays_until_the_last_job_with_its_step_is_released() {
+    let mut cluster = Cluster::start(5).await;
+    let shared =
+        [cluster.upload_module("toolbox").await, create_step("a", "toolbox", "sum 5", &[])];
+    let first_job = cluster.run_checked(&shared).await.status.job;
+    let lines = [&shared[..], &[create_step("b", "toolbox", "sum 10", &["a"])]].concat();
+    let second_job = cluster.run_checked(&lines).await.status.job;
+    let (node, graph) = (cluster.get_gateway(), parse_graph(&shared));
+    let hashes = graph.compute_hashes();
+    let answers = node.jobs.publish_steps(TENANT, graph, &[0], &hashes).await.unwrap();
+    let result = answers[0].get_result().unwrap().hash;
+    node.retention.release_job(TENANT, first_job).await.unwrap();
+    assert!(is_readable(node, result).await);
+    node.retention.release_job(TENANT, second_job).await.unwrap();
+    assert!(!is_readable(node, result).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_of_two_concurrent_releases_takes_the_evaluation() {
     let mut cluster = Cluster::start(5).await;
     let (jobs, result) = evaluate_shared_step::<2>(&mut cluster).await;
