@@ -4,15 +4,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Possible losses
 
-- The scrub does not notice a segment file that is deleted under a running node, because it reads the open descriptor.
-- The scrub starts again from the first hash after each restart. So do the timers of the fragments' scrub and of unused inputs.
-- `acknowledge-loss` gives up every leaving node that is down, even briefly. A delayed `remove` or `acknowledge-loss` names no
-  incarnation, so it can apply to a replacement or to a later loss.
-- Acceptance trusts a blob's recorded holders without reading them. The refill before a removal skips voters that are down.
-- A survey misses a pack whose holders are all down, and the leader removes a dead node without checking the packs.
-- A bucket ingest that skips a known object may not raise its epoch, so a delayed deletion could take it.
-- `receipt` of a stored result creates no evaluation, so a release removes the result although another job has the step.
-- A base may be released between `find_base` and `Start`. A memoized result may be returned with two live copies.
+- A log or a table's file that is deleted under a running node counts as intact until the next rewrite or start.
 
 ## Possible wrong answers
 
