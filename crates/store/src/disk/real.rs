@@ -41,9 +41,14 @@ impl RealDisk {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
             Err(TryLockError::Error(error)) => return Err(convert(error)),
         }
-        let generations = Generations::from_entries(&list_entries(&path).map_err(convert)?);
+        let entries = list_entries(&path).map_err(convert)?;
+        let generations = Generations::from_entries(&entries);
         let disk = Self { path, directory, pending_bytes: AtomicU64::new(0), generations };
         disk.check_format()?;
+        // This succeeds once `fsck` has repaired them.
+        for entry in entries.iter().filter(|entry| disk.generations.is_abandoned(entry)) {
+            _ = fs::remove_file(disk.path.join(entry));
+        }
         Ok(disk)
     }
 
@@ -69,6 +74,15 @@ impl RealDisk {
 
     fn get_file_path(&self, name: &str) -> PathBuf {
         self.path.join(self.generations.format_entry(name))
+    }
+
+    fn abandon_file(&self, name: &str) -> Result<()> {
+        let create_marker = |entry: &str| {
+            File::create(self.path.join(entry))?;
+            self.directory.sync_all()
+        };
+        let result = self.generations.abandon_entry(name, create_marker);
+        result.map_err(|error| self.convert_error(name, error))
     }
 
     fn convert_error(&self, name: &str, error: io::Error) -> Error {
@@ -134,7 +148,7 @@ impl Disk for RealDisk {
     fn rename_file(&self, old_name: &str, new_name: &str) -> Result<()> {
         let target = fs::symlink_metadata(self.get_file_path(new_name));
         if target.is_err_and(|error| is_metadata_error(&error)) {
-            self.generations.abandon_entry(new_name);
+            self.abandon_file(new_name)?;
         }
         fs::rename(self.get_file_path(old_name), self.get_file_path(new_name))
             .map_err(|error| self.convert_error(old_name, error))
@@ -145,8 +159,7 @@ impl Disk for RealDisk {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             Err(error) if is_metadata_error(&error) => {
                 tracing::warn!(name, %error, "a file with a damaged inode remains; run fsck");
-                self.generations.abandon_entry(name);
-                Ok(())
+                self.abandon_file(name)
             }
             result => result.map_err(|error| self.convert_error(name, error)),
         }
@@ -269,5 +282,29 @@ impl DiskFile for RealFile {
         let flags = libc::SYNC_FILE_RANGE_WRITE;
         // SAFETY: the call takes no pointer. The next sync reports any write error.
         unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset as _, length as _, flags) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abandoned_file_stays_absent_once_its_inode_is_repaired() {
+        for is_replaced in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = RealDisk::open(directory.path()).unwrap();
+            disk.create_file("test.run").unwrap();
+            disk.abandon_file("test.run").unwrap();
+            if is_replaced {
+                disk.create_file("test.run").unwrap();
+                disk.remove_file("test.run").unwrap();
+            }
+            drop(disk);
+            let disk = RealDisk::open(directory.path()).unwrap();
+            assert!(disk.list_files("test.").unwrap().is_empty());
+            assert!(disk.open_file("test.run").unwrap().is_none());
+            assert!(!directory.path().join("test.run").exists());
+        }
     }
 }
