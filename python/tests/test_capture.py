@@ -257,3 +257,20 @@ def test_function_of_an_edited_file_is_captured_after_a_reload(tmp_path: Path) -
     for text in ["1", "20"]:
         (tmp_path / "reloaded.py").write_text(f"def compute(): return {text}")
         assert run_script(runpy.run_path(str(tmp_path / "reloaded.py"))["compute"]) == int(text)
+
+
+def import_own_module() -> Any:
+    import colorsys
+
+    return colorsys
+
+
+def test_own_module_with_a_standard_name_is_refused_before_its_import(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delitem(sys.modules, "colorsys", raising=False)
+    write_script(import_own_module, "function")
+    (tmp_path / "colorsys.py").touch()
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(hashfold.UnsupportedOperationError, match="imports 'colorsys'"):
+        write_script(import_own_module, "function")

@@ -22,8 +22,9 @@ from hashfold.arrays import kernels, rechunking
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.calls import CallResult
 from hashfold.arrays.planner import iterate_expressions
+from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
 from scipy.stats import linregress
-from support import REPOSITORY, count_executions, create_dataset
+from support import REPOSITORY, count_executions, create_dataset, write_and_open
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -360,3 +361,62 @@ def test_module_output_of_another_size_fails(arrays: Arrays, dtype: str) -> None
     module = hashfold.WasmFunction(TOOLBOX, ["concatenate"])
     with pytest.raises(hashfold.StepFailedError, match=r"the module wrote \d+ bytes"):
         apply_function(module, arrays[0], output_dtypes=[dtype]).compute()
+
+
+@pytest.fixture(scope="module")
+def series(tmp_path_factory: pytest.TempPathFactory) -> xr.DataArray:
+    values = np.random.default_rng(0).gamma(2.0, size=COUNT)
+    values[0] = 0
+    return write_and_open(tmp_path_factory.mktemp("series") / "series.nc", values)
+
+
+def apply_to_series(function: Any, series: xr.DataArray) -> float:
+    options: Any = {"input_core_dims": [["x0"]], "dask": "parallelized", "output_dtypes": [float]}
+    return float(xr.apply_ufunc(function, series, **options))
+
+
+@pytest.mark.parametrize("name", FUNCTIONS)
+@needs_runtime
+def test_function_has_the_value_of_64_bit_numpy(series: xr.DataArray, name: str) -> None:
+    expected = float(FUNCTIONS[name](series.to_numpy()))
+    assert apply_to_series(FUNCTIONS[name], series) == pytest.approx(expected, rel=1e-9, abs=0)
+
+
+@pytest.mark.parametrize("name", FAILING_FUNCTIONS)
+@needs_runtime
+def test_overflow_without_a_64_bit_value_fails(series: xr.DataArray, name: str) -> None:
+    with pytest.raises(hashfold.StepFailedError, match="overflows int32"):
+        apply_to_series(FAILING_FUNCTIONS[name], series)
+
+
+@needs_runtime
+def test_overflow_of_an_int32_input_fails_only_if_it_reaches_the_result(
+    series: xr.DataArray,
+) -> None:
+    counts = (series * 1000).astype("int32")
+    assert apply_to_series(lambda x: np.where(x < 0, x**4, 1).sum(), counts) == COUNT
+    with pytest.raises(hashfold.StepFailedError, match="overflows int32"):
+        apply_to_series(lambda x: (x**4).max(), counts)
+
+
+@needs_runtime
+@pytest.mark.parametrize("vectorize", [False, True])
+def test_widened_result_does_not_fit_a_declared_int32(
+    series: xr.DataArray, vectorize: bool
+) -> None:
+    options: Any = {"output_dtypes": ["int32"], "vectorize": vectorize}
+    with pytest.raises(hashfold.StepFailedError, match="which is no int32"):
+        apply_function(lambda x: np.array(x * 1e12).astype(int), series, **options).compute()
+
+
+def test_map_blocks_that_was_imported_first_runs_in_the_sandbox(tmp_path: Path) -> None:
+    open_values(tmp_path, tas=("time", [1.0, 2.0]))
+    script = f"""
+from xarray import DataArray, map_blocks
+import hashfold
+tas = hashfold.open_dataset({str(tmp_path / "values.nc")!r}).tas
+print(type(map_blocks(abs, tas, template=tas).data.expression).__name__)
+print(map_blocks(abs, DataArray([-1])).item())
+"""
+    output = subprocess.check_output([sys.executable, "-c", script], text=True)
+    assert output.split() == ["CallResult", "1"]

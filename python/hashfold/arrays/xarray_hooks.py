@@ -6,8 +6,10 @@ not by the type of an array. Each hook here changes a call only if that call inv
 
 import functools
 import importlib
+import inspect
 import sys
 from collections.abc import Callable
+from types import FunctionType
 from typing import Any
 
 import numpy as np
@@ -284,6 +286,28 @@ def apply_variable_function(original: Original, /, *args: Any, **options: Any) -
         gufunc_options = options.get("dask_gufunc_kwargs") or {}
         options["dask_gufunc_kwargs"] = {"allow_rechunk": True} | gufunc_options
     return original(*args, **options)
+
+
+def redirect_imported_map_blocks() -> None:
+    """A script may have imported xarray's function by name, so that object gets other code."""
+
+    def call_hook(*args: Any, **options: Any) -> Any:
+        # This runs with the globals of xarray's module.
+        return globals()["find_map_blocks"]()(*args, **options)
+
+    imported: Any = parallel.map_blocks
+    fields = (imported.__code__, imported.__globals__, None, imported.__defaults__)
+    original = functools.update_wrapper(FunctionType(*fields), imported)
+    vars(original).pop("__wrapped__")
+    vars(xr)["map_blocks"] = vars(parallel)["map_blocks"] = original
+    vars(parallel)["find_map_blocks"] = lambda: (
+        parallel.map_blocks if has_fifth_revision_rules() else original
+    )
+    imported.__signature__ = inspect.signature(original)
+    imported.__code__, imported.__defaults__ = call_hook.__code__, None
+
+
+redirect_imported_map_blocks()
 
 
 @install_hook("map_blocks", xr, parallel)

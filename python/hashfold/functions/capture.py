@@ -8,6 +8,7 @@ refused. Libraries are only named, since the runtime's hash covers them.
 import base64
 import datetime
 import functools
+import importlib.util
 import math
 import sys
 import sysconfig
@@ -84,6 +85,8 @@ def is_library(module_name: str) -> bool:
         return package in LIBRARY_NAMES
     # A user's file may have the name of a standard module.
     path = getattr(sys.modules.get(package), "__file__", None)
+    if package not in sys.modules and (spec := importlib.util.find_spec(package)):
+        path = spec.origin if spec.has_location and has_fifth_revision_rules() else None
     return path is None or path.startswith(sysconfig.get_path("stdlib"))
 
 

@@ -1,0 +1,247 @@
+"""Gives the runtime's 32-bit default integer the values of a 64-bit one, or fails the step.
+
+These functions run in the sandbox, where they wrap NumPy's. Any edit changes users' hashes. A
+result stays `int32` while it fits, because NumPy refuses `int64` for many counts and indexes there.
+"""
+
+import functools
+import json
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+# Of `tp_flags` in the runtime's `PyTypeObject`, in 32-bit words.
+TYPE_FLAGS_INDEX = 21
+IMMUTABLE_TYPE_FLAG = 1 << 8
+UFUNC_NAMES = "add subtract multiply square power left_shift lcm matmul vecdot matvec vecmat"
+OPERATOR_NAMES = "add radd sub rsub mul rmul pow rpow lshift rlshift"
+REMEDY = "the runtime's default integer has 32 bits, so convert with astype('int64') first"
+
+# `is_wrapping` is set for the second run of `run_function`.
+state = SimpleNamespace(has_ambiguous_overflow=False, is_wrapping=False, errors=[])
+
+
+def wrap_attribute(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
+    """`wrapper` maps the original to its replacement. Operators need a mutable type."""
+    if isinstance(owner, type) and owner.__flags__ & IMMUTABLE_TYPE_FLAG:
+        interface = {"data": (id(owner), False), "shape": (TYPE_FLAGS_INDEX + 1,), "typestr": "<u4"}
+        words = np.asarray(SimpleNamespace(__array_interface__=interface)).data
+        if words[TYPE_FLAGS_INDEX] != owner.__flags__:
+            raise RuntimeError(f"{owner} has an unexpected layout")
+        words[TYPE_FLAGS_INDEX] &= ~IMMUTABLE_TYPE_FLAG
+    original = getattr(owner, name)
+    setattr(owner, name, functools.update_wrapper(wrapper(original), original))
+
+
+def rebind_reductions() -> None:
+    """`ndarray.sum` and `ndarray.prod` call methods that were bound at NumPy's import."""
+    methods = sys.modules["numpy._core._methods"]
+    vars(methods).update(umr_sum=np.add.reduce, umr_prod=np.multiply.reduce)
+
+
+def is_int32(value: Any) -> bool:
+    return isinstance(value, (np.ndarray, np.int32)) and value.dtype.char in "il"
+
+
+def choose_result(narrow: Any, wide: Any, is_ambiguous: bool) -> Any:
+    """With `is_ambiguous`, `narrow` may be a deliberate `int32`, which wraps everywhere."""
+    if (is_ambiguous and state.is_wrapping) or np.array_equal(narrow, wide):
+        return narrow
+    state.has_ambiguous_overflow |= is_ambiguous
+    return wide
+
+
+def raise_overflow(operation: str) -> None:
+    """The step fails even if the function catches the error."""
+    state.errors.append(OverflowError(f"{operation} overflows int32; {REMEDY}"))
+    raise state.errors[-1]
+
+
+def call_widened(function: Callable[..., Any], operands: Sequence[Any], options: Any) -> Any:
+    operands = [
+        item if isinstance(item, str) else np.asanyarray(item).astype(np.int64) for item in operands
+    ]
+    return function(*operands, **options | ({"dtype": np.int64} if "dtype" in options else {}))
+
+
+def call_arithmetic(
+    function: Callable[..., Any], operands: Sequence[Any], options: Any, is_ambiguous: bool = True
+) -> Any:
+    if options.get("out") is None or options["out"] is ...:
+        result = function(*operands, **options)
+        if not is_int32(result):
+            return result
+        return choose_result(result, call_widened(function, operands, options), is_ambiguous)
+    if all(np.asarray(item).dtype.kind in "biu" for item in operands if not isinstance(item, str)):
+        operands_options = {key: options[key] for key in options.keys() - {"out", "where"}}
+        plain = [item if np.isscalar(item) else np.asarray(item) for item in operands]
+        narrow = function(*plain, **operands_options)
+        if is_int32(narrow):
+            is_changed = narrow != call_widened(function, plain, operands_options)
+            is_reduced = np.shape(narrow) != np.shape(options.get("where"))
+            if np.any(is_changed if is_reduced else is_changed & options.get("where", True)):
+                raise_overflow("an operation in place or with `out`")
+    return function(*operands, **options)
+
+
+def wrap_call(original: Any) -> Any:
+    ufuncs = {getattr(np, name) for name in UFUNC_NAMES.split()}
+
+    def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
+        if ufunc not in ufuncs or (arguments and is_float(arguments[0])):
+            return original(ufunc, *arguments, **options)
+        if len(arguments) == ufunc.nin + 1:
+            arguments, options = arguments[:-1], options | {"out": arguments[-1]}
+        return call_arithmetic(functools.partial(original, ufunc), arguments, options)
+
+    return call_ufunc
+
+
+def is_float(value: Any) -> bool:
+    return isinstance(value, float) or (type(value) is np.ndarray and value.dtype.kind == "f")
+
+
+def wrap_reduction(names: Sequence[str], original: Any) -> Any:
+    """`names` are those of the parameters after the array."""
+
+    def reduce_array(ufunc: Any, /, array: Any, *arguments: Any, **options: Any) -> Any:
+        is_plain = isinstance(array, (np.ndarray, list, tuple))
+        if not is_plain or ufunc not in (np.add, np.multiply):
+            return original(ufunc, array, *arguments, **options)
+        options.update(zip(names, arguments, strict=False))
+        kind, dtype = np.asarray(array).dtype.kind, options.get("dtype")
+        if dtype is None and kind == "u" and options.get("out") is None:
+            options["dtype"] = np.uint64
+        if kind == "b" or (dtype is None and kind != "i"):
+            return original(ufunc, array, **options)
+        is_ambiguous = dtype is not None and dtype is not int
+        return call_arithmetic(functools.partial(original, ufunc), [array], options, is_ambiguous)
+
+    return reduce_array
+
+
+def wrap_product(operand_count: int | None, original: Any) -> Any:
+    def multiply_arrays(*arguments: Any, **options: Any) -> Any:
+        operands = arguments[:operand_count]
+        rest = arguments[len(operands) :]
+        return call_arithmetic(
+            lambda *items, **keywords: original(*items, *rest, **keywords), operands, options
+        )
+
+    return multiply_arrays
+
+
+def wrap_outer(original: Any) -> Any:
+    def combine_pairs(ufunc: Any, /, *operands: Any, **options: Any) -> Any:
+        if ufunc.__name__ not in UFUNC_NAMES.split():
+            return original(ufunc, *operands, **options)
+        return call_arithmetic(functools.partial(original, ufunc), operands, options)
+
+    return combine_pairs
+
+
+def wrap_update(original: Any) -> Any:
+    def update_elements(ufunc: Any, array: Any, /, *arguments: Any) -> None:
+        is_checked = is_int32(array) and ufunc.__name__ in UFUNC_NAMES.split()
+        if is_checked:
+            original(ufunc, wide := array.astype(np.int64), *arguments)
+        original(ufunc, array, *arguments)
+        if is_checked and not np.array_equal(array, wide):
+            raise_overflow(f"{ufunc.__name__}.at")
+
+    return update_elements
+
+
+def wrap_operator(name: str, original: Any) -> Any:
+    wide_operator = getattr(np.int64, name)
+    narrow_types = (bool, int, np.int8, np.uint8, np.int16, np.uint16, np.intc, np.int32)
+
+    def apply_operator(scalar: Any, other: Any, /, *modulus: Any) -> Any:
+        if type(other) in narrow_types and not state.is_wrapping:
+            wide = wide_operator(np.int64(scalar), other, *modulus)
+            if wide is not NotImplemented and not -(2**31) <= wide < 2**31:
+                state.has_ambiguous_overflow = True
+                return wide
+        return original(scalar, other, *modulus)
+
+    return apply_operator
+
+
+def is_truncated(value: Any) -> bool:
+    """Whether `value` has an element that fits in 64 bits, but not in 32."""
+    values = np.asarray(value)
+    if values.dtype.kind not in "iufmM" or np.can_cast(values.dtype, np.int32):
+        return False
+    numbers = values.astype(np.int64) if values.dtype.kind in "mM" else values
+    with np.errstate(all="ignore"):
+        is_outside = (numbers >= 2**31) | (numbers < -(2**31))
+        return bool(np.any(is_outside & (np.abs(numbers.astype(float)) <= 2.0**63)))
+
+
+def wrap_conversion(original: Any) -> Any:
+    def convert_array(*arguments: Any, **options: Any) -> Any:
+        result = original(*arguments, **options)
+        dtype = arguments[1] if len(arguments) > 1 else options.get("dtype")
+        if dtype is None or not (arguments and is_int32(result) and is_truncated(arguments[0])):
+            return result
+        if len(arguments) > 1:
+            wide = original(arguments[0], np.int64, *arguments[2:], **options)
+        else:
+            wide = original(arguments[0], **options | {"dtype": np.int64})
+        is_default = dtype is int or (isinstance(dtype, str) and dtype == "int")
+        return choose_result(result, wide, not is_default)
+
+    return convert_array
+
+
+def wrap_assignment(original: Any) -> Any:
+    def assign_elements(array: Any, key: Any, value: Any, /) -> None:
+        if array.dtype.char == "l" and type(value) is not int and is_truncated(value):
+            raise_overflow("an assignment")
+        original(array, key, value)
+
+    return assign_elements
+
+
+def install_checks() -> None:
+    wrap_attribute(np.ufunc, "__call__", wrap_call)
+    wrap_attribute(np.ufunc, "outer", wrap_outer)
+    wrap_attribute(np.ufunc, "at", wrap_update)
+    names = ["indices", "axis", "dtype", "out", "keepdims", "initial", "where"]
+    for name, start in (("reduce", 1), ("accumulate", 1), ("reduceat", 0)):
+        wrap_attribute(np.ufunc, name, functools.partial(wrap_reduction, names[start:]))
+    rebind_reductions()
+    for name in (f"__{item}__" for item in OPERATOR_NAMES.split()):
+        wrap_attribute(np.int32, name, functools.partial(wrap_operator, name))
+    for name in ("dot", "vdot", "inner", "tensordot", "convolve", "correlate"):
+        wrap_attribute(np, name, functools.partial(wrap_product, 2))
+    wrap_attribute(np, "einsum", functools.partial(wrap_product, None))
+    wrap_attribute(np.ndarray, "dot", functools.partial(wrap_product, 2))
+    wrap_attribute(np.ndarray, "__setitem__", wrap_assignment)
+    for owner in (np.ndarray, np.generic):
+        wrap_attribute(owner, "astype", wrap_conversion)
+    for name in ("array", "asarray", "asanyarray", "ascontiguousarray"):
+        wrap_attribute(np, name, wrap_conversion)
+
+
+def run_function(function: Callable[[], None], names_int32: bool) -> None:
+    """`function` writes the step's output, and `names_int32` tells whether its source names that.
+
+    The runtime has one type for the default integer and for `int32`. If either may be meant, an
+    overflow is accepted only if wrapping gives the same output.
+    """
+    function()
+    input_types, _ = json.loads(Path("/in/types").read_text())
+    has_int32_input = any(dtype == "<i4" for dtype, _ in input_types)
+    if state.has_ambiguous_overflow and (names_int32 or has_int32_input):
+        output = Path("/out/values").read_bytes()
+        state.is_wrapping = True
+        function()
+        if Path("/out/values").read_bytes() != output:
+            raise_overflow("an operation")
+    if state.errors:
+        raise state.errors[0]

@@ -1,0 +1,55 @@
+"""Brings the modules that check NumPy's arithmetic into each step of a Python function.
+
+Compiling them would take four times as long as a small step, so one step of the graph does that.
+"""
+
+import re
+from pathlib import Path
+from weakref import WeakKeyDictionary
+
+from hashfold.functions import runtime
+from hashfold.graph import Graph, Node
+
+MODULE_NAMES = ("integers", "float_errors")
+INT32_PATTERN = re.compile(r"""int32|intc\b|['"][<=]?i4?\\?['"]""")
+# Every byte of these affects the hashes of users' steps.
+COMPILER_SCRIPT = f"""\
+import marshal, sys
+codes = {{name: compile(open("/in/" + name, "rb").read(), name, "exec") for name in {MODULE_NAMES}}}
+marshal.dump(codes, sys.stdout.buffer)
+sys.stdout.flush()
+"""
+# It comes first, so that the function's names of NumPy's functions get the checks too.
+PROLOGUE = """\
+import marshal, sys, types
+for name, code in marshal.loads(open("/in/checks", "rb").read()).items():
+    checks = sys.modules["hashfold.functions." + name] = types.ModuleType(name)
+    exec(code, vars(checks))
+    checks.install_checks()
+from hashfold.functions.integers import run_function
+"""
+
+_compiler_nodes: WeakKeyDictionary[Graph, Node] = WeakKeyDictionary()
+
+
+def add_checks(graph: Graph) -> Node:
+    """The input `checks` of a step whose script is from `write_checked_script`."""
+    if graph not in _compiler_nodes:
+        inputs = {
+            name: graph.add_bytes(Path(__file__).with_name(f"{name}.py").read_bytes())
+            for name in MODULE_NAMES
+        }
+        nodes = runtime.add_runtime(graph)
+        _compiler_nodes[graph] = graph.add_step(
+            nodes[runtime.INTERPRETER.name],
+            inputs | {"script": graph.add_bytes(COMPILER_SCRIPT.encode())},
+            mounts=runtime.mount_libraries(nodes),
+            name="runtime checks",
+        )
+    return _compiler_nodes[graph]
+
+
+def write_checked_script(script: str) -> str:
+    """Calls the `root` that `script` defines."""
+    names_int32 = bool(INT32_PATTERN.search(script))
+    return f"{PROLOGUE}{script}run_function(root, {names_int32})\nraise_capture_error()\n"

@@ -1,0 +1,105 @@
+"""Functions whose values depend on 64-bit integers, or on floating-point status flags."""
+
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import scipy.stats
+import xarray as xr
+from numpy import dot
+
+COUNT = 3000
+TIMES = xr.date_range("2000-01-01", periods=COUNT, unit="ns").values
+
+
+def compute_mann_kendall_variance(values: Any) -> Any:
+    count = np.isfinite(values).sum()
+    return count * (count - 1) * (2 * count + 5) / 18
+
+
+def catch_error(function: Any, kind: Any = "all") -> float:
+    options: Any = {kind: "raise"}
+    try:
+        with np.errstate(**options):
+            return float(np.sum(function()))
+    except FloatingPointError as error:
+        return -float(ord(str(error)[0]))
+
+
+def catch_warning(values: Any) -> float:
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        try:
+            return float(np.sqrt(-values).sum())
+        except RuntimeWarning:
+            return -1
+
+
+def multiply_in_place(values: Any) -> Any:
+    counts = np.arange(len(values))
+    try:
+        counts *= 10**7
+    except OverflowError:
+        return 0
+    return counts.max()
+
+
+def assign_times(values: Any) -> Any:
+    result = np.zeros(len(values), int)
+    result[:] = TIMES.astype("int64")
+    return result[1]
+
+
+def add_at_index(values: Any) -> Any:
+    totals = np.zeros(1, int)
+    np.add.at(totals, np.zeros(len(values), int), 10**7)
+    return totals[0]
+
+
+# Each function gets `COUNT` floats, of which the first is 0.
+FUNCTIONS: dict[str, Callable[[Any], Any]] = {
+    "times": lambda x: np.polyfit(TIMES.astype(int), x, 1)[0],
+    "times by name": lambda x: TIMES.astype("int")[1],
+    "one time": lambda x: TIMES[1].astype(int),
+    "times in xarray": lambda x: xr.DataArray(TIMES).astype(int).values[1],
+    "array of times": lambda x: np.array(TIMES, dtype=int)[1] - np.asarray(TIMES, np.int_)[0],
+    "large floats": lambda x: (x * 1e12).astype(int).max(),
+    "scalars": compute_mann_kendall_variance,
+    "SciPy": lambda x: scipy.stats.mstats.kurtosistest(x).statistic,
+    "SciPy along an axis": lambda x: scipy.stats.mstats.kurtosistest(
+        np.stack([x, x]), axis=1
+    ).statistic[0],
+    "power": lambda x: (np.arange(len(x)) ** 3).max(),
+    "shift": lambda x: (np.arange(len(x)) << 30).max(),
+    "sum": lambda x: np.full(len(x), 10**7).sum(),
+    "sum of int32": lambda x: np.sum(np.full(len(x), 10**7, "int32")),
+    "sum of bytes": lambda x: np.full(len(x), 200, "u1").sum() ** 2,
+    "cumulative sum": lambda x: np.full(len(x), 10**7).cumsum()[-1],
+    "product": lambda x: np.prod(np.arange(1, 20)),
+    "dot": lambda x: dot(np.arange(len(x)), np.arange(len(x))),
+    "matmul": lambda x: np.arange(len(x)) @ np.arange(len(x)),
+    "einsum": lambda x: np.einsum("j,j", np.arange(len(x)), np.arange(len(x))),
+    "outer": lambda x: np.multiply.outer(np.arange(2) * 10**6, np.arange(len(x))).max(),
+    "counts that fit": lambda x: np.repeat(x, x.astype(int)).sum(),
+    "unused overflow": lambda x: np.where(x < 0, np.int32(10**9) * x.astype("int32"), 1).sum(),
+    "scalar division": lambda x: catch_error(lambda: x[1] / x[0], "divide"),
+    "array division": lambda x: catch_error(lambda: 1 / x),
+    "integer division": lambda x: catch_error(lambda: 1 // x.astype(int)),
+    "selected division": lambda x: catch_error(lambda: np.divide(1, x, x * 0, where=x > 0)),
+    "logarithm": lambda x: catch_error(lambda: np.log(x)),
+    "invalid": lambda x: catch_error(lambda: x / x),
+    "ignored kind": lambda x: catch_error(lambda: np.nan_to_num(x / x), "over"),
+    "missing operand": lambda x: catch_error(lambda: np.isnan(x * np.nan)),
+    "overflow": lambda x: catch_error(lambda: np.exp(x * 1e3)),
+    "overflow of a sum": lambda x: catch_error(lambda: (x * 1e306).sum()),
+    "underflow": lambda x: catch_error(lambda: np.exp(x * -1e3)),
+    "cast": lambda x: catch_error(lambda: (x * np.nan).astype(int)),
+    "warning": catch_warning,
+}
+FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
+    "in place": multiply_in_place,
+    "assignment": assign_times,
+    "at": add_at_index,
+    "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
+}
