@@ -1,7 +1,7 @@
 //! `s3://` URLs in place of local paths. An object is a blob, and a prefix is a tree.
 
 use super::hash_cache::HashCache;
-use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, BucketWrite};
+use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, BucketWrite, ErrorCode};
 use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
 use crate::file_tree::describe_tree;
 use crate::{Client, ClientError, HashedPath, Result};
@@ -133,6 +133,19 @@ impl Client {
         Ok(results.into_values().collect())
     }
 
+    /// Some programs mark the directory `p` by an empty object `p`, without a slash.
+    async fn is_directory_marker(&self, bucket: &Bucket, object: &BucketObject) -> Result<bool> {
+        if object.size > 0 {
+            return Ok(false);
+        }
+        match self.list_bucket(bucket, &join_key(&object.key, ""), false).await {
+            Ok(page) => Ok(!(page.objects.is_empty() && page.directories.is_empty())),
+            // The credentials need not allow a listing.
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn list_keys(&self, bucket: &Bucket, keys: &[&str]) -> Result<Vec<Listing>> {
         let may_be_object = |key: &str| !key.is_empty() && !key.ends_with('/');
         let object_keys = keys.iter().filter(|key| may_be_object(key)).map(ToString::to_string);
@@ -140,7 +153,9 @@ impl Client {
         let mut found = self.describe_bucket_objects(bucket, &object_keys).await?.into_iter();
         let mut listings = Vec::new();
         for key in keys {
-            if let Some(object) = may_be_object(key).then(|| found.next()).flatten().flatten() {
+            if let Some(object) = may_be_object(key).then(|| found.next()).flatten().flatten()
+                && !self.is_directory_marker(bucket, &object).await?
+            {
                 let prefix = key[..key.rfind('/').map_or(0, |index| index + 1)].into();
                 listings.push(Listing {
                     prefix,

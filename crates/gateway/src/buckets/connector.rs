@@ -5,7 +5,8 @@
 
 use super::document::{ListingSummary, read_root_name};
 use super::{BucketEndpoint, lease::WriteDeadline, socket::SocketConnector};
-use axum::http::{Method, StatusCode, header::CONTENT_RANGE};
+use axum::http::header::{CONTENT_RANGE, IF_MATCH, IF_NONE_MATCH};
+use axum::http::{HeaderMap, Method, StatusCode};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_client::{ClientOptions, create_tls_configuration};
@@ -14,6 +15,7 @@ use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use object_store::PutMode;
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
@@ -43,9 +45,9 @@ impl Refusal {
         self.status == StatusCode::NOT_FOUND
     }
 
-    /// Whether the condition of a PUT may be the cause, because it is false or not supported.
+    /// Whether the condition of a write may be the cause, because it is false or not supported.
     pub fn may_concern_condition(&self) -> bool {
-        matches!(self.status.as_u16(), 400 | 404 | 409 | 412 | 501)
+        matches!(self.status.as_u16(), 400 | 404 | 409 | 412 | 501) && !self.is_absent_upload()
     }
 
     /// A repeated completion finds no upload if the first one succeeded and lost its reply.
@@ -74,6 +76,8 @@ impl std::error::Error for Refusal {}
 pub struct Connector {
     client: Client<HttpsConnector<SocketConnector>, HttpRequestBody>,
     tls: Arc<rustls::ClientConfig>,
+    /// Added to each request after its signature, which need not cover them.
+    headers: HeaderMap,
 }
 
 impl Connector {
@@ -89,15 +93,27 @@ impl Connector {
         Self::from_tls(self.tls.clone(), Some(deadline))
     }
 
+    /// For the completion of a multipart upload, to which the library gives no condition.
+    pub fn with_condition(&self, mode: &PutMode) -> Self {
+        let (name, value) = match mode {
+            PutMode::Create => (IF_NONE_MATCH, Some("*")),
+            PutMode::Update(version) => (IF_MATCH, version.e_tag.as_deref()),
+            PutMode::Overwrite => return self.clone(),
+        };
+        let header = value.and_then(|value| Some((name, value.parse().ok()?)));
+        Self { headers: header.into_iter().collect(), ..self.clone() }
+    }
+
     fn from_tls(tls: Arc<rustls::ClientConfig>, deadline: Option<WriteDeadline>) -> Self {
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(15))
             .build(HttpsConnector::from((SocketConnector::new(deadline), tls.clone())));
-        Self { client, tls }
+        Self { client, tls, headers: HeaderMap::new() }
     }
 
-    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn send_request(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        request.headers_mut().extend(self.headers.clone());
         let send_seconds = request.body().content_length() as u64 / MIN_BYTES_PER_SECOND;
         let duration = IDLE_TIMEOUT + Duration::from_secs(send_seconds);
         // Only a listing is a GET with a query, and only multipart uploads use POST.

@@ -8,6 +8,7 @@ mod document;
 mod endpoint;
 mod ingest;
 mod lease;
+mod multipart;
 mod socket;
 mod write;
 
@@ -127,19 +128,19 @@ impl BucketService {
         let retry_timeout = Duration::from_secs(24 * 3600);
         let retries = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout, ..<_>::default() };
         let connector = self.connector.get_or_init(|| Connector::new(&self.allowed_endpoints));
+        let unleased_connector = connector.clone();
         let connector =
             deadline.map_or_else(|| connector.clone(), |end| connector.with_deadline(end));
-        let store = AmazonS3Builder::new()
+        let builder = AmazonS3Builder::new()
             .with_endpoint(endpoint.to_string())
             .with_bucket_name(&bucket.name)
             .with_region(bucket.get_region())
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_skip_signature(is_anonymous)
-            .with_retry(retries)
-            .with_http_connector(connector)
-            .build()
-            .map_err(ApiError::from_invalid_input)?;
-        Ok(OpenBucket { store, bucket })
+            .with_retry(retries);
+        let store = builder.clone().with_http_connector(connector.clone()).build();
+        let store = store.map_err(ApiError::from_invalid_input)?;
+        Ok(OpenBucket { store, builder, connector, unleased_connector, bucket })
     }
 
     /// Waits instead of refusing, since a transfer can outlast a client's retries.
@@ -153,6 +154,10 @@ impl BucketService {
 
 pub struct OpenBucket {
     store: AmazonS3,
+    /// `store` is built from this and `connector`.
+    builder: AmazonS3Builder,
+    connector: Connector,
+    unleased_connector: Connector,
     /// Without its credentials.
     bucket: Bucket,
 }
@@ -176,6 +181,10 @@ fn find_refusal(error: &object_store::Error) -> Option<&Refusal> {
 }
 
 impl OpenBucket {
+    fn build_store(&self, connector: Connector) -> object_store::Result<AmazonS3> {
+        self.builder.clone().with_http_connector(connector).build()
+    }
+
     fn parse_key(&self, key: &str) -> Result<Path> {
         let path = Path::parse(key).ok().filter(|path| path.as_ref() == key);
         path.filter(|_| (1..=MAX_KEY_BYTES).contains(&key.len())).ok_or_else(|| {
@@ -255,9 +264,7 @@ impl OpenBucket {
                 Some("") => objects.push(object),
                 // The marker of the listed directory itself.
                 Some("/") if key == prefix => {}
-                Some("/") if object.size == 0 && !object.key.is_empty() => {
-                    directories.push(object.key)
-                }
+                Some("/") if !object.key.is_empty() => directories.push(object.key),
                 _ => {
                     let cause = format!("the key {key:?} has an empty segment or another prefix");
                     return Err(create_error(cause));

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use hashfold_client::api::{Bucket, BucketLease, BucketWrite, ErrorCode, MAX_BATCHED_BLOB_BYTES};
 use hashfold_model::{CHUNK_BYTES, Kind, Location, TenantId};
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, WriteMultipart, path::Path,
+    ObjectStore, ObjectStoreExt, PutMode, PutPayload, PutResult, UpdateVersion, path::Path,
 };
 use std::sync::OnceLock;
 use std::{io::Write, ops::Range, time::Duration};
@@ -19,7 +19,6 @@ use std::{io::Write, ops::Range, time::Duration};
 const MIN_PART_BYTES: u64 = 8 << 20;
 /// S3 allows 10,000, and gzip can enlarge its input slightly.
 const MAX_PART_COUNT: u64 = 9000;
-const CONCURRENT_PART_COUNT: usize = 3;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 /// Lets a server finish the requests that it had received before a lease expired.
 const EXPIRY_REPLY_DELAY: Duration = Duration::from_secs(2);
@@ -66,11 +65,14 @@ impl OpenBucket {
 
     /// No lease recalls a request that a proxy or the server has delayed. The condition makes the
     /// server refuse it once another write has replaced the object.
-    async fn put_object(&self, path: &Path, payload: PutPayload) -> Result<()> {
+    pub(super) async fn write_conditionally<F: Future<Output = object_store::Result<PutResult>>>(
+        &self,
+        path: &Path,
+        send_request: impl Fn(PutMode) -> F,
+    ) -> Result<()> {
         let mut mode = self.read_condition(path).await?;
         for _ in 0..=MAX_RETRY_COUNT {
-            let result = self.store.put_opts(path, payload.clone(), mode.clone().into()).await;
-            let Err(error) = result else { return Ok(()) };
+            let Err(error) = send_request(mode.clone()).await else { return Ok(()) };
             if mode == PutMode::Overwrite
                 || !find_refusal(&error).is_some_and(Refusal::may_concern_condition)
             {
@@ -146,28 +148,15 @@ impl GatewayState {
     ) -> Result<()> {
         let (key, length) = (&transfer.write.key, transfer.range.end - transfer.range.start);
         let path = bucket.parse_key(key)?;
-        let convert_error = |error| bucket.convert_error(key, error);
-        let mut chunks = self.encode_range(tenant, &transfer);
+        let chunks = self.encode_range(tenant, &transfer);
         if length <= MIN_PART_BYTES {
             let chunks: Vec<Bytes> = chunks.try_collect().await?;
-            return bucket.put_object(&path, chunks.into_iter().collect()).await;
+            let payload = PutPayload::from_iter(chunks);
+            let put = |mode: PutMode| bucket.store.put_opts(&path, payload.clone(), mode.into());
+            return bucket.write_conditionally(&path, put).await;
         }
-        let upload = bucket.store.put_multipart(&path).await.map_err(convert_error)?;
         let part_bytes = MIN_PART_BYTES.max(length.div_ceil(MAX_PART_COUNT));
-        let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
-        let send_parts = async {
-            while let Some(chunk) = chunks.try_next().await? {
-                upload.wait_for_capacity(CONCURRENT_PART_COUNT).await.map_err(convert_error)?;
-                upload.put(chunk);
-            }
-            Ok(())
-        };
-        if let Err(error) = send_parts.await {
-            // The first failure is the one to report.
-            _ = upload.abort().await;
-            return Err(error);
-        }
-        upload.finish().await.map(drop).map_err(convert_error)
+        bucket.put_parts(&path, chunks, part_bytes as usize).await
     }
 
     /// The verified bytes of the transfer, compressed if it asks for that.

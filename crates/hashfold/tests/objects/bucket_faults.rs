@@ -211,8 +211,91 @@ fn a_directory_marker_is_a_directory() {
         fs::create_dir_all(workspace.get_path(name)).unwrap();
     }
     assert_eq!(fixture.put_path("s3://data/set/"), fixture.put_path("set"));
+    let listing = format_listing(&["set/2026/a"], false).replace(
+        "</ListBucketResult>",
+        "<Contents><Key>set/2027/</Key><Size>11</Size>\
+         <LastModified>2027-01-04T10:00:00Z</LastModified></Contents></ListBucketResult>",
+    );
+    fixture.server.inject_faults(move |_| create_response("200 OK", &listing));
+    fs::remove_dir_all(workspace.get_path("set/2028")).unwrap();
+    assert_eq!(fixture.put_path("s3://data/set/"), fixture.put_path("set"));
     inject_listing(&["/a"]);
     fixture.run_command(&["put", "s3://data"]).expect_invalid_input(&["empty segment"]);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_empty_object_with_keys_below_it_is_a_directory() {
+    let fixture = Fixture::start();
+    fixture.cluster.workspace.write_file("set/a", "");
+    let empty_hash = put_contents(&fixture, "");
+    let listings = [
+        ("200 OK", format_listing(&["set/a"], false), fixture.put_path("set")),
+        ("200 OK", format_listing(&[], false), empty_hash.clone()),
+        ("403 Forbidden", String::new(), empty_hash),
+    ];
+    for (status, listing, expected_hash) in listings {
+        fixture.server.inject_faults(move |head| match head.starts_with("HEAD") {
+            true => {
+                let headers = "etag: \"0\"\r\nlast-modified: Mon, 04 Jan 2027 10:00:00 GMT\r\n";
+                Some(Fault::Respond("200 OK", headers.into(), String::new()))
+            }
+            false => create_response(status, &listing),
+        });
+        assert_eq!(fixture.put_path("s3://data/set"), expected_hash);
+    }
+}
+
+fn is_completion(head: &str) -> bool {
+    head.starts_with("POST") && head.contains("uploadId=")
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_completion_names_the_version_that_it_replaces_if_the_server_allows_that() {
+    let fixture = Fixture::start();
+    let write_object = |seed| {
+        let contents = generate_bytes(17 << 20, seed);
+        let hash = put_contents(&fixture, &contents);
+        fixture.run_command(&["get", &hash, "-o", "s3://data/large"]).expect_status(0);
+        assert!(fixture.storage.read_file("root/data/large") == contents);
+        fixture.server.take_requests().into_iter().find(|head| is_completion(head)).unwrap()
+    };
+    assert!(write_object(0).contains("if-none-match: *"));
+    assert!(write_object(1).contains("if-match: \""));
+    fixture.server.inject_faults(|head| {
+        create_response("501 Not Implemented", "").filter(|_| head.contains("if-match"))
+    });
+    write_object(2);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_abandoned_multipart_upload_is_aborted_before_its_delayed_completion() {
+    let fixture = Fixture::start();
+    let hash = put_contents(&fixture, generate_bytes(9 << 20, 0));
+    let (head_sender, heads) = mpsc::channel();
+    let (_release_sender, releases) = mpsc::channel::<()>();
+    let mut releases = Some(releases);
+    fixture.server.inject_faults(move |head| {
+        if is_completion(head) || head.starts_with("DELETE") {
+            _ = head_sender.send(head.to_owned());
+        }
+        let releases = releases.take_if(|_| is_completion(head))?;
+        Some(Fault::Defer(Box::new(move || {
+            _ = releases.recv();
+            None
+        })))
+    });
+    let mut command = fixture.create_command(&["get", &hash, "-o", "s3://data/large"]);
+    let mut client = command.stdout(Stdio::null()).spawn().unwrap();
+    let get_target = |head: String| head.split(' ').nth(1).unwrap().to_owned();
+    let completion = get_target(heads.recv().unwrap());
+    client.kill().unwrap();
+    client.wait().unwrap();
+    let timeout = 15 * BUCKET_LEASE_DURATION;
+    let mut later_heads = std::iter::from_fn(|| heads.recv_timeout(timeout).ok());
+    assert!(later_heads.any(|head| head.starts_with("DELETE") && get_target(head) == completion));
 }
 
 #[test]
@@ -221,7 +304,6 @@ fn a_failed_completion_is_repeated_or_reported_by_its_code_alone() {
     let fixture = Fixture::start();
     let contents = generate_bytes(9 << 20, 0);
     let arguments = ["get", &put_contents(&fixture, &contents), "-o", "s3://data/large"];
-    let is_completion = |head: &str| head.starts_with("POST") && head.contains("uploadId=");
     let mut faults = vec![Fault::Disconnect(0)];
     faults
         .splice(..0, create_response("404 Not Found", "<Error><Code>NoSuchUpload</Code></Error>"));
