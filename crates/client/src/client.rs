@@ -9,6 +9,9 @@ use hyper::Method;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+const MIN_POLL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(Clone)]
 pub struct ClientOptions {
     /// The URLs of any nodes.
@@ -79,7 +82,8 @@ impl Client {
             write_fence: Arc::default(),
             progress_callback: None,
             sends_inputs: false,
-            poll_timeout: Duration::from_secs(30),
+            // Only a reply restarts the retry timeout, so a longer poll would use it up on healthy nodes.
+            poll_timeout: (options.retry_timeout / 10).clamp(MIN_POLL_TIMEOUT, MAX_POLL_TIMEOUT),
         })
     }
 

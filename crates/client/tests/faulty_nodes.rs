@@ -97,6 +97,21 @@ async fn a_refused_submission_is_repeated_after_the_stated_time_with_the_same_id
 }
 
 #[tokio::test]
+async fn a_long_poll_ends_well_within_the_retry_timeout() {
+    let poll_timeout = Arc::new(Mutex::new(None));
+    let recorded_timeout = poll_timeout.clone();
+    let submit = async move |Query(parameters): Parameters| {
+        *recorded_timeout.lock() = parameters["timeout_ms"].parse().ok().map(Duration::from_millis);
+        create_error(ErrorCode::InvalidInput)
+    };
+    let endpoint = start_node(Router::new().route("/v1/jobs", post(submit))).await;
+    let retry_timeout = Duration::from_secs(30);
+    let client = create_client(vec![endpoint], retry_timeout);
+    client.run_graph(&Graph::default(), &JobOptions::default()).await.unwrap_err();
+    assert!(poll_timeout.lock().unwrap() <= retry_timeout / 10);
+}
+
+#[tokio::test]
 async fn wrong_bytes_never_reach_the_target() {
     let small =
         create_download_router(DownloadEntry::Inline { kind: Kind::Blob, length: 5 }, b"wrong");
