@@ -24,4 +24,4 @@ attribute is already empty. A region of NaN from memory now keeps its chunks, so
 ## Cost
 
 Zarr v3 has the shape and the attributes in one document, so an append between that read and that write, in an array's first
-region write, is still undone.
+region write, was still undone. [A lock](concurrent-writes-revert-zarr-metadata.md) now excludes this package's writers.

@@ -24,5 +24,4 @@ store meanwhile.
 
 ## Cost
 
-None. `SIGKILL`, or a signal to a writer outside the main thread, can still leave a mix between two arrays' exchanges, within a
-region, or on a file system without the exchange.
+None. [A later fix](killed-write-mixes-arrays.md) covers `SIGKILL`.

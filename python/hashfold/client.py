@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import time
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field, fields
@@ -25,6 +26,10 @@ from hashfold.errors import (
 from hashfold.graph import Graph, StrPath
 from hashfold.progress import ProgressBars, is_interactive
 from hashfold.read_ahead import MAX_BLOB_BYTES, ReadAhead
+
+# A report that came with its job's end answers the first request for results within this time.
+MAX_REPORT_AGE_SECONDS = 1
+FAULT_STATUSES = ("determinism_fault", "unconfirmed")
 
 _open_clients: list["Client"] = []
 
@@ -94,13 +99,16 @@ class Job:
         self.id = id
         self._client = client
         self._report = report
+        self._report_expiry = time.monotonic() + MAX_REPORT_AGE_SECONDS
 
     def __repr__(self) -> str:
         return f"Job({self.id!r})"
 
     def get_status(self) -> JobStatus:
-        record = self._report or json.loads(self._client._connection.get_job_status(self.id))
-        return JobStatus._from_record(record)
+        """Asks the cluster even after the job's end, since a refund can still lower the price."""
+        if self._report is not None and self._client not in _open_clients:
+            return JobStatus._from_record(self._report)
+        return JobStatus._from_record(json.loads(self._client._connection.get_job_status(self.id)))
 
     def cancel(self) -> JobStatus:
         return JobStatus._from_record(json.loads(self._client._connection.cancel_job(self.id)))
@@ -117,9 +125,24 @@ class Job:
             with self._client._create_progress_bars() as bars:
                 encoded_report = self._client._connection.wait_for_report(self.id, bars)
             self._report = _decode_report(*encoded_report)
+            self._report_expiry = time.monotonic() + MAX_REPORT_AGE_SECONDS
         if self._report["state"] == "cancelled":
             raise JobCancelledError(f"job {self.id} was cancelled")
         return list(self._report["outputs"])
+
+    def _refresh_outputs(self, outputs: list[dict[str, Any]]) -> list[dict[str, Any]]:
+        """A fault can be found, and a review can end, at any time after the job."""
+        is_current = time.monotonic() < self._report_expiry
+        self._report_expiry = 0
+        if is_current or self._client not in _open_clients:
+            return outputs
+        computations = [output["computation"] for output in outputs]
+        answers = json.loads(self._client._connection.lookup_results(computations))
+        for output, answer in zip(outputs, answers, strict=True):
+            is_confirmed = output["status"] == "unconfirmed" and answer["status"] == "ok"
+            if is_confirmed or answer["status"] in FAULT_STATUSES:
+                output.update(answer)
+        return outputs
 
     @functools.cached_property
     def _outputs_by_name(self) -> dict[str, dict[str, Any]]:
@@ -127,7 +150,7 @@ class Job:
 
     def get_results(self) -> dict[str, Result]:
         """Waits for the job, and returns every output by name. Raises if any has no result."""
-        outputs = self._wait_for_outputs()
+        outputs = self._refresh_outputs(self._wait_for_outputs())
         # A fault is raised in preference to a failure.
         outputs.sort(key=lambda output: output["status"] != "determinism_fault")
         return {output["name"]: self._client._convert_answer(output) for output in outputs}
@@ -146,7 +169,7 @@ class Job:
             raise InvalidInputError(
                 f"job {self.id} has no output named {name!r}; Graph.mark_output makes a step one"
             )
-        return self._client._convert_answer(outputs[name])
+        return self._client._convert_answer(self._refresh_outputs([outputs[name]])[0])
 
 
 @functools.cache
@@ -231,7 +254,7 @@ class Client:
             return Result(answer["computation"], answer["result"], answer["size"], *sources)
         if answer["status"] == "not_found":
             raise InvalidInputError(f"computation {answer['computation']} was not found")
-        is_fault = answer["status"] in ("determinism_fault", "unconfirmed")
+        is_fault = answer["status"] in FAULT_STATUSES
         error_type = DeterminismFaultError if is_fault else StepFailedError
         raise error_type(answer.get("name"), answer["computation"], answer["error"])
 

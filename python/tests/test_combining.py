@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from hashfold.arrays import kernels
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore:Consolidated")]
 
@@ -210,6 +211,10 @@ def test_override_accepts_rounding_in_every_tile(tmp_path: Path, calendar: Any) 
         ({"valid_max": 5}, {"valid_max": 9}, False),
         ({"units": ".1 mm"}, {"units": "1 mm"}, False),
         ({"units": ".1 mm"}, {"units": "0.1 mm"}, True),
+        ({"units": "m s-1"}, {"units": "ms-1"}, False),
+        ({"units": "m s-1"}, {"units": "m/s"}, True),
+        ({"units": "m.s^-1"}, {"units": "m s**-1"}, True),
+        ({"units": "kg m-2 s-1"}, {"units": "kgm-2s-1"}, True),
         ({"calendar": "noleap"}, {"calendar": "365_day"}, True),
         ({}, {"calendar": "proleptic_gregorian"}, True),
         ({}, {"_Unsigned": "false"}, True),
@@ -249,3 +254,42 @@ def test_override_drops_no_file_with_a_scalar_time(tmp_path: Path) -> None:
     parts = create_part([0, 1]), create_part([2]).isel(time=0)
     with pytest.raises(hashfold.InvalidInputError, match=r"is a scalar in .*1\.nc"):
         open_parts(tmp_path, *parts, compat="override")
+
+
+def test_file_without_time_steps_keeps_its_static_variables(tmp_path: Path) -> None:
+    parts = create_part([], area=("lat", [2.0, 3.0]), gain=9.0), create_part([0, 1], gain=1.0)
+    xr.testing.assert_equal(
+        open_parts(tmp_path, *parts).compute(), parts[1].assign(area=parts[0].area)
+    )
+
+
+@pytest.mark.parametrize("has_dim", [False, True])
+@pytest.mark.parametrize("owner", [0, 1])
+def test_variable_of_one_member_is_missing_for_the_others(
+    tmp_path: Path, has_dim: bool, owner: int
+) -> None:
+    part = create_part([0])
+    parts = [part.expand_dims(member=[index]) if has_dim else part for index in range(2)]
+    parts[owner] = parts[owner].assign(bias=0.5).assign_coords(height=2.0)
+    combined = open_parts(tmp_path, *parts, concat_dim="member").compute()
+    np.testing.assert_array_equal(combined.bias, np.roll([0.5, np.nan], owner))
+    np.testing.assert_array_equal(combined.height, np.roll([2, np.nan], owner))
+
+
+def test_pinned_kernels_combine_by_the_rules_of_their_release(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FIRST_KERNELS_HASH)
+    parts = create_part([0], gain=1.0), create_part([1], gain=3.0)
+    parts[0].tas.attrs["units"], parts[1].tas.attrs["units"] = "m s-1", "K"
+    assert open_parts(tmp_path, *parts).gain.dims == ()
+
+    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
+    parts[1].tas.attrs["units"] = "ms-1"
+    assert open_parts(tmp_path, *parts).gain.dims == ("time",)
+    shifted = parts[1].assign_coords(lat=[30.0, 40.0])
+    combined = open_parts(tmp_path, parts[0], shifted, join="override", concat_dim="time")
+    assert combined.lat.values.tolist() == [-10, 10]
+    part = xr.Dataset({"emissions": ("year", [10.0, 20.0])}, {"year": [2000, 2001]})
+    assert open_parts(tmp_path, part, part, concat_dim="year").sizes["year"] == 4
+    assert open_parts(tmp_path, part.assign_coords(height=2), part, concat_dim="run").height == 2

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold.arrays import xarray_hooks
+from hashfold.functions import mapping
 from support import PLAIN_OPTIONS, write_and_open
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -214,6 +215,11 @@ def test_unchanged_values_are_not_retained(tmp_path: Path) -> None:
         (6, lambda array: array.cumprod("time", skipna=False), (6, 6)),
         (6, lambda array: array.ffill("time"), (6, 6)),
         (6, lambda array: array.bfill("time"), (6, 6)),
+        (-1, lambda array: array.differentiate("time"), (12,)),
+        (6, lambda array: array.differentiate("time"), (6, 6)),
+        (-1, lambda array: mapping.map_blocks(abs, array).resample(time="QS").mean(), (4,)),
+        (6, lambda array: mapping.map_blocks(abs, array).shift(time=2), (6, 6)),
+        (-1, lambda array: xr.apply_ufunc(abs, array, dask="parallelized"), (12,)),
     ],
 )
 def test_groups_and_scans_keep_the_requested_blocks(
@@ -223,6 +229,7 @@ def test_groups_and_scans_keep_the_requested_blocks(
     operation: Any,
     expected: Any,
 ) -> None:
+    monkeypatch.setattr("hashfold.arrays.rechunking.LINE_BLOCK_ELEMENTS", 5)
     monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
     times = xr.date_range("2000", periods=12, freq="MS")
     array = open_copy(tmp_path, xr.DataArray(np.arange(12.0), {"time": times}))

@@ -6,6 +6,8 @@ import subprocess
 import sys
 from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 from unittest.mock import patch
 
 import hashfold
@@ -255,3 +257,33 @@ def test_auditor_repeats_only_a_memoized_array_computation(
         assert float(variable.sum().compute()) == expected
         with pytest.raises(hashfold.HashfoldError, match="permission denied"):
             variable.max().compute()
+
+
+def test_finished_job_shows_a_later_fault_and_refund(
+    cluster: hashfold.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A released build cannot be made to disagree with itself, so the answers are replaced here."""
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["echo", "later fault"], name="step")
+    job = cluster.run_graph(graph)
+    result, status = job.get_result(), json.loads(cluster._connection.get_job_status(job.id))
+    assert job.get_results() == {"step": result}
+    fault = {"computation": result.computation, "status": "determinism_fault", "error": "differs"}
+    connection = SimpleNamespace(
+        lookup_results=lambda _: json.dumps([fault]),
+        get_job_status=lambda _: json.dumps(status | {"price": 12345}),
+    )
+    monkeypatch.setattr(cluster, "_native_connection", connection)
+    assert job.get_status().price == 12345
+    for get_outputs in (job.get_result, job.get_results):
+        with pytest.raises(hashfold.DeterminismFaultError, match="differs"):
+            get_outputs()
+
+
+def test_every_mapped_step_gets_shared_inputs_from_a_generator(cluster: hashfold.Client) -> None:
+    graph, toolbox = create_graph()
+    nodes: Any = (graph.add_text(text) for text in ("10", "20"))
+    shared_inputs: Any = (graph.add_text(text) for text in "x")
+    graph.map_nodes(toolbox, nodes, shared_inputs, args=["concatenate"])
+    results = cluster.run_graph(graph).get_results().values()
+    assert sorted(result.read_bytes() for result in results) == [b"10x", b"20x"]

@@ -254,3 +254,33 @@ def test_unknown_file_system_is_trusted_only_if_it_tracks_mapped_writes(
             for scale in (0.5, 2):
                 mapping[offset : offset + 8] = np.array(scale, ">f8").tobytes()
                 assert read_field(path) == 8 * scale
+
+
+def read_directory(path: Path) -> dict[Path, bytes]:
+    return {item.relative_to(path): item.read_bytes() for item in path.rglob("*") if item.is_file()}
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_foreign_store_with_a_lost_chunk_has_the_bytes_of_an_intact_one(
+    tmp_path: Path, zarr_format: int
+) -> None:
+    """So no reader can refuse the first, and accept the second."""
+    for name, values in {"damaged": [1, 2, 3, 4], "intact": [1, 2, 0, 0]}.items():
+        xr.Dataset({"field": ("x", values)}).to_zarr(
+            tmp_path / name, zarr_format=zarr_format, encoding={"field": {"chunks": [2]}}
+        )
+    (tmp_path / "damaged/field" / ("1" if zarr_format == 2 else "c/1")).unlink()
+    assert read_directory(tmp_path / "damaged") == read_directory(tmp_path / "intact")
+
+
+@pytest.mark.parametrize(
+    ("file_format", "layout"), [("NETCDF3_CLASSIC", {}), ("NETCDF4", {"chunksizes": [4]})]
+)
+def test_file_with_skipped_values_has_the_bytes_of_a_complete_one(
+    tmp_path: Path, file_format: str, layout: Any
+) -> None:
+    """So no reader can refuse the first, and accept the second."""
+    path = write_netcdf(tmp_path / "a.nc", "f4", {}, [280, 281], 4, False, file_format, **layout)
+    values = read_field(path, mask_and_scale=False).tolist()
+    other = write_netcdf(tmp_path / "b.nc", "f4", {}, values, 4, False, file_format, **layout)
+    assert path.read_bytes() == other.read_bytes()

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import fcntl
 import functools
 import itertools
 import os
@@ -19,7 +20,7 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import planner, staging, zarr_output
+from hashfold.arrays import planner, staging, transactions, zarr_output
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore
 
@@ -33,6 +34,7 @@ SERIES = xr.Dataset(
     {"time": xr.date_range("2000-01-01", periods=6, freq="6h"), "x": [10.0, 20.0]},
 )
 CHUNK_ENCODING = {name: {"chunks": (2, 2)} for name in SERIES}
+RENAMES: list[tuple[Any, str]] = [(shutil, "move"), (transactions, "rename_file")]
 WRITERS: dict[str, Callable[..., Any]] = {
     "Dataset.to_netcdf": lambda data, path, **options: data.to_netcdf(path, **options),
     "DataArray.to_netcdf": lambda data, path, **options: data.tas.to_netcdf(path, **options),
@@ -102,7 +104,7 @@ def fail_changes(
     with pytest.MonkeyPatch.context() as patch:
         exchange_paths = wrap_function(staging.exchange_paths) if has_exchange else lambda *_: False
         patch.setattr(staging, "exchange_paths", exchange_paths)
-        for owner, name in ((shutil, "move"), (FsspecStore, "set"), (FsspecStore, "delete")):
+        for owner, name in (*RENAMES, (FsspecStore, "set"), (FsspecStore, "delete")):
             patch.setattr(owner, name, wrap_function(getattr(owner, name)))
         yield failed_indexes
 
@@ -239,11 +241,12 @@ def test_failure_of_any_change_mixes_no_outputs(
             assert is_permanent
             assert operation == "replace"
         else:
-            assert stored.equals(earlier) or (operation == "replace" and stored.equals(expected))
+            may_be_new = operation == "replace" or (is_permanent and "://" not in store)
+            assert stored.equals(earlier) or (may_be_new and stored.equals(expected))
         try:
             write_store()
         except hashfold.InvalidInputError:
-            # Only the consolidated metadata was left to write.
+            # The append had been committed, or only the consolidated metadata was left to write.
             assert is_permanent
         xr.testing.assert_equal(load_store(store, consolidated=False), expected)
     assert index > 3
@@ -423,7 +426,7 @@ def test_store_is_whole_after_each_rename(
     zarr_format: int,
 ) -> None:
     """A client may be killed after any of them."""
-    path, names = tmp_path / "output", ["tas", "pr"] if mode == "w" else ["tas"]
+    path, names = tmp_path / "output", ["tas", "pr"]
     SERIES.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
     states = []
 
@@ -432,7 +435,7 @@ def test_store_is_whole_after_each_rename(
         states.append(load_store(path, group=group)[names])
         return result
 
-    for owner, name in ((shutil, "move"), (staging, "exchange_paths")):
+    for owner, name in (*RENAMES, (staging, "exchange_paths")):
         monkeypatch.setattr(owner, name, functools.partial(rename_and_load, getattr(owner, name)))
     (lazy[names] + 1).to_zarr(path, mode=mode, group=group, zarr_format=zarr_format)
     assert states[-1].equals(SERIES[names] + 1)
@@ -443,14 +446,13 @@ def test_termination_signal_waits_for_the_commit(
     lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     SERIES.to_zarr(tmp_path / "output", encoding=CHUNK_ENCODING)
-    states, move = [], shutil.move
+    states, move = [], transactions.rename_file
 
     def signal_and_move(*args: Any) -> Any:
         signal.raise_signal(signal.SIGTERM)
         return move(*args)
 
-    monkeypatch.setattr(staging, "exchange_paths", lambda *_: False)
-    monkeypatch.setattr(shutil, "move", signal_and_move)
+    monkeypatch.setattr(transactions, "rename_file", signal_and_move)
     handler = signal.signal(
         signal.SIGTERM, lambda *_: states.append(load_store(tmp_path / "output"))
     )
@@ -562,3 +564,105 @@ def test_file_url_is_a_local_store(lazy: xr.Dataset, tmp_path: Path) -> None:
         (lazy + offset).to_zarr(f"file://{tmp_path}/output", mode="w")
     xr.testing.assert_equal(load_store(tmp_path / "output"), SERIES + 1)
     assert (tmp_path / "output/tas/c/0/0").is_file()
+
+
+@pytest.mark.parametrize(
+    "coordinates",
+    [
+        (850.0, 500.0),
+        (("x", ["Oslo", "Rome"]), ("x", ["Rome", "Oslo"])),
+        (("x", [1.0, np.nan]), ("x", [2.0, np.nan])),
+    ],
+)
+def test_append_relabels_no_earlier_step(lazy: xr.Dataset, store: str, coordinates: Any) -> None:
+    stored, other = (lazy.assign_coords(label=item) for item in coordinates)
+    stored.isel(time=[0, 1]).to_zarr(store)
+    with pytest.raises(hashfold.InvalidInputError, match="coordinate 'label' differs"):
+        other.isel(time=[2, 3]).to_zarr(store, append_dim="time")
+    stored.isel(time=[2, 3]).to_zarr(store, append_dim="time")
+    other.isel(time=[4, 5]).to_zarr(store, append_dim="time", mode="a-")
+    xr.testing.assert_equal(load_store(store), stored.compute())
+
+
+def test_undecoded_times_are_appended_only_in_the_units_of_the_store(
+    lazy: xr.Dataset, store: str
+) -> None:
+    def label_steps(numbers: list[int], units: str) -> xr.Dataset:
+        return lazy.isel(time=[0, 1]).assign_coords(time=("time", numbers, {"units": units}))
+
+    label_steps([0, 1], "days since 2000-01-01").to_zarr(store)
+    options: Any
+    for options in ({"append_dim": "time"}, {"mode": "a"}):
+        with pytest.raises(hashfold.InvalidInputError, match="days since 2001"):
+            label_steps([2, 3], "days since 2001-01-01").to_zarr(store, **options)
+    with pytest.raises(hashfold.InvalidInputError, match="twice"):
+        label_steps([1, 2], "days since 2000-01-01").to_zarr(store, append_dim="time")
+    label_steps([2, 3], "days since 2000-1-1 00:00").to_zarr(store, append_dim="time")
+    assert load_store(store).time.dt.day.values.tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("decode_times", [False, xr.coders.CFDatetimeCoder(use_cftime=True)])
+def test_members_are_appended_with_any_decoding(tmp_path: Path, decode_times: Any) -> None:
+    SERIES.to_netcdf(tmp_path / "input.nc")
+    member = hashfold.open_dataset(tmp_path / "input.nc", decode_times=decode_times)
+    member.expand_dims(member=[0]).to_zarr(tmp_path / "output")
+    member.expand_dims(member=[1]).to_zarr(tmp_path / "output", append_dim="member")
+    xr.testing.assert_equal(load_store(tmp_path / "output"), SERIES.expand_dims(member=[0, 1]))
+
+
+def test_concurrent_netcdf_appends_keep_every_variable(lazy: xr.Dataset, tmp_path: Path) -> None:
+    path, result, names = tmp_path / "output.nc", lazy.tas.compute(), list("abcdefgh")
+    SERIES.to_netcdf(path)
+    with ThreadPoolExecutor(len(names)) as pool:
+        list(pool.map(lambda name: result.rename(name).to_netcdf(path, mode="a"), names))
+    assert set(xr.load_dataset(path)) == {*SERIES, *names}
+
+
+def test_netcdf_append_discards_no_write_of_another_program(tmp_path: Path) -> None:
+    path = tmp_path / "output.nc"
+    path.write_text("earlier")
+    with (
+        pytest.raises(hashfold.HashfoldError, match="another writer"),
+        staging.stage_files([path], keeps_contents=True),
+    ):
+        path.write_text("the other program's")
+    with path.open() as stream:
+        # HDF5 takes this lock for writing.
+        fcntl.flock(stream, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError), staging.stage_files([path], keeps_contents=True):
+            pass
+    assert path.read_text() == "the other program's"
+
+
+@pytest.mark.parametrize(
+    "options", [{"mode": "a"}, {"region": "auto"}, {"mode": "a", "write_empty_chunks": False}]
+)
+@pytest.mark.parametrize(
+    "encoding", [{}, {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -9}]
+)
+def test_missing_values_from_memory_are_no_lost_chunks(
+    lazy: xr.Dataset, tmp_path: Path, options: Any, encoding: Any
+) -> None:
+    lazy[["tas"]].to_zarr(tmp_path / "output", zarr_format=2, encoding={"tas": encoding})
+    (SERIES[["tas"]] * np.nan).to_zarr(tmp_path / "output", **options)
+    assert hashfold.open_dataset(tmp_path / "output").tas.isnull().all()
+
+
+def test_unaligned_dask_variable_is_refused_or_aligned(lazy: xr.Dataset, store: str) -> None:
+    mixed = lazy.assign(pr=SERIES.pr.chunk(time=(1, 2, 2, 1)))
+    with pytest.raises(ValueError, match="overlap"):
+        mixed.to_zarr(store, encoding=CHUNK_ENCODING)
+    mixed.to_zarr(store, encoding=CHUNK_ENCODING, align_chunks=True)
+    xr.testing.assert_equal(load_store(store), SERIES)
+
+
+def test_relabeled_result_names_no_computation(lazy: xr.Dataset, tmp_path: Path) -> None:
+    result = lazy.tas.compute()
+    for item, is_described in [
+        (result.rename("other").assign_coords(height=2), True),
+        (result.assign_coords(x=[20.0, 10.0]), False),
+        (result.rename(x="y"), False),
+    ]:
+        item.to_netcdf(tmp_path / "output.nc")
+        attributes = xr.load_dataarray(tmp_path / "output.nc").attrs
+        assert ("hashfold_computation" in attributes) == is_described

@@ -309,3 +309,13 @@ def test_parent_of_a_link_is_that_of_its_target(cluster: hashfold.Client, tmp_pa
     graph = hashfold.Graph()
     graph.select_range(graph.add_file(tmp_path / "scripts/../input"), 0, 5)
     assert cluster.run_graph(graph).get_result().read_bytes() == b"named"
+
+
+@pytest.mark.parametrize("pattern", ["*/tas.nc", "*/*.nc"])
+def test_link_to_a_matched_directory_is_no_further_member(tmp_path: Path, pattern: str) -> None:
+    for time, name in enumerate(["data/v1", "data/v2", "disk"]):
+        write_step(tmp_path / name / "tas.nc", time)
+    for name, target in {"data/latest": "v2", "data/v3": "../disk", "link": "data"}.items():
+        (tmp_path / name).symlink_to(target)
+    dataset = hashfold.open_dataset(tmp_path / "link" / pattern, concat_dim="time")
+    assert dataset.time.values.tolist() == [0, 1, 2]

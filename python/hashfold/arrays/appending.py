@@ -3,32 +3,87 @@
 from collections.abc import Collection, Hashable, Mapping
 from typing import Any
 
+import cftime
 import numpy as np
 import xarray as xr
 from xarray import conventions
 
-from hashfold.arrays.combining import is_numbering, normalize_attribute
+from hashfold.arrays.combining import find_calendar, is_numbering, normalize_attribute
 from hashfold.errors import InvalidInputError
 
 
-def read_variables(store: Any, names: Collection[Hashable]) -> dict[Hashable, xr.Variable]:
+def read_variables(
+    store: Any, names: Collection[Hashable], decode_times: Any = True
+) -> dict[Hashable, xr.Variable]:
     """Those of `names` that an `xarray.backends.ZarrStore` has, decoded but not loaded."""
     variables = {
         name: store.open_store_variable(name) for name in store.array_keys() if name in names
     }
-    return dict(conventions.decode_cf_variables(variables, {})[0])
+    return dict(conventions.decode_cf_variables(variables, {}, decode_times=decode_times)[0])
+
+
+def read_counterparts(
+    store: Any, variables: Mapping[Hashable, xr.Variable]
+) -> dict[Hashable, xr.Variable]:
+    """Like `read_variables`, with times as numbers or objects wherever `variables` has them so."""
+    stored = read_variables(store, variables)
+    time_names = [
+        name for name, item in stored.items() if item.dtype.kind == "m" or get_calendar(item)
+    ]
+    number_names = [name for name in time_names if variables[name].dtype.kind in "iuf"]
+    object_names = [name for name in time_names if variables[name].dtype.kind == "O"]
+    return (
+        stored
+        | read_variables(store, number_names, decode_times=False)
+        | read_variables(store, object_names, xr.coders.CFDatetimeCoder(use_cftime=True))
+    )
+
+
+def describe_time_encoding(attributes: Mapping[Any, Any]) -> Any:
+    """Equal for attributes that give equal numbers the same dates."""
+    units, calendar = str(attributes["units"]), find_calendar(attributes)
+    try:
+        return calendar, cftime.num2date([0, 1], units, calendar or "standard").tolist()
+    except ValueError:
+        return calendar, normalize_attribute(units)
+
+
+def check_undecoded_times(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
+    """xarray writes numbers as they are, and the array keeps its own units and calendar."""
+    for name in store.array_keys():
+        new = variables.get(name)
+        if new is not None and new.dtype.kind in "iuf" and " since " in str(new.attrs.get("units")):
+            stored = store.open_store_variable(name).attrs
+            if "units" in stored and describe_time_encoding(stored) != describe_time_encoding(
+                new.attrs
+            ):
+                first, second = (
+                    f"{item['units']} ({find_calendar(item)})" for item in (stored, new.attrs)
+                )
+                raise InvalidInputError(
+                    f"variable {name!r} counts {first} in the store, but {second} in the new "
+                    "data; decode its times before writing it"
+                )
+
+
+def round_to_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
+    """`new` in memory, with the values that it would have in the encoding of `stored`."""
+    new = new.to_base_variable().compute()
+    if new.dtype.kind in "iuf":
+        new.encoding = stored.encoding
+        new.attrs = {key: item for key, item in new.attrs.items() if key not in stored.encoding}
+        encoded = conventions.encode_cf_variable(new)
+        new = conventions.decode_cf_variable(None, encoded, decode_times=False)
+    return new
 
 
 def is_prefix(stored: xr.Variable, new: xr.Variable, dim: Hashable) -> bool:
     """Whether `new`, in the encoding of `stored`, starts with the values of `stored`."""
-    if new.dims != stored.dims:
-        return False
-    new = new.isel({dim: slice(stored.sizes[dim])}).to_base_variable().compute()
-    if new.dtype.kind in "iuf":
-        new.encoding = stored.encoding
-        new.attrs = {key: item for key, item in new.attrs.items() if key not in stored.encoding}
-        new = conventions.decode_cf_variable(None, conventions.encode_cf_variable(new))
-    return bool(new.equals(stored.compute()))
+    return new.dims == stored.dims and bool(
+        round_to_encoding(new.isel({dim: slice(stored.sizes[dim])}), stored).equals(
+            stored.compute()
+        )
+    )
 
 
 def remove_incomplete_append(
@@ -39,7 +94,8 @@ def remove_incomplete_append(
     Their extra elements are removed only if `variables` has the same values, so none is lost.
     """
     dim, start = store._append_dim, min(lengths.values(), default=0)
-    longer = read_variables(store, [name for name, length in lengths.items() if length > start])
+    names = [name for name, length in lengths.items() if length > start]
+    longer = read_counterparts(store, {name: variables[name] for name in names})
     for name, item in longer.items():
         if not is_prefix(item.isel({dim: slice(start, None)}), variables[name], dim):
             raise InvalidInputError(
@@ -65,6 +121,9 @@ def check_appended_variable(
         "units": [item.attrs.get("units") for item in (stored, new)],
         "calendar": [get_calendar(item) for item in (stored, new)],
     }
+    # `check_undecoded_times` compares these.
+    if " since " in str(new.attrs.get("units")):
+        del properties["units"]
     for key, (first, second) in properties.items():
         if first and second and normalize_attribute(first) != normalize_attribute(second):
             raise InvalidInputError(
@@ -97,7 +156,26 @@ def check_appended_variable(
             )
 
 
-def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
+def check_auxiliary_coordinate(name: Hashable, stored: xr.Variable, new: xr.Variable) -> None:
+    """xarray would overwrite it, and so relabel the earlier data."""
+    # xarray itself refuses other dimensions.
+    if dict(stored.sizes) != dict(new.sizes):
+        return
+    stored, new = stored.compute(), round_to_encoding(new.transpose(*stored.dims), stored)
+    is_equal = stored.equals(new)
+    if not is_equal and stored.dtype.kind == new.dtype.kind == "f":
+        tolerance = 1e-6 * np.abs(stored.values).max(where=np.isfinite(stored.values), initial=0)
+        is_equal = np.allclose(stored, new, rtol=0, atol=tolerance, equal_nan=True)
+    if not is_equal:
+        raise InvalidInputError(
+            f"coordinate {name!r} differs between the store and the appended data; give it the "
+            "appended dimension, or pass mode='a-' to keep the store's"
+        )
+
+
+def prepare_append(
+    store: Any, variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
+) -> None:
     dim = store._append_dim
     lengths = {
         name: item.sizes[dim] for name, item in store.get_variables().items() if dim in item.dims
@@ -114,8 +192,16 @@ def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> Non
         )
     if len(final_lengths) > 1:
         remove_incomplete_append(store, variables, lengths)
-    for name, stored in read_variables(store, variables).items():
-        check_appended_variable(name, stored, variables[name], dim)
+    owners = [attributes, *(item.attrs for item in variables.values())]
+    coordinate_names = {
+        name for owner in owners for name in str(owner.get("coordinates") or "").split()
+    }
+    for name, stored in read_counterparts(store, variables).items():
+        new = variables[name]
+        check_appended_variable(name, stored, new, dim)
+        is_auxiliary = name in coordinate_names and new.dims != (name,)
+        if is_auxiliary and dim not in new.dims and store._mode != "a-":
+            check_auxiliary_coordinate(name, stored, new)
 
 
 def get_time_unit(units: Any) -> str:

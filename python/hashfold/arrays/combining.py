@@ -17,9 +17,10 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
+from hashfold.arrays import earlier_combining
 from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
-from hashfold.arrays.kernels import is_first_revision
+from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
 # Each with the value that its absence means, if any. Decoding removes all of them but `units`.
@@ -39,8 +40,8 @@ MEMBER_DIM_PATTERN = re.compile("^(ens|number|run|sample$|variant)|member|reali[
 MAX_TIME_ROUNDING = pd.Timedelta(100, "us")
 # Of the coordinates whose first labels are next to a given one's, on each side.
 MAX_NEIGHBOR_COUNT = 2
-# `join="override"` is exact too, once rounding is removed.
-EXACT_JOINS = ("exact", "override")
+# The metre before one of these is not the prefix "milli", as in "m s-1" and "ms-1".
+SEPARATED_METRE_PATTERN = re.compile(r"(?<![A-Za-z])m(?=[\s_*./]+([gKlLmsW]|Pa)(?![A-Za-z]))")
 # Other spellings of units, after `normalize_attribute` has removed their punctuation.
 UNIT_ALIASES = {
     r"[Kk]elvins?|deg(rees?)?K": "K",
@@ -68,7 +69,9 @@ def normalize_attribute(value: Any) -> str:
     if not isinstance(value, str):
         values = np.ravel(value)
         return str((values.astype(float) if values.dtype.kind in "biuf" else values).tolist())
-    text = re.sub(r"(?<![\w.])\.(?=\d)", "0.", value)
+    text = value
+    if has_fifth_revision_rules():
+        text = SEPARATED_METRE_PATTERN.sub("m|", re.sub(r"(?<![\w.])\.(?=\d)", "0.", text))
     text = re.sub(r"[\s_*^]|(?<!\d)\.", "", text)
     text = re.sub(r"/([A-Za-z]+)(\d?)", lambda match: f"{match[1]}-{match[2] or 1}", text)
     return next((name for alias, name in UNIT_ALIASES.items() if re.fullmatch(alias, text)), text)
@@ -86,13 +89,14 @@ def find_calendar(attributes: Mapping[Any, Any]) -> str | None:
 
 def list_interpreting_values(name: Hashable, variable: xr.Variable) -> Iterator[tuple[str, Any]]:
     """Omits the attributes whose absence is compatible with any value."""
-    # A dimension coordinate has no missing values, and the first rules ignore valid ranges.
+    if not has_fifth_revision_rules():
+        yield from earlier_combining.list_compared_values(variable)
+        return
+    # A dimension coordinate has no missing values.
     is_dimension = variable.dims == (name,)
     for key, default in INTERPRETING_ATTRIBUTES.items():
         value = variable.attrs.get(key, default)
-        if key in RANGE_ATTRIBUTES and (is_dimension or is_first_revision()):
-            continue
-        if key in MARKER_ATTRIBUTES and is_dimension:
+        if is_dimension and key in (*MARKER_ATTRIBUTES, *RANGE_ATTRIBUTES):
             continue
         if key == "missing_value":
             # One that repeats `_FillValue` marks no further value.
@@ -226,6 +230,38 @@ def sort_tiles(parts: Sequence[Part], dim: Hashable) -> list[list[Part]]:
     return tiles
 
 
+def select_static_variables(parts: Sequence[Part], dim: Hashable, kept: list[Part]) -> list[Part]:
+    """`sort_tiles` omits a part with no labels along `dim`. These are its own variables."""
+    names = {name for part in kept for name in part.dataset.variables}
+    selections = []
+    for part in parts if has_fifth_revision_rules() else ():
+        if part.dataset.sizes[dim] == 0:
+            static = part.dataset.drop_dims([dim])
+            if own_names := [name for name in static.variables if name not in names]:
+                selections.append(Part(part.path, static[own_names]))
+                names.update(own_names)
+    return selections
+
+
+def is_member_dim(dim: Hashable, is_new: bool) -> bool:
+    """Whether each file is another member of an ensemble, and not a part of one dataset."""
+    name = str(dim).lower()
+    return "time" not in name and (is_new or bool(MEMBER_DIM_PATTERN.search(name)))
+
+
+def add_missing_variables(parts: Sequence[Part], names: Sequence[Hashable]) -> list[xr.Dataset]:
+    """xarray stacks only variables that the first dataset has, and coordinates that all have."""
+    datasets = [part.dataset for part in parts]
+    for name in names:
+        source = next(item for item in datasets if name in item.variables)
+        is_coordinate = name in source.coords
+        for index, dataset in enumerate(datasets if is_coordinate else datasets[:1]):
+            if name not in dataset.variables:
+                assign = dataset.assign_coords if is_coordinate else dataset.assign
+                datasets[index] = assign({name: source.variables[name].where(False)})
+    return datasets
+
+
 def is_numbering(labels: Any, dim: Hashable) -> bool:
     """Whether `labels` only count a file's members, so that other files may have them too."""
     name = str(dim).lower()
@@ -239,12 +275,19 @@ def is_numbering(labels: Any, dim: Hashable) -> bool:
 
 def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
     """For `concat_dim`. Files may all number their members alike, but must not repeat a time."""
+    if not has_fifth_revision_rules():
+        parts = [part for part in parts if get_index(part, dim) is not None] or parts
     check_value_types(parts, dim)
     labeled = [(part, index) for part in parts if (index := get_labels(part, dim)) is not None]
     if not labeled:
         return
     first = labeled[0][1]
-    if is_numbering(first, dim) and all(index.equals(first) for _, index in labeled):
+    may_repeat = (
+        is_numbering(first, dim)
+        if has_fifth_revision_rules()
+        else not earlier_combining.is_time(first, dim)
+    )
+    if may_repeat and all(index.equals(first) for _, index in labeled):
         return
     owners: dict[Any, Part] = {}
     for part, index in labeled:
@@ -323,8 +366,13 @@ class Combiner:
 
     def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
         check_attributes(parts)
-        if self.join == "override":
+        if self.join == "override" and has_fifth_revision_rules():
             parts = list(unify_rounded_coordinates(parts))
+        elif self.join == "override":
+            parts = [
+                Part(path, earlier_combining.adopt_rounded_coordinates(dataset, parts[0].dataset))
+                for path, dataset in parts
+            ]
         if concat_dim is not None:
             return self._concatenate_parts(parts, concat_dim, is_ordered=False).dataset
         if is_nested:
@@ -349,11 +397,17 @@ class Combiner:
                 continue
             tiles = [self._combine_tiles(tile) for tile in sort_tiles(indexed, dim)]
             others = [part for part in parts if dim not in part.dataset.dims]
-            return self._combine_tiles([self._concatenate_parts(tiles, dim), *others])
+            combined = self._concatenate_parts(tiles, dim)
+            others += select_static_variables(indexed, dim, [combined, *others])
+            return self._combine_tiles([combined, *others])
         return self._merge_parts(parts)
 
+    def _is_join_exact(self) -> bool:
+        """`join="override"` is exact too, once rounding is removed."""
+        return self.join == "exact" or (self.join == "override" and has_fifth_revision_rules())
+
     def _check_alignment(self, parts: Sequence[Part], excluded_dim: Hashable = None) -> None:
-        for dim, pair in find_differing_dims(parts).items() if self.join in EXACT_JOINS else ():
+        for dim, pair in find_differing_dims(parts).items() if self._is_join_exact() else ():
             if dim != excluded_dim:
                 context = "" if excluded_dim is None else f", and so does {excluded_dim!r}"
                 raise InvalidInputError(
@@ -371,7 +425,7 @@ class Combiner:
         return None
 
     def _align_parts(self, parts: Sequence[Part], excluded_dims: list[Hashable]) -> list[Part]:
-        if self.join in EXACT_JOINS:
+        if self._is_join_exact():
             return list(parts)
         with name_files(parts):
             datasets = (part.dataset for part in parts)
@@ -387,7 +441,7 @@ class Combiner:
         for name, copies in variables.items():
             # With `compat="override"`, the file of a single label would be dropped.
             for dim in {dim for _, variable in copies for dim in variable.dims} & variables.keys():
-                if (
+                if has_fifth_revision_rules() and (
                     paths := {path for path, item in variables[dim] if not item.dims}
                     & dict(copies).keys()
                 ):
@@ -415,6 +469,11 @@ class Combiner:
         parts = self._align_parts(parts, [dim_name])
         is_new_dim = all(dim_name not in part.dataset.dims for part in parts)
         coordinate_names = {name for part in parts for name in part.dataset.coords}
+        has_members = (
+            has_fifth_revision_rules()
+            and is_member_dim(dim_name, is_new_dim)
+            and self.compat != "override"
+        )
         stacked_names = []
         for name, copies in list_variables(parts).items():
             if name == dim_name or any(dim_name in variable.dims for _, variable in copies):
@@ -422,6 +481,9 @@ class Combiner:
             choice = self.coords if name in coordinate_names else self.data_vars
             if choice is None:
                 choice = "all" if is_new_dim and name not in coordinate_names else "different"
+            # One member's value says nothing of the others.
+            if choice == "different" and has_members and len(copies) < len(parts):
+                choice = "all"
             if choice == "all" if isinstance(choice, str) else name in choice:
                 stacked_names.append(name)
             elif path := self._find_conflict(copies):
@@ -432,15 +494,7 @@ class Combiner:
                     )
                 stacked_names.append(name)
 
-        # xarray accepts only names that the first dataset has.
-        datasets = [part.dataset for part in parts]
-        for name in (name for name in stacked_names if name not in datasets[0].variables):
-            if name in coordinate_names:
-                raise InvalidInputError(
-                    f"coordinate {name!r} differs between the files, and {parts[0].path} lacks it"
-                )
-            example = next(item.variables[name] for item in datasets if name in item.variables)
-            datasets[0] = datasets[0].assign({name: example.where(False)})
+        datasets = add_missing_variables(parts, stacked_names)
         with name_files(parts):
             combined = xr.concat(
                 datasets,

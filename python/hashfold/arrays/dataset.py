@@ -11,6 +11,7 @@ import xarray as xr
 
 from hashfold import _native
 from hashfold.arrays import (  # noqa: F401 (they install their hooks)
+    earlier_combining,
     kernels,
     output_hooks,
     series,
@@ -222,6 +223,9 @@ def open_dataset(
         def combine_parts(parts: list[Part]) -> xr.Dataset:
             return combiner.combine_parts(parts, concat_dim, is_nested)
 
+        if kernels.is_first_revision() and not (combining_options or is_nested):
+            datasets = [part.dataset for part in opener.open_parts(matches)]
+            return cast(xr.Dataset, earlier_combining.combine_unchecked(datasets, concat_dim))
         files = [match.file for match in matches if match.file]
         # Other arguments have no description that a cache could compare, or depend on all files.
         is_cacheable = (

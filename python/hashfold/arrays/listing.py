@@ -28,6 +28,7 @@ from hashfold.arrays.file_systems import (
 )
 from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
+from hashfold.arrays.transactions import find_transaction
 from hashfold.client import has_default_client
 from hashfold.errors import (
     FilePermissionError,
@@ -130,6 +131,8 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
     else:
         for details in file_system.ls(path, detail=True):
             name = details["name"].rstrip("/")
+            if details.get("islink") and find_transaction(Path(name)) and not os.path.exists(name):
+                continue
             if file := find_entry(file_system, name, details):
                 yield file
             elif name != path:
@@ -207,6 +210,29 @@ def remove_aliases(matches: Iterable[Match]) -> Iterable[Match]:
     return [min(aliases, key=lambda alias: alias[:2])[2] for aliases in entries.values()]
 
 
+def remove_links_to_matches(matches: list[Match]) -> list[Match]:
+    """Omits a path through a link, such as `latest`, to a directory that matches itself."""
+    directories = [
+        item.path if item.file is None else os.path.dirname(item.path) for item in matches
+    ]
+    distinct_directories = set(directories)
+    if len(distinct_directories) < 2:
+        return matches
+    base = os.path.commonpath(directories)
+    real_base = os.path.realpath(base)
+    own_paths = {
+        item: os.path.join(real_base, os.path.relpath(item, base)) for item in distinct_directories
+    }
+    own_paths = {item: os.path.normpath(path) for item, path in own_paths.items()}
+    targets = {item: os.path.realpath(item) for item in distinct_directories}
+    unlinked_paths = {targets[item] for item in targets if targets[item] == own_paths[item]}
+    return [
+        match
+        for match, item in zip(matches, directories, strict=True)
+        if targets[item] == own_paths[item] or targets[item] not in unlinked_paths
+    ]
+
+
 def match_components(
     file_system: AbstractFileSystem, directory: str, patterns: list[str]
 ) -> Iterator[Match]:
@@ -237,6 +263,8 @@ def match_pattern(file_system: AbstractFileSystem, path: str) -> list[Match]:
     matches: Iterable[Match] = match_components(file_system, "/".join(components[:index]), patterns)
     if "**" in patterns and isinstance(file_system, LocalFileSystem):
         matches = remove_aliases(matches)
+    elif isinstance(file_system, LocalFileSystem) and has_fifth_revision_rules():
+        matches = remove_links_to_matches(list(matches))
     return sorted({match.path: match for match in matches}.values(), key=lambda match: match.path)
 
 

@@ -5,6 +5,7 @@ call writes a lazy array or a computed one, or overwrites an array that names a 
 """
 
 import contextlib
+import functools
 import inspect
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -26,10 +27,15 @@ from hashfold.arrays import appending, zarr_output
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.manager import describe_object
 from hashfold.arrays.planner import Plan
-from hashfold.arrays.results import COMPUTATION_ATTRIBUTE, find_computation
+from hashfold.arrays.results import (
+    COMPUTATION_ATTRIBUTE,
+    find_computation,
+    find_variable_computation,
+)
 from hashfold.arrays.staging import stage_files
 from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy, list_variables
+from hashfold.arrays.zarr_merging import ConcurrentWriteError
 from hashfold.client import get_default_client
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
@@ -101,7 +107,9 @@ def label_variables(item: Any, computed: Any, computations: list[str | None]) ->
 
 def compute_into_memory(item: Any) -> Any:
     computed = item.compute() if is_lazy(item) else item
-    computations = [find_computation(variable._data) for variable in list_variables(computed)]
+    computations = [
+        find_variable_computation(computed, variable) for variable in list_variables(computed)
+    ]
     return label_variables(item, computed, computations)
 
 
@@ -121,7 +129,7 @@ def compute_on_cluster(item: Any) -> Any:
             result._data = LazyArray(plan.roots[index])
             computations.append(hashes.get(index))
         else:
-            computations.append(find_computation(variable._data))
+            computations.append(find_variable_computation(item, variable))
     return label_variables(item, computed, computations)
 
 
@@ -262,10 +270,12 @@ def store_netcdf_variables(
 
 @install_hook("store", xr.backends.ZarrStore)
 def store_zarr_variables(
-    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+    original: Original, store: Any, variables: Any, attributes: Any, *args: Any, **options: Any
 ) -> None:
-    if zarr_output.current_writer.get() is not None and store._append_dim is not None:
-        appending.prepare_append(store, variables)
+    if zarr_output.current_writer.get() is not None and store._mode != "w":
+        appending.check_undecoded_times(store, variables)
+        if store._append_dim is not None:
+            appending.prepare_append(store, variables, attributes)
     variables = remove_inexact_computations(variables)
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
@@ -276,7 +286,7 @@ def store_zarr_variables(
             ):
                 variables[name] = variable.copy(deep=False)
                 del variables[name].attrs[COMPUTATION_ATTRIBUTE]
-    original(store, variables, *args, **options)
+    original(store, variables, attributes, *args, **options)
 
 
 def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
@@ -293,6 +303,21 @@ def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any)
         variable.encoding = defaults | variable.encoding
 
 
+def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:
+    """For xarray's own write. A chunk that a manifest lists counts as lost if Zarr omits it."""
+    listed_arrays = {
+        name: existing[name]
+        for name, variable in variables.items()
+        if name in existing and store._append_dim not in variable.dims
+        if COMPUTATION_ATTRIBUTE in existing[name].attrs or zarr_output.has_manifest(existing[name])
+    }
+    if listed_arrays and store._write_empty is None:
+        store._write_empty = True
+    for name, array in listed_arrays.items():
+        if not store._write_empty and array.shape == variables[name].shape:
+            zarr_output.remove_manifests(array)
+
+
 @install_hook("set_variables", xr.backends.ZarrStore)
 def write_zarr_variables(
     original: Original, store: Any, variables: Any, *args: Any, **options: Any
@@ -307,13 +332,28 @@ def write_zarr_variables(
     ]
     if writer is not None:
         writer.writes_region = store._write_region is not None
+        if store._append_dim is None:
+            writer.store.overwritten_paths.update(
+                existing[name].path for name in variables if name in existing
+            )
         if existing:
             appending.check_time_units(store, variables)
         choose_encodings(writer, store, variables)
-    elif labeled_names and store._write_region is not None and store._write_empty is None:
-        # A chunk that the array's manifest lists would count as lost if Zarr omitted it.
-        store._write_empty = True
-    original(store, variables, *args, **options)
+    else:
+        keep_manifests_valid(store, variables, existing)
+    lazy_variables = {name: item for name, item in variables.items() if is_lazy(item)}
+    original(
+        store,
+        {name: item for name, item in variables.items() if not is_lazy(item)},
+        *args,
+        **options,
+    )
+    if lazy_variables:
+        # No two writers share a chunk of these, whatever their blocks.
+        checks = store._safe_chunks, store._align_chunks
+        store._safe_chunks = store._align_chunks = False
+        original(store, lazy_variables, *args, **options)
+        store._safe_chunks, store._align_chunks = checks
     for name in labeled_names:
         variable = variables[name]
         is_whole = existing[name].shape == variable.shape and store._append_dim not in variable.dims
@@ -361,21 +401,45 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
 
     store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
     overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
-    if is_streamed:
-        # No two writers share a chunk, whatever the blocks.
-        overrides |= {"safe_chunks": False, "align_chunks": False}
     # Other programs fill a template, and may omit chunks.
     writes_all_chunks = options.get("compute", True) and not may_omit_chunks(computed, options)
     if writes_all_chunks:
         overrides["write_empty_chunks"] = True
+    write_store = functools.partial(original, computed, **options | overrides)
+    write_once = functools.partial(
+        write_staged_store,
+        write_store,
+        target,
+        storage_options,
+        url if is_streamed else None,
+        writes_all_chunks,
+    )
+    # An append's chunks depend on the store's length.
+    if options.get("append_dim") is None:
+        with contextlib.suppress(ConcurrentWriteError):
+            return create_result(options, write_once(holds_lock=False))
+    return create_result(options, write_once(holds_lock=True))
+
+
+def write_staged_store(
+    write_store: Callable[..., Any],
+    target: Any,
+    storage_options: Any,
+    direct_url: str | None,
+    writes_all_chunks: bool,
+    holds_lock: bool,
+) -> Any:
+    """Without `holds_lock`, other writers are excluded only from the commit."""
     store, path = zarr_output.stage_store(target, storage_options)
-    overrides |= {"store": StorePath(store, path) if path else store, "storage_options": None}
     writer = None
     try:
-        direct_url = url if is_streamed else None
+        if holds_lock:
+            store.lock_target()
         writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
         with set_variable(zarr_output.current_writer, writer):
-            result = original(computed, **options | overrides)
+            result = write_store(
+                store=StorePath(store, path) if path else store, storage_options=None
+            )
         writer.finish_writes()
     except BaseException as error:
         store.abort_changes()
@@ -385,10 +449,12 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
             with contextlib.suppress(Exception):
                 writer.restore_attributes()
         raise
+    finally:
+        store.unlock_target()
     store.remove_directory()
     group = result.zarr_group
     result.zarr_group = zarr.Group(
         zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))
     )
     result._cache_members = False
-    return create_result(options, result)
+    return result

@@ -138,6 +138,7 @@ class Plan:
             item if isinstance(item, Tiled) else Reduction(item, (), "copy", item.dtype)
             for item in expressions
         ]
+        self._descriptions = descriptions
         names = [item.name for item in descriptions] or ["array"] * len(expressions)
         self._root_names = dict(zip(self.roots, names, strict=True))
         self._outputs: list[tuple[int, Coordinates, Node, Chunk]] = []
@@ -410,5 +411,5 @@ class Plan:
         for (index, coordinates, *_), values in self.download_tiles(tiles, client):
             arrays[index][get_tile_slices(self.roots[index], coordinates)] = values
         for index, computation in computations.items():
-            results.record_computation(arrays[index], computation)
+            results.record_computation(arrays[index], computation, self._descriptions[index])
         return arrays

@@ -10,6 +10,7 @@ import xarray as xr
 
 from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.calls import CallResult
 from hashfold.arrays.expressions import Concatenation, Elementwise, Expression, Reduction, View
 from hashfold.arrays.rechunking import set_boundaries
 
@@ -51,10 +52,30 @@ def join_requests(expression: Concatenation, requests: list[Request]) -> Request
     return request
 
 
+def map_call_requests(result: CallResult, requests: list[Request]) -> Request:
+    """An axis outside the grid is one block, as with Dask. Others follow the inputs."""
+    layouts = [layout for item, layout in result.call.inputs if isinstance(item, Expression)]
+    grid_axes = result.call.outputs[result.index].grid_axes
+    axes = {grid_axis: axis for axis, grid_axis in enumerate(grid_axes) if grid_axis is not None}
+    candidates = [
+        {axis: result.boundaries[axis] for axis, item in enumerate(grid_axes) if item is None}
+    ]
+    for layout, request in zip(layouts, requests, strict=True):
+        for input_axis, cuts in request.items():
+            if (grid_axis := layout.grid_axes[input_axis]) in axes:
+                # The template of `map_blocks` may give the blocks other lengths.
+                axis = axes[grid_axis]
+                is_resized = cuts[-1] != result.shape[axis]
+                candidates.append({axis: result.boundaries[axis] if is_resized else cuts})
+    return unite_requests(result.shape, candidates)
+
+
 def derive_request(expression: Expression, requests: list[Request]) -> Request:
     """`requests` are those of the operands."""
     ndim = len(expression.shape)
     match expression:
+        case CallResult():
+            return map_call_requests(expression, requests)
         case View():
             return select_request(expression, requests[0])
         case Concatenation():

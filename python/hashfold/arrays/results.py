@@ -6,7 +6,7 @@ covers every value, and the names, coordinates and units that give them their me
 
 import json
 import weakref
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,8 +23,17 @@ METADATA_NAME = "metadata.json"
 # Others, such as `history`, can change on every run, and would change the hash with them.
 DESCRIBED_ATTRIBUTES = ("cell_methods", "long_name", "standard_name", "units")
 
-# By the `id` of a computed array: its computation hash, and the hash of its values at that time.
-_computations: dict[int, tuple[str, str]] = {}
+
+class Computation(NamedTuple):
+    hash: str
+    # Of the array when it was computed.
+    values_hash: str
+    # From `hash_labels`.
+    label_hashes: dict[str | None, str]
+
+
+# By the `id` of a computed array.
+_computations: dict[int, Computation] = {}
 
 
 class Description(NamedTuple):
@@ -88,8 +97,20 @@ def hash_values(values: NDArray[Any]) -> str:
     return f"{values.dtype} {values.shape} {_native.hash_blob(values.tobytes())}"
 
 
-def record_computation(values: NDArray[Any], computation: str) -> None:
-    _computations[id(values)] = (computation, hash_values(values))
+def hash_labels(dims: Sequence[str], coordinates: Mapping[str, Any]) -> dict[str | None, str]:
+    """By name, for the `coordinates` from `describe_coordinate`, and by `None` for `dims`."""
+    labels: dict[str | None, Any] = {
+        name: (item["dims"], item["values"]) for name, item in coordinates.items()
+    }
+    return {
+        name: _native.hash_blob(json.dumps(item).encode())
+        for name, item in (labels | {None: dims}).items()
+    }
+
+
+def record_computation(values: NDArray[Any], computation: str, description: Description) -> None:
+    labels = hash_labels(description.metadata["dims"], description.metadata["coords"])
+    _computations[id(values)] = Computation(computation, hash_values(values), labels)
     weakref.finalize(values, _computations.pop, id(values))
 
 
@@ -101,8 +122,22 @@ def copy_computation(values: NDArray[Any], view: NDArray[Any]) -> None:
 
 def find_computation(values: Any) -> str | None:
     """`None` unless a job returned this very array, and it has not been changed since."""
-    computation, values_hash = _computations.get(id(values), (None, None))
-    return computation if computation and values_hash == hash_values(values) else None
+    record = _computations.get(id(values))
+    return record.hash if record and record.values_hash == hash_values(values) else None
+
+
+def find_variable_computation(item: xr.DataArray | xr.Dataset, variable: xr.Variable) -> str | None:
+    """`None` also if the dimensions or a coordinate in `item` differ from the described ones."""
+    if (computation := find_computation(variable._data)) is None:
+        return None
+    recorded = _computations[id(variable._data)].label_hashes
+    coordinates = {
+        str(key): describe_coordinate(coordinate)
+        for key, coordinate in item.coords.variables.items()
+        if str(key) in recorded
+    }
+    current = hash_labels(list(map(str, variable.dims)), coordinates)
+    return computation if current.items() <= recorded.items() else None
 
 
 def read_result(directory: StrPath) -> xr.DataArray:

@@ -199,4 +199,6 @@ def compute_gradient(
         compute_edge(range(length)[::-1], -steps[::-1]),
     )
     gradient = np.concatenate([first, interior, last], axis)
-    return gradient.astype(array.dtype if array.dtype.kind == "f" else FLOAT64)
+    return inherit_blocks(
+        gradient.astype(array.dtype if array.dtype.kind == "f" else FLOAT64), array
+    )

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import hashlib
 import os
 import shutil
@@ -11,9 +12,15 @@ import tempfile
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import BinaryIO
+
+from hashfold.arrays.transactions import finish_abandoned_transactions, link_file, replace_files
+from hashfold.errors import HashfoldError
 
 STAGING_PREFIX = ".hashfold-"
 TERMINATION_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
+# Each lock takes two file descriptors.
+MAX_LOCKED_FILE_COUNT = 64
 # Linux's values.
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
@@ -34,6 +41,36 @@ def create_staging_directory(path: Path) -> Path:
     return Path(tempfile.mkdtemp(prefix=get_staging_prefix(path), dir=parent))
 
 
+def remove_lock_file(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()
+
+
+@contextlib.contextmanager
+def lock_output(path: Path) -> Iterator[None]:
+    """Holds a lock file beside `path`, if the permissions and the file system allow one."""
+    lock_path = path.with_name(f"{get_staging_prefix(path)}lock")
+    stream: BinaryIO
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            while True:
+                # NFS locks only a writable file, and another user's is not.
+                try:
+                    stream = stack.enter_context(lock_path.open("ab"))
+                except PermissionError:
+                    stream = stack.enter_context(lock_path.open("rb"))
+                # Without locks, the file is only created and deleted.
+                with contextlib.suppress(OSError):
+                    fcntl.flock(stream, fcntl.LOCK_EX)
+                # The previous holder has deleted the file that it locked.
+                with contextlib.suppress(FileNotFoundError):
+                    if os.path.samestat(os.fstat(stream.fileno()), lock_path.stat()):
+                        break
+                stream.close()
+            stack.callback(remove_lock_file, lock_path)
+        yield
+
+
 def sync_file(path: Path) -> None:
     with path.open("rb") as stream:
         os.fsync(stream.fileno())
@@ -51,14 +88,6 @@ def copy_permissions(source: Path, destination: Path) -> None:
             with contextlib.suppress(OSError):
                 os.setxattr(destination, name, os.getxattr(source, name))
     shutil.copymode(source, destination)
-
-
-def link_file(source: Path, destination: Path) -> None:
-    """Copies the file if the file system has no hard links."""
-    try:
-        os.link(source, destination)
-    except OSError:
-        shutil.copy2(source, destination)
 
 
 def exchange_paths(first: Path, second: Path) -> bool:
@@ -133,10 +162,44 @@ class Mover:
             self._exchanges.pop()
 
 
+def read_file_identity(path: Path) -> tuple[int, int, int] | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+@contextlib.contextmanager
+def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
+    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
+    with lock_output(path), contextlib.ExitStack() as stack:
+        if keeps_contents and path.exists():
+            try:
+                fcntl.flock(stack.enter_context(path.open("rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise BlockingIOError(errno.EAGAIN, "it is open for writing", str(path)) from None
+            except OSError:
+                # The file system has no locks.
+                pass
+        yield
+
+
 @contextlib.contextmanager
 def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Path]]:
     """Yields a temporary path for each of `paths`. Those replace `paths` if the block succeeds."""
+    if paths:
+        finish_abandoned_transactions(paths[0].parent, paths)
     paths = [path.resolve() for path in paths]
+    with contextlib.ExitStack() as stack:
+        for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
+            stack.enter_context(exclude_writers(path, keeps_contents))
+        yield stack.enter_context(stage_locked_files(paths, keeps_contents))
+
+
+@contextlib.contextmanager
+def stage_locked_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Path]]:
+    identities = {path: read_file_identity(path) for path in paths if keeps_contents}
     staged_paths: dict[Path, Path] = {}
     mover = Mover()
     try:
@@ -153,9 +216,13 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
             sync_file(staged_path)
             if path.exists():
                 copy_permissions(path, staged_path)
+        for path, identity in identities.items():
+            if read_file_identity(path) != identity:
+                raise HashfoldError(f"another writer changed {path} during this write; repeat it")
         with defer_termination():
-            for path, staged_path in staged_paths.items():
-                mover.replace_path(staged_path, path, staged_path.parent)
+            if len(staged_paths) < 2 or not replace_files(paths[0].parent, staged_paths):
+                for path, staged_path in staged_paths.items():
+                    mover.replace_path(staged_path, path, staged_path.parent)
     except BaseException:
         # If this fails too, the backups remain.
         mover.undo_changes()

@@ -36,6 +36,7 @@ from hashfold.arrays.zarr_staging import (
     StagedObjectStore,
     StagedStore,
     is_manifest,
+    read_bytes,
     read_value,
 )
 from hashfold.arrays.zarr_store import MANIFEST_NAME
@@ -90,6 +91,10 @@ def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shar
         digest = _native.hash_blob(json.dumps(region).encode())[:16]
         path, regions = target.store_path / f"hashfold.{digest}.json", []
     write_json(path, {"written_regions": [*regions, region]})
+
+
+def has_manifest(target: Any) -> bool:
+    return bool(sync((target.store_path / MANIFEST_NAME).exists()))
 
 
 def remove_manifests(target: Any) -> None:
@@ -253,7 +258,7 @@ class ZarrWriter:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        self.store.prepare_array(target.path, source.shape == target.shape)
+        self.store.prepare_array(target.path)
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
@@ -281,6 +286,10 @@ class ZarrWriter:
                 objects = [(prefix + key, *chunk_writes[key]) for key in sorted(keys)]
                 self._connect_bucket().write_objects(objects)
 
+        if isinstance(self.store, StagedDirectory) or self.store.has_shared_changes():
+            self.store.lock_target()
+        self.store.merge_metadata()
+        self.store.check_updated_chunks()
         for path, zarr_format, _ in self.attribute_changes:
             set_computation(self.store.target, path, zarr_format, "", self._backups)
         self.store.commit_changes(chunk_writes, write_keys)
@@ -291,8 +300,7 @@ class ZarrWriter:
     def restore_attributes(self) -> None:
         """After the store's changes were undone. Another writer's newer metadata stays."""
         for key, value, replacement in reversed(self._backups):
-            stored = read_value(self.store.target, key)
-            if stored is not None and stored.to_bytes() == json.dumps(replacement).encode():
+            if read_bytes(self.store.target, key) == json.dumps(replacement).encode():
                 sync(self.store.target.set(key, value))
 
     def _write_tiles(self, client: Client) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from zarr.core.buffer import Buffer
 from hashfold.arrays.listing import find_entry, list_files, match_names
 from hashfold.arrays.staging import STAGING_PREFIX
 from hashfold.arrays.storage import StoredFile, plan_listings
+from hashfold.arrays.transactions import TRANSACTION_PREFIX
 from hashfold.arrays.versions import check_version, create_change_error, read_version
 from hashfold.errors import InvalidInputError
 
@@ -129,7 +130,7 @@ class SnapshotStore(Store):
         for pattern in ("*", ".*"):
             for match in await asyncio.to_thread(match_names, self._file_system, path, pattern):
                 name = match.path.rpartition("/")[2]
-                if match.file is None and not name.startswith(STAGING_PREFIX):
+                if match.file is None and not name.startswith((STAGING_PREFIX, TRANSACTION_PREFIX)):
                     yield name
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:

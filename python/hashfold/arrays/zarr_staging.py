@@ -6,14 +6,15 @@ to a `StagedStore`, whose `commit_changes` publishes the chunks first and the me
 
 import contextlib
 import fcntl
+import hashlib
 import itertools
 import json
 import os
 import re
 import shutil
 import tempfile
-from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
+import warnings
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -30,7 +31,17 @@ from hashfold.arrays.staging import (
     create_staging_directory,
     defer_termination,
     get_staging_prefix,
-    link_file,
+    lock_output,
+)
+from hashfold.arrays.transactions import (
+    TRANSACTION_PREFIX,
+    finish_abandoned_transactions,
+    replace_files,
+)
+from hashfold.arrays.zarr_merging import (
+    ConcurrentWriteError,
+    has_consolidated_metadata,
+    merge_documents,
 )
 from hashfold.arrays.zarr_store import MANIFEST_PATTERN
 from hashfold.errors import HashfoldError
@@ -39,6 +50,8 @@ from hashfold.errors import HashfoldError
 METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
 CHUNK_KEY_PATTERN = re.compile(r".+/(c|\d+)([./]\d+)*")
 REQUEST_THREAD_COUNT = 16
+# A *placeholder* starts and ends with this, so that no codec decodes it, and no shard index either.
+PLACEHOLDER_MARK = b"<hashfold: the write of this chunk was interrupted; repeat it>"
 
 # Writes objects to the target store without this process, given their keys.
 KeyWriter = Callable[[Collection[str]], None]
@@ -73,6 +86,28 @@ def read_value(store: Store, key: str) -> Buffer | None:
     return sync(store.get(key, default_buffer_prototype()))
 
 
+def read_bytes(store: Store, key: str) -> bytes | None:
+    return None if (value := read_value(store, key)) is None else value.to_bytes()
+
+
+def create_buffer(contents: bytes) -> Buffer:
+    return default_buffer_prototype().buffer.from_bytes(contents)
+
+
+def hash_buffer(value: Buffer | None) -> bytes | None:
+    return None if value is None else hashlib.sha256(value.to_bytes()).digest()
+
+
+def unwrap_placeholder(key: str, value: Buffer | None) -> Buffer | None:
+    """The earlier chunk that a placeholder holds, or else `value`."""
+    if value is None or value[: len(PLACEHOLDER_MARK)].to_bytes() != PLACEHOLDER_MARK:
+        return value
+    kind, _, contents = value.to_bytes()[len(PLACEHOLDER_MARK) :].partition(b":")
+    if kind == b"replaced":
+        raise HashfoldError(f"a write of all of chunk {key} was interrupted; repeat that first")
+    return None if kind == b"absent" else create_buffer(contents[: -len(PLACEHOLDER_MARK)])
+
+
 def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
     """Keys of equal rank run in parallel. No call is still running when this raises."""
     with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
@@ -103,6 +138,13 @@ class StagedStore(Store):
         self._staged_keys: set[str] = set()
         self._deleted_keys: set[str] = set()
         self._cleared_prefixes: set[str] = set()
+        # The target's metadata, as this write first saw it.
+        self._base_documents: dict[str, bytes | None] = {}
+        # Of the chunks that were read from the target, and so may be replaced only in part.
+        self._read_hashes: dict[str, bytes | None] = {}
+        self._target_lock: contextlib.ExitStack | None = None
+        # The existing arrays whose values this write replaces, not those that it appends to.
+        self.overwritten_paths: set[str] = set()
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -124,7 +166,14 @@ class StagedStore(Store):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
         store = self._select_store(key)
-        return None if store is None else await store.get(key, prototype, byte_range)
+        value = None if store is None else await store.get(key, prototype, byte_range)
+        if store is not self.target or byte_range is not None:
+            return value
+        if is_metadata(key):
+            self._base_documents.setdefault(key, None if value is None else value.to_bytes())
+            return value
+        self._read_hashes.setdefault(key, hash_buffer(value))
+        return unwrap_placeholder(key, value)
 
     async def get_partial_values(self, prototype: Any, key_ranges: Any) -> list[Buffer | None]:
         return [await self.get(key, prototype, byte_range) for key, byte_range in key_ranges]
@@ -135,6 +184,8 @@ class StagedStore(Store):
 
     async def set(self, key: str, value: Buffer) -> None:
         self._check_writable()
+        if is_metadata(key) and key not in self._base_documents:
+            await self.get(key, default_buffer_prototype())
         await self._staged.set(key, value)
         self._staged_keys.add(key)
         self._deleted_keys.discard(key)
@@ -167,14 +218,94 @@ class StagedStore(Store):
             listed = [name async for name in self.target.list_dir(prefix)]
             names.update(name for name in listed if not self._is_hidden(start + name))
         for name in sorted(names):
-            yield name
+            if not name.startswith(TRANSACTION_PREFIX):
+                yield name
 
     def choose_key_encoding(self, path: str, zarr_format: Any) -> dict[str, Any]:
         """The encoding options of the new array `path` that keep it from the earlier one's keys."""
         return {}
 
-    def prepare_array(self, path: str, is_whole: bool) -> None:
-        """Called before any chunk of the array `path` is written. `is_whole` is for all chunks."""
+    def prepare_array(self, path: str) -> None:
+        """Called before any chunk of the array `path` is written."""
+
+    def _acquire_lock(self) -> contextlib.AbstractContextManager[None]:
+        raise NotImplementedError
+
+    def lock_target(self) -> None:
+        """Excludes this package's other writers, as far as the store allows."""
+        if self._target_lock is None:
+            self._target_lock = contextlib.ExitStack()
+            self._target_lock.enter_context(self._acquire_lock())
+
+    def unlock_target(self) -> None:
+        if self._target_lock is not None:
+            self._target_lock.close()
+
+    def _list_updated_chunks(self) -> Set[str]:
+        return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
+
+    def has_shared_changes(self) -> bool:
+        """Whether another writer, even of another region or group, may change the same keys."""
+        names = (key.rpartition("/")[2] for key in self._staged_keys)
+        return bool(self._list_updated_chunks()) or any(name in METADATA_NAMES for name in names)
+
+    def check_updated_chunks(self) -> None:
+        """Another region may share a chunk with this one."""
+
+        def check_chunk(key: str) -> None:
+            if hash_buffer(read_value(self.target, key)) != self._read_hashes[key]:
+                raise ConcurrentWriteError(
+                    f"another writer changed {self}/{key} during this write; repeat the write"
+                )
+
+        apply_to_keys(check_chunk, self._list_updated_chunks())
+
+    def merge_metadata(self) -> None:
+        """Adds the changes that other writers have made since this write read the metadata."""
+        documents = {
+            key: read_bytes(self._staged, key) or b"{}"
+            for key in self._staged_keys
+            if is_metadata(key) and not self._is_hidden(key)
+        }
+        changed_keys: set[str] = set()
+
+        def merge_key(key: str) -> None:
+            base, other = self._base_documents.get(key), read_bytes(self.target, key)
+            if other is not None and other != base:
+                changed_keys.add(key)
+                if base is not None:
+                    merged = merge_documents(f"{self}/{key}", base, documents[key], other)
+                    sync(self._staged.set(key, create_buffer(merged)))
+
+        apply_to_keys(merge_key, sorted(documents, key=rank_key))
+        for key in documents if changed_keys else ():
+            if has_consolidated_metadata(key, documents[key]):
+                path, _, name = key.rpartition("/")
+                # Zarr has already warned once that version 3 does not specify this metadata.
+                with warnings.catch_warnings(action="ignore"):
+                    zarr.consolidate_metadata(self, path, 3 if name == "zarr.json" else 2)
+
+    def _select_overwritten_keys(self, keys: Iterable[str]) -> Set[str]:
+        """The chunks that need placeholders, which a single one does not.
+
+        Without an atomic commit, all of them become placeholders before the first gets its new
+        value. So an interrupted write never leaves earlier and new values beside each other.
+        """
+        chunk_keys = {
+            key for key in keys if not is_metadata(key) and is_under(key, self.overwritten_paths)
+        }
+        return chunk_keys if len(chunk_keys) > 1 else set()
+
+    def _create_placeholder(self, key: str, earlier: Buffer | None) -> Buffer:
+        """It holds the `earlier` chunk if repeating the write needs that."""
+        contents = b"replaced:"
+        if key in self._read_hashes:
+            earlier = unwrap_placeholder(key, earlier)
+            contents = b"absent:" if earlier is None else b"earlier:" + earlier.to_bytes()
+        elif earlier is not None and len(earlier) == len(contents) + 2 * len(PLACEHOLDER_MARK):
+            # Only its size keeps an uncompressed chunk from being decoded.
+            contents += b" "
+        return create_buffer(PLACEHOLDER_MARK + contents + PLACEHOLDER_MARK)
 
     def publish_manifests(self) -> None:
         """Called before the streamed chunks are written."""
@@ -214,7 +345,6 @@ class StagedDirectory(StagedStore):
         self._mover = Mover()
         # Opening a `LocalStore` would create its directory.
         target = LocalStore(self._root) if self._root.exists() else MemoryStore()
-        self._whole_arrays: set[str] = set()
         directory = create_staging_directory(self._root)
         # The lock marks `directory` as in use. It is taken before `directory` has any entry.
         self._lock = contextlib.ExitStack()
@@ -225,9 +355,13 @@ class StagedDirectory(StagedStore):
             # New files inherit the group and the default ACL from it.
             copy_permissions(self._root, self._staged.root)
 
-    def prepare_array(self, path: str, is_whole: bool) -> None:
-        if is_whole:
-            self._whole_arrays.add(path)
+    @contextlib.contextmanager
+    def _acquire_lock(self) -> Iterator[None]:
+        self._root.parent.mkdir(parents=True, exist_ok=True)
+        with lock_output(self._root):
+            if self._root.exists():
+                self.target = LocalStore(self._root)
+            yield
 
     def abort_changes(self) -> None:
         with self._lock:
@@ -260,28 +394,6 @@ class StagedDirectory(StagedStore):
                 return True
         return False
 
-    def _complete_replaced_arrays(self) -> list[str]:
-        """Stages the unchanged files of each array that has several chunks, all of them new."""
-        counts = Counter(
-            path
-            for key in self._staged_keys | self._deleted_keys
-            if not is_metadata(key)
-            for path in self._whole_arrays.intersection(list_prefixes(key))
-        )
-        paths = [
-            path
-            for path, count in counts.items()
-            if count > 1 and not self._is_hidden(path) and (self._root / path).is_dir()
-        ]
-        for path in paths:
-            (self._staged.root / path).mkdir(parents=True, exist_ok=True)
-            for key in collect_aiterator(self.target.list_prefix(f"{path}/")):
-                if self._select_store(key) is self.target:
-                    (self._staged.root / key).parent.mkdir(parents=True, exist_ok=True)
-                    link_file(self._root / key, self._staged.root / key)
-            copy_permissions(self._root / path, self._staged.root / path)
-        return paths
-
     def _exchange_directories(self, prefixes: Iterable[str]) -> list[str]:
         """Returns those of `prefixes` that the file system has exchanged."""
         return [
@@ -301,8 +413,35 @@ class StagedDirectory(StagedStore):
                 temporary_path.write_text(json.dumps(document))
                 self._mover.replace_path(temporary_path, path, self._directory)
 
-    def _replace_entries(self, array_paths: list[str]) -> None:
-        prefixes = {*array_paths, *map(self._find_moved_key, self._cleared_prefixes - {""})}
+    def _write_placeholders(self, keys: Iterable[str]) -> None:
+        path = self._directory / "placeholder"
+        keys = [
+            key for key in keys if read_bytes(self._staged, key) != read_bytes(self.target, key)
+        ]
+        for key in self._select_overwritten_keys(keys):
+            path.write_bytes(self._create_placeholder(key, read_value(self.target, key)).to_bytes())
+            self._mover.replace_path(path, self._root / key, self._directory)
+
+    def _replace_files(self) -> bool:
+        """Returns whether one atomic step has published the changes."""
+        keys = sorted(self._staged_keys | self._deleted_keys, key=rank_key)
+        finish_abandoned_transactions(self._root, [self._root / key for key in keys])
+        if self._cleared_prefixes:
+            return False
+        keys = [key for key in keys if key in self._staged_keys or (self._root / key).is_file()]
+        for parent in {(self._root / key).parent for key in keys}:
+            parent.mkdir(parents=True, exist_ok=True)
+        sources = {
+            self._root / key: self._staged.root / key if key in self._staged_keys else None
+            for key in keys
+        }
+        if len(keys) > 1 and replace_files(self._root, sources):
+            return True
+        self._write_placeholders(keys)
+        return False
+
+    def _replace_entries(self) -> None:
+        prefixes = set(map(self._find_moved_key, self._cleared_prefixes - {""}))
         deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
         removed_keys = sorted([*self._list_cleared_keys(), *deleted_keys], key=rank_key)
         # Computed first, so that the store is without its metadata only briefly.
@@ -322,14 +461,14 @@ class StagedDirectory(StagedStore):
         for key in self._staged_keys:
             if not (self._staged.root / key).is_file():
                 raise HashfoldError(f"{self._staged.root / key} was deleted during the write")
-        self._root.parent.mkdir(parents=True, exist_ok=True)
         is_replacement = "" in self._cleared_prefixes
-        array_paths = self._complete_replaced_arrays()
         with defer_termination():
             if not (
-                self._rename_new_store() or (is_replacement and self._exchange_directories([""]))
+                self._rename_new_store()
+                or (is_replacement and self._exchange_directories([""]))
+                or self._replace_files()
             ):
-                self._replace_entries(array_paths)
+                self._replace_entries()
             self._mover = Mover()
         self.target = LocalStore(self._root)
         if is_replacement:
@@ -366,7 +505,25 @@ class StagedObjectStore(StagedStore):
         self._created_keys: set[str] = set()
         # The keys that a commit has begun to set or delete.
         self._changed_keys: set[str] = set()
+        # The overwritten chunks that may have their new values.
+        self._overwritten_keys: Set[str] = set()
         self._invalidate_listings()
+
+    @contextlib.contextmanager
+    def _acquire_lock(self) -> Iterator[None]:
+        """It excludes only the writers on this machine."""
+        name = hashlib.sha256(getattr(self.target, "path", "").encode()).hexdigest()
+        with lock_output(Path(tempfile.gettempdir(), name)):
+            self._invalidate_listings()
+            yield
+
+    def merge_metadata(self) -> None:
+        try:
+            super().merge_metadata()
+        except ConcurrentWriteError:
+            # The other writer's metadata may refer to them.
+            self._created_keys = set()
+            raise
 
     def _invalidate_listings(self) -> None:
         if isinstance(self.target, FsspecStore):
@@ -417,8 +574,10 @@ class StagedObjectStore(StagedStore):
         encoding_name = "default" if zarr_format == 3 else "v2"
         return {"chunk_key_encoding": {"name": encoding_name, "separator": separator}}
 
-    def prepare_array(self, path: str, is_whole: bool) -> None:
-        self._list_earlier_keys(path)
+    def prepare_array(self, path: str) -> None:
+        """An absent chunk of an overwritten array is visible as the fill value, so none is new."""
+        if path not in self.overwritten_paths:
+            self._list_earlier_keys(path)
 
     def _save_backup(self, key: str) -> None:
         if not self._is_new(key) and (value := read_value(self.target, key)) is not None:
@@ -428,8 +587,11 @@ class StagedObjectStore(StagedStore):
         return (self._backups.root / key).is_file()
 
     def _is_backup_equal(self, store: Store, key: str) -> bool:
-        values = (read_value(self._backups, key), read_value(store, key))
-        return len({None if value is None else value.to_bytes() for value in values}) == 1
+        return read_bytes(self._backups, key) == read_bytes(store, key)
+
+    def _write_placeholder(self, key: str) -> None:
+        self._changed_keys.add(key)
+        sync(self.target.set(key, self._create_placeholder(key, read_value(self._backups, key))))
 
     def _copy_key(self, source: Store | None, key: str) -> None:
         self._changed_keys.add(key)
@@ -466,12 +628,20 @@ class StagedObjectStore(StagedStore):
             removed_metadata, changed_keys = earlier_metadata, changed_keys | earlier_metadata
             removal_order = sorted(removed_metadata, key=rank_key, reverse=True)
             apply_to_keys(lambda key: self._copy_key(None, key), removal_order)
+        overwritten_keys: Set[str] = set()
+        # Other stores end with the process, or have their own transactions.
+        if isinstance(self.target, FsspecStore):
+            overwritten_keys = self._select_overwritten_keys(changed_keys | replaced_keys)
+        apply_to_keys(self._write_placeholder, overwritten_keys)
         self._changed_keys |= replaced_keys
-        write_keys(replaced_keys)
-        self._publish_keys(changed_keys | removed_metadata)
+        write_keys(replaced_keys - overwritten_keys)
+        self._publish_keys((changed_keys | removed_metadata) - overwritten_keys)
+        self._overwritten_keys = overwritten_keys
+        write_keys(replaced_keys & overwritten_keys)
+        self._publish_keys(changed_keys & overwritten_keys)
 
         unused_keys = cleared_keys - own_keys - replaced_keys - earlier_metadata
-        self._created_keys, self._changed_keys = set(), set()
+        self._created_keys, self._changed_keys, self._overwritten_keys = set(), set(), set()
         apply_to_keys(lambda key: sync(self.target.delete(key)), unused_keys)
         self._invalidate_listings()
 
@@ -482,11 +652,12 @@ class StagedObjectStore(StagedStore):
     def _undo_changes(self) -> None:
         """New metadata is removed first, and earlier metadata returns after its chunks."""
         self._invalidate_listings()
+        apply_to_keys(self._write_placeholder, self._overwritten_keys)
         keys = sorted(self._changed_keys, key=rank_key, reverse=True)
         new_metadata = [key for key in keys if is_metadata(key) and not self._has_backup(key)]
         apply_to_keys(self._restore_key, new_metadata)
         apply_to_keys(self._restore_key, sorted(set(keys) - set(new_metadata), key=rank_key))
-        # Only those of a region are visible, and repeating its write replaces them.
+        # No metadata refers to them.
         with contextlib.suppress(Exception):
             apply_to_keys(lambda key: sync(self.target.delete(key)), self._created_keys)
         self._invalidate_listings()

@@ -1,0 +1,233 @@
+"""No reader sees earlier and new values together, at whatever point a writer is killed."""
+
+import contextlib
+import contextvars
+import errno
+import itertools
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import numpy as np
+import pytest
+import test_output
+import xarray as xr
+from hashfold.arrays import staging, transactions, zarr_output
+from test_output import (
+    CHUNK_ENCODING,
+    SERIES,
+    fail_changes,
+    load_store,
+    read_files,
+    restore_files,
+)
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+lazy, store = test_output.lazy, test_output.store
+# It covers the first and the last chunk only in part.
+REGION = {"time": slice(1, 5)}
+SERIES_WITH_REGION = SERIES + xr.DataArray([0, 1, 1, 1, 1, 0], dims="time")
+# Each write, and the store's contents after it.
+WRITES: dict[str, tuple[Callable[[Any, Any], Any], xr.Dataset]] = {
+    "arrays": (lambda data, path: (data + 1).to_zarr(path, mode="a"), SERIES + 1),
+    "region": (
+        lambda data, path: (data.isel(REGION) + 1).drop_vars("x").to_zarr(path, region=REGION),
+        SERIES_WITH_REGION,
+    ),
+}
+
+
+@contextlib.contextmanager
+def copy_after_each_rename(directory: Path, copies: Path) -> Iterator[None]:
+    """Each copy is what a writer leaves that is killed at that point."""
+    rename_file, counter = transactions.rename_file, itertools.count()
+
+    def rename_and_copy(source: Path, destination: Path) -> None:
+        rename_file(source, destination)
+        shutil.copytree(directory, copies / f"{next(counter):03}", symlinks=True)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(transactions, "rename_file", rename_and_copy)
+        yield
+
+
+@pytest.mark.parametrize(("name", "zarr_format"), [("arrays", 2), ("region", 3)])
+def test_killed_local_write_leaves_one_version_and_is_repeated(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, zarr_format: int
+) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    (write_store, expected), path = WRITES[name], tmp_path / "output"
+    SERIES.to_zarr(path, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    with copy_after_each_rename(path, tmp_path / "copies"):
+        write_store(lazy, path)
+    copies = sorted((tmp_path / "copies").iterdir())
+    states = [load_store(copy) for copy in copies]
+    switch_index = [state.equals(expected) for state in states].index(True)
+    assert all(state.equals(SERIES) for state in states[:switch_index])
+    assert all(state.equals(expected) for state in states[switch_index:])
+    for index in (0, switch_index - 1, switch_index, -2):
+        xr.testing.assert_equal(hashfold.open_dataset(copies[index]).compute(), states[index])
+        write_store(lazy, copies[index])
+        xr.testing.assert_equal(load_store(copies[index]), expected)
+        assert not any(item.is_symlink() for item in copies[index].rglob("*"))
+
+
+def test_killed_write_of_several_files_leaves_one_version(lazy: xr.Dataset, tmp_path: Path) -> None:
+    def list_paths(directory: Path) -> list[Path]:
+        return [directory / "0.nc", directory / "1.nc"]
+
+    (directory := tmp_path / "output").mkdir()
+    xr.save_mfdataset([SERIES] * 2, list_paths(directory))
+    with copy_after_each_rename(directory, tmp_path / "copies"):
+        xr.save_mfdataset([lazy + 1] * 2, list_paths(directory))
+    for copy in [*(tmp_path / "copies").iterdir()]:
+        first, second = map(xr.load_dataset, list_paths(copy))
+        xr.testing.assert_equal(first, second)
+        xr.save_mfdataset([lazy + 1] * 2, list_paths(copy))
+        assert not any(path.is_symlink() for path in list_paths(copy))
+        assert not list(copy.glob("hashfold-commit-*"))
+
+
+def read_chunk_versions(path: str) -> set[str]:
+    """Of the time steps that both `WRITES` change. A chunk that cannot be read has no version."""
+    versions = set()
+    for name, index in itertools.product(SERIES, range(1, 5)):
+        variable = xr.open_dataset(path, engine="zarr")[name][index, 0]
+        with contextlib.suppress(RuntimeError, ValueError):
+            versions.add({0: "earlier", 1: "new"}[int(variable - SERIES[name][index, 0])])
+    return versions
+
+
+@pytest.mark.parametrize("compressors", ["auto", None])
+@pytest.mark.parametrize("name", WRITES)
+def test_killed_write_without_an_atomic_step_leaves_no_mix(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, name: str, compressors: Any
+) -> None:
+    def refuse_link(*_: Any) -> None:
+        raise OSError(errno.EPERM, "the file system has no symbolic links")
+
+    monkeypatch.setattr(Path, "symlink_to", refuse_link)
+    write_store, expected = WRITES[name]
+    SERIES.to_zarr(
+        store, encoding={key: {"chunks": (2, 2), "compressors": compressors} for key in SERIES}
+    )
+    files, seen_versions = read_files(store), []
+    for index in itertools.count(step=2):
+        restore_files(store, files)
+        with (
+            fail_changes(index, is_permanent=True) as failed_indexes,
+            contextlib.suppress(hashfold.HashfoldError),
+        ):
+            write_store(lazy, store)
+        seen_versions.append(read_chunk_versions(store))
+        if not failed_indexes:
+            break
+        write_store(lazy, store)
+        xr.testing.assert_equal(load_store(store), expected)
+    assert {"earlier", "new"} not in seen_versions
+    assert (seen_versions[0], seen_versions[-1]) == ({"earlier"}, {"new"})
+
+
+def test_rewrite_keeps_the_other_arrays_of_an_opened_store(tmp_path: Path) -> None:
+    SERIES.assign(other=SERIES.pr).to_zarr(tmp_path / "output", encoding=CHUNK_ENCODING)
+    opened = hashfold.open_dataset(tmp_path / "output")
+    (opened[["tas", "pr"]] + 1).to_zarr(tmp_path / "output", mode="a")
+    np.testing.assert_array_equal(opened.other.values, SERIES.pr)
+
+
+def write_before_commit(monkeypatch: pytest.MonkeyPatch, write_store: Callable[[], Any]) -> None:
+    finish_writes = zarr_output.ZarrWriter.finish_writes
+
+    def write_and_finish(writer: zarr_output.ZarrWriter) -> None:
+        monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", finish_writes)
+        contextvars.Context().run(write_store)
+        finish_writes(writer)
+
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", write_and_finish)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_new_store", [False, True])
+def test_concurrent_groups_are_both_consolidated(
+    lazy: xr.Dataset,
+    store: str,
+    monkeypatch: pytest.MonkeyPatch,
+    zarr_format: int,
+    is_new_store: bool,
+) -> None:
+    options: Any = {"mode": "a", "zarr_format": zarr_format}
+    if not is_new_store:
+        SERIES.to_zarr(store, group="earlier", **options)
+    write_before_commit(monkeypatch, lambda: (lazy + 1).to_zarr(store, group="b", **options))
+    lazy.to_zarr(store, group="a", **options)
+    tree = xr.load_datatree(store, engine="zarr", consolidated=True)
+    xr.testing.assert_equal(tree["a"].to_dataset(), SERIES)
+    xr.testing.assert_equal(tree["b"].to_dataset(), SERIES + 1)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("options", [{"region": {"time": slice(4)}}, {"mode": "a"}])
+def test_write_of_whole_arrays_keeps_a_concurrent_append(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, zarr_format: int, options: Any
+) -> None:
+    SERIES.isel(time=slice(4)).to_zarr(store, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    write_before_commit(
+        monkeypatch, lambda: lazy.isel(time=[4, 5]).to_zarr(store, append_dim="time")
+    )
+    (lazy.isel(time=slice(4)) * 0).drop_vars("x").to_zarr(store, **options)
+    assert load_store(store).pr[:, 0].values.tolist() == [0, 0, 0, 0, 108, 110]
+
+
+def test_second_of_two_concurrent_local_appends_is_refused(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "output"
+    SERIES.isel(time=slice(4)).to_zarr(path)
+    write_before_commit(monkeypatch, lambda: SERIES.isel(time=[4]).to_zarr(path, append_dim="time"))
+    with pytest.raises(hashfold.HashfoldError, match="another writer changed the shape"):
+        lazy.isel(time=[5]).to_zarr(path, append_dim="time")
+    xr.testing.assert_equal(load_store(path), SERIES.isel(time=slice(5)))
+
+
+@pytest.mark.parametrize("is_template", [False, True])
+def test_concurrent_regions_that_share_a_chunk_are_both_stored(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, is_template: bool
+) -> None:
+    def write_region(start: int) -> None:
+        region = {"time": slice(start, start + 3)}
+        lazy.isel(region).drop_vars("x").to_zarr(store, region=region)
+
+    options: Any = {"compute": not is_template}
+    (SERIES * 0).chunk(time=2).to_zarr(store, **options)
+    write_before_commit(monkeypatch, lambda: write_region(3))
+    write_region(0)
+    xr.testing.assert_equal(load_store(store), SERIES)
+
+
+def test_concurrent_appends_are_both_stored(lazy: xr.Dataset, store: str) -> None:
+    def append_step(index: int) -> None:
+        lazy.isel(time=[index]).to_zarr(store, append_dim="time")
+
+    SERIES.isel(time=[0, 1]).to_zarr(store)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(append_step, range(2, 6)))
+    xr.testing.assert_equal(load_store(store).sortby("time"), SERIES)
+
+
+def test_output_lock_has_one_holder_and_leaves_no_file(tmp_path: Path) -> None:
+    holder = threading.Lock()
+
+    def hold_lock(_: int) -> None:
+        with staging.lock_output(tmp_path / "output"):
+            assert holder.acquire(blocking=False)
+            assert len(list(tmp_path.iterdir())) == 1
+            holder.release()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(hold_lock, range(500)))
+    assert not list(tmp_path.iterdir())
