@@ -34,7 +34,7 @@ use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
 use serde::{Deserialize, Serialize};
 use state::State;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -111,6 +111,7 @@ impl Archive {
             restorer: restore::Restorer::default(),
             unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
             delegation_count: Default::default(),
+            is_fragment_repair_pending: true.into(),
             last_survey: Default::default(),
             drain_survey: Default::default(),
             view: control.subscribe_view(),
@@ -193,9 +194,11 @@ impl Archive {
         self.state.background.pause()
     }
 
-    /// Whether this node has yet to rebuild the fragments that lost disks held of its share of packs.
+    /// Whether this node has yet to rebuild the fragments that it has lost, or that lost disks held of
+    /// its share of packs.
     pub fn is_refill_pending(&self) -> bool {
-        self.state.is_refill_pending()
+        self.state.is_fragment_repair_pending.load(Ordering::SeqCst)
+            || self.state.is_refill_pending()
     }
 
     /// Whether a pack that this node surveys may still need the fragment of a draining voter.

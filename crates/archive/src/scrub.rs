@@ -1,18 +1,26 @@
 //! Verifies this node's fragments, and rebuilds a damaged one from the other nodes' fragments.
 
 use crate::fragments::FragmentRecord;
-use crate::{ArchiveError, Result, state::State};
+use crate::{Result, state::State};
 use hashfold_model::{Hash, Set};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::sleep;
 
 /// Fragments have at most about 1 MiB, so this limits the scrub to about 50 MB a second.
 const VERIFICATION_DELAY: Duration = Duration::from_millis(20);
-/// The pause before the first check, and before a failed repair is tried again.
-const RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The first pause before a failed repair is tried again. It doubles.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The fragments are verified in this many parts, so that a restart repeats little.
 const PART_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RepairFailure {
+    /// Every member is available, so the pack is one that was never completed, or is lost.
+    Undecodable,
+    Storage,
+    NodesUnavailable,
+}
 
 impl State {
     /// A check without reads runs after a start and after a loss. Each interval verifies all parts.
@@ -23,19 +31,35 @@ impl State {
         let mut cursor =
             self.tasks.run_blocking(move || objects.find_scrub_cursor()).await.unwrap_or(0);
         let mut verification_at = tokio::time::Instant::now() + interval;
-        let mut retry_delay = Some(RETRY_DELAY);
+        let (mut views, mut retry_delay) = (self.view.clone(), Some(Duration::ZERO));
+        let mut has_lost_data = self.fragments.objects.has_lost_data();
         loop {
+            let is_pending = self.is_fragment_repair_pending.load(Ordering::SeqCst);
             let part = tokio::select! {
                 biased;
+                _ = losses.recv() => {
+                    has_lost_data = true;
+                    self.is_fragment_repair_pending.store(true, Ordering::SeqCst);
+                    None
+                }
                 () = tokio::time::sleep_until(verification_at) => Some(cursor),
                 () = sleep(retry_delay.unwrap_or_default()), if retry_delay.is_some() => None,
-                _ = losses.recv(), if retry_delay.is_none() => None,
+                Ok(()) = views.changed(), if is_pending => {
+                    retry_delay = None;
+                    None
+                }
             };
             self.control.wait_until_ready().await;
-            retry_delay = match self.scrub_fragments(part).await {
-                Ok(()) => None,
-                Err(_) => Some(retry_delay.map_or(RETRY_DELAY, |delay| 2 * delay)),
-            };
+            // This check covers the losses that are still queued.
+            losses = losses.resubscribe();
+            views.mark_unchanged();
+            let failure = self.scrub_fragments(part).await.unwrap_or(Some(RepairFailure::Storage));
+            // A full disk also keeps the records of the fragments that it never acknowledged.
+            let is_pending = failure == Some(RepairFailure::NodesUnavailable)
+                || failure == Some(RepairFailure::Storage) && has_lost_data;
+            has_lost_data &= is_pending;
+            self.is_fragment_repair_pending.store(is_pending, Ordering::SeqCst);
+            retry_delay = failure.map(|_| MIN_RETRY_DELAY.max(2 * retry_delay.unwrap_or_default()));
             if part.is_some() {
                 cursor = (cursor + 1) % PART_COUNT;
                 let objects = self.fragments.objects.clone();
@@ -44,12 +68,12 @@ impl State {
                     tracing::debug!(%error, "cannot save the scrub's cursor");
                 }
                 verification_at = tokio::time::Instant::now() + interval;
-                retry_delay = retry_delay.map(|_| RETRY_DELAY);
+                retry_delay = retry_delay.map(|_| MIN_RETRY_DELAY);
             }
         }
     }
 
-    async fn scrub_fragments(&self, verified_part: Option<u32>) -> Result<()> {
+    async fn scrub_fragments(&self, verified_part: Option<u32>) -> Result<Option<RepairFailure>> {
         let fragments = self.fragments.clone();
         // A record is written before its fragment, so in this order a new fragment has its record.
         let list = move || -> Result<_> {
@@ -63,7 +87,7 @@ impl State {
                 self.restore_record(hash).await?;
             }
         }
-        let mut result = Ok(());
+        let mut failure = None;
         for (pack, record) in records {
             if verified_part == Some(u32::from(pack.0[0]) % PART_COUNT) {
                 sleep(VERIFICATION_DELAY).await;
@@ -72,10 +96,14 @@ impl State {
             }
             let is_expired = record.renewed_at_ms < self.control.get_pack_horizon_ms();
             if !is_expired && self.fragments.is_lost(&pack, &record).await {
-                result = self.rebuild_fragment(pack, record).await.and(result);
+                failure = failure.max(self.rebuild_fragment(pack, record).await.err());
+                // Decoding further packs would be in vain.
+                if failure == Some(RepairFailure::Storage) {
+                    break;
+                }
             }
         }
-        result
+        Ok(failure)
     }
 
     /// The fragment's renewal time is lost, so it is kept for another retention period.
@@ -87,14 +115,29 @@ impl State {
         Ok(())
     }
 
-    async fn rebuild_fragment(&self, pack: Hash, record: FragmentRecord) -> Result<()> {
-        let (layout, payload) = self.read_payload(pack).await?;
+    async fn rebuild_fragment(
+        &self,
+        pack: Hash,
+        record: FragmentRecord,
+    ) -> std::result::Result<(), RepairFailure> {
+        let are_all_available =
+            || self.list_available_nodes().len() == self.get_view().members().len();
+        let were_all_available = are_all_available();
+        let (layout, payload) =
+            self.read_payload(pack).await.map_err(|_| {
+                match were_all_available && are_all_available() {
+                    true => RepairFailure::Undecodable,
+                    false => RepairFailure::NodesUnavailable,
+                }
+            })?;
         let encode = move || layout.encode_fragments(payload)?.into_iter().nth(record.index);
         let object = self.tasks.run_blocking(encode).await;
         let object = object.filter(|object| object.handle().hash == record.hash);
-        self.fragments
-            .insert_fragment(object.ok_or(ArchiveError::Unavailable)?, record.renewed_at_ms)
-            .await?;
+        let object = object.ok_or(RepairFailure::Undecodable)?;
+        if let Err(error) = self.fragments.insert_fragment(object, record.renewed_at_ms).await {
+            tracing::warn!(%error, %pack, "cannot store a rebuilt fragment");
+            return Err(RepairFailure::Storage);
+        }
         tracing::info!(%pack, "rebuilt a damaged fragment");
         Ok(())
     }

@@ -12,7 +12,10 @@ use hashfold_replication::Replication;
 use hashfold_store::{Disk, ObjectStore, Table, TableOptions, Update};
 use hashfold_transport::{Rpc, Tasks, Transport, watch};
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize},
+};
 use tokio::{sync::Semaphore, time::Instant};
 
 const RECORD_VERSION: u8 = 1;
@@ -38,6 +41,8 @@ pub struct State {
     pub unsynced_budget: Semaphore,
     /// Rotates the choice of the node that builds a coverage.
     pub delegation_count: AtomicUsize,
+    /// This node has not checked its fragments since its start or a loss, or must still rebuild one.
+    pub is_fragment_repair_pending: AtomicBool,
     pub last_survey: parking_lot::Mutex<ShareSurvey>,
     pub drain_survey: parking_lot::Mutex<DrainSurvey>,
 }

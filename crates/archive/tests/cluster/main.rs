@@ -255,6 +255,25 @@ async fn the_scrub_repairs_fragments_and_their_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refill_is_pending_until_a_restarted_node_has_its_lost_fragments() {
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&SMALL_SIZES).await;
+    let coverage = cluster.accept_job(&objects).await;
+    sleep(Duration::from_secs(5)).await;
+    for node in [5, 6] {
+        cluster.crash_node(node);
+        let segment = cluster.disks[&node].open_file("fragments.durable.00000000.segment");
+        segment.unwrap().unwrap().truncate(0).unwrap();
+        cluster.start_node(node).await;
+        let archive = &cluster.processes[&node].archive;
+        wait_until("no refill is pending", || !archive.is_refill_pending()).await;
+    }
+    // Any three fragments decode, so every pack needs those of both nodes.
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scrub_of_a_node_that_restarts_often_verifies_every_fragment() {
     let mut cluster = Cluster::start(7, 0).await;
     let objects = cluster.upload_tree(&SMALL_SIZES).await;
