@@ -236,6 +236,23 @@ impl Membership {
         Ok(())
     }
 
+    /// Rejects a removal after which the drained members that stay would be a majority.
+    pub(super) fn check_drained_minority(&self, node: NodeIndex) -> Result<(), Rejection> {
+        let staying = self.members.iter().filter(|(index, m)| **index != node && !m.is_leaving);
+        let drained_count = staying.clone().filter(|(_, member)| member.is_draining).count();
+        let staying_count = staying.count();
+        if self.members.get(&node).is_some_and(|member| !member.is_draining)
+            && staying_count >= MIN_PRODUCTION_MEMBER_COUNT
+            && drained_count > staying_count / 2
+        {
+            return Err(Rejection::InvalidCommand(format!(
+                "without node {node}, {drained_count} of {staying_count} nodes would be drained, \
+                 and so a majority could execute no step; first remove a drained node"
+            )));
+        }
+        Ok(())
+    }
+
     /// Rejects a drain of the last member that can execute steps, which no command undoes.
     pub(super) fn check_remaining_executors(&self, node: NodeIndex) -> Result<(), Rejection> {
         let executors = self.members.iter().filter(|(_, member)| {

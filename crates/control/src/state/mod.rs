@@ -262,6 +262,9 @@ impl<R: Records> Transaction<'_, R> {
                 if self.format_version >= 4 {
                     self.state.membership.check_remaining_holders(node, is_removal)?;
                 }
+                if self.format_version >= 5 && is_removal {
+                    self.state.membership.check_drained_minority(node)?;
+                }
                 if self.format_version >= 5 && !self.state.unfinished_jobs.is_empty() {
                     self.state.membership.check_remaining_executors(node)?;
                 }

@@ -264,6 +264,19 @@ async fn a_majority_can_be_removed_but_not_only_drained() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_removal_that_would_leave_a_drained_majority_is_rejected() {
+    let cluster = Cluster::start(8).await;
+    for node in 4..8 {
+        cluster.propose(0, Command::Drain { node }).await.unwrap();
+    }
+    let refusal = cluster.propose(0, Command::Remove { node: 3 }).await;
+    assert!(matches!(refusal, Err(ControlError::Rejected(Rejection::InvalidCommand(_)))));
+    for node in [7, 3] {
+        cluster.propose(0, Command::Remove { node }).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn disks_that_are_down_before_the_first_repair_are_in_the_ledger() {
     let mut cluster = Cluster::start(7).await;
     (4..7).for_each(|node| cluster.crash_node(node));
