@@ -18,6 +18,8 @@ A commit checks the file's link count after its sync, and repeats the write in a
 each second, and any segment at a verification. It copies the objects that a descriptor still reads, and reports the others as
 lost.
 
+A commit to a deleted log fails in the same way, until a rewrite or a restart.
+
 ## Test
 
 `crates/store/tests/running_damage.rs`.

@@ -4,7 +4,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Possible losses
 
-- A log or a table's file that is deleted under a running node counts as intact until the next rewrite or start.
+- A table's run that is deleted under a running node counts as intact until its next merge or the next start.
 
 ## Possible wrong answers
 

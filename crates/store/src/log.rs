@@ -174,6 +174,9 @@ impl Writer {
             }
         }
         self.file.sync()?;
+        if self.file.is_unlinked() {
+            return Err(Error::corrupt(self.file.name(), "the file was deleted; restart the node"));
+        }
         // The header is written at every commit, so its block stays.
         let start = self.header.synced_length.max(RELEASE_BLOCK_BYTES);
         self.file.release_appended_range(start..end);

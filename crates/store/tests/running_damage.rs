@@ -4,7 +4,7 @@ mod common;
 
 use common::Process;
 use hashfold_model::{Hash, Object};
-use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions, RealDisk, Table, TableOptions};
+use hashfold_store::{Disk, Log, ObjectStore, ObjectStoreOptions, RealDisk, Table, TableOptions};
 use std::time::Duration;
 
 const FIRST_SEGMENT: &str = "objects.durable.00000000.segment";
@@ -94,4 +94,19 @@ async fn a_table_whose_log_is_truncated_keeps_its_updates_and_takes_more() {
             assert_eq!(table.get(&create_key(number)).unwrap().unwrap(), &[number; 1000][..]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_log_acknowledges_nothing_until_it_is_rewritten() {
+    let mut process = Process::new(0);
+    let open_log = |process: &Process| Log::open(process.share_disk(), "test", &process.tasks);
+    let (log, _) = open_log(&process).unwrap();
+    process.disk.remove_file("test.log").unwrap();
+    log.append(b"first");
+    log.sync().await.unwrap_err();
+    log.rewrite(vec!["first".into()]).await.unwrap();
+    log.append(b"second");
+    log.sync().await.unwrap();
+    process.restart(true);
+    assert_eq!(open_log(&process).unwrap().1.records, ["first", "second"]);
 }
