@@ -11,6 +11,18 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 const LIMIT_GROWTH_FACTOR: u64 = 16;
+/// An execution gets the fuel that the receipt states, within these bounds: from a few seconds to
+/// 16 times the default limit.
+const MIN_FUEL_CEILING: u64 = 10_000_000_000;
+const MAX_FUEL_CEILING: u64 = 32_000_000_000_000;
+const THUNK_COUNT_CEILING: u64 = 4_000_000;
+
+/// How far a replay raises its limits. An untrusted receipt may claim a result for an endless step.
+#[derive(Clone, Copy)]
+struct Ceilings {
+    fuel: u64,
+    thunk_count: u64,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -27,6 +39,8 @@ pub enum ReplayError {
     /// An exceeded limit or a failure of this machine, which says nothing about the receipt.
     #[error("the replay did not finish: {0}")]
     Aborted(Box<EvaluationError>),
+    #[error("the replay did not finish within its limits: {0}")]
+    LimitReached(Box<EvaluationError>),
     #[error("the receipt states result {expected}, but the replay gave {found}")]
     Mismatch { expected: Hash, found: String },
 }
@@ -66,13 +80,15 @@ impl Replay {
 }
 
 /// Without `expected_key`, the signature shows only that the receipt is intact, not who issued it.
+/// With `is_unlimited`, the replay of a false receipt may never end.
 pub fn replay_bundle(
     Bundle { manifest, objects }: Bundle,
     expected_key: Option<PublicKey>,
     engine: Arc<dyn Engine>,
+    is_unlimited: bool,
 ) -> Result<Replay, ReplayError> {
     let files = ObjectFiles::new(objects);
-    let result = replay_manifest(&manifest, files.clone(), expected_key, engine);
+    let result = replay_manifest(&manifest, files.clone(), expected_key, engine, is_unlimited);
     result.map_err(|error| files.take_read_error().map_or(error, ReplayError::Read))
 }
 
@@ -81,6 +97,7 @@ fn replay_manifest(
     files: ObjectFiles,
     expected_key: Option<PublicKey>,
     engine: Arc<dyn Engine>,
+    is_unlimited: bool,
 ) -> Result<Replay, ReplayError> {
     let (receipt, signing_key) = Receipt::from_envelope(&manifest.receipt)?;
     if let Some(expected) = expected_key.filter(|expected| *expected != signing_key) {
@@ -89,17 +106,25 @@ fn replay_manifest(
     let mut store = Objects::with_source(files.clone());
     let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
     store.insert_object(resolved_thunk);
-    let options = EvaluatorOptions { limits: receipt.limits, ..Default::default() };
+    let ceilings = match is_unlimited {
+        true => Ceilings { fuel: u64::MAX, thunk_count: u64::MAX },
+        false => Ceilings {
+            fuel: receipt.limits.fuel.clamp(MIN_FUEL_CEILING, MAX_FUEL_CEILING),
+            thunk_count: THUNK_COUNT_CEILING,
+        },
+    };
+    let limits = Limits { fuel: receipt.limits.fuel.min(ceilings.fuel), ..receipt.limits };
+    let options = EvaluatorOptions { limits, ..Default::default() };
     let mut evaluator = Evaluator::new(engine, store, options);
     if manifest.covers_ancestry {
         for argument in &receipt.arguments {
             if let (Some(computation), Some(expected)) = (argument.computation, argument.hash) {
-                confirm_result(&mut evaluator, computation, expected)?;
+                confirm_result(&mut evaluator, computation, expected, ceilings)?;
             }
         }
     }
-    if confirm_result(&mut evaluator, receipt.resolved_key, receipt.result.hash)? != receipt.result
-    {
+    let (key, expected) = (receipt.resolved_key, receipt.result);
+    if confirm_result(&mut evaluator, key, expected.hash, ceilings)? != expected {
         return Err(ReplayError::InconsistentReceipt(receipt.computation));
     }
     let mut objects = std::mem::take(evaluator.objects_mut());
@@ -144,34 +169,35 @@ fn load_resolved_thunk(store: &mut Objects, receipt: &Receipt) -> Result<Object,
 fn evaluate_with_rising_limits(
     evaluator: &mut Evaluator,
     thunk: Hash,
+    ceilings: Ceilings,
 ) -> Result<Handle, EvaluationError> {
     loop {
         let result = evaluator.evaluate_thunk(thunk).result;
         let Err(EvaluationError { cause: Cause::Abort(abort), .. }) = &result else {
             return result;
         };
-        if !raise_limits(evaluator.options_mut(), abort) {
+        if !raise_limits(evaluator.options_mut(), abort, ceilings) {
             return result;
         }
     }
 }
 
 /// Returns whether another attempt may avoid `abort`.
-fn raise_limits(options: &mut EvaluatorOptions, abort: &Abort) -> bool {
-    let raise = |limit: &mut u64| {
-        let previous =
-            std::mem::replace(limit, (*limit).max(1).saturating_mul(LIMIT_GROWTH_FACTOR));
-        previous < *limit
+fn raise_limits(options: &mut EvaluatorOptions, abort: &Abort, ceilings: Ceilings) -> bool {
+    let raise = |limit: &mut u64, ceiling: u64| {
+        let raised = (*limit).max(1).saturating_mul(LIMIT_GROWTH_FACTOR).min(ceiling);
+        std::mem::replace(limit, raised) < raised
     };
-    let Limits { memory_bytes, fuel, output_bytes } = &mut options.limits;
-    match abort {
-        _ if abort.depends_on_engine() => {
-            std::mem::replace(&mut options.limits, Limits::UNBOUNDED) != Limits::UNBOUNDED
+    let Abort::Limit(limit) = abort else { return false };
+    match limit {
+        Limit::Fuel(_) => raise(&mut options.limits.fuel, ceilings.fuel),
+        Limit::MemoryBytes(_) => raise(&mut options.limits.memory_bytes, u64::MAX),
+        Limit::OutputBytes(_) => raise(&mut options.limits.output_bytes, u64::MAX),
+        Limit::ThunkCount(_) => raise(&mut options.max_thunk_count, ceilings.thunk_count),
+        Limit::AwaitDepth(_) => raise(&mut options.max_await_depth, u64::MAX),
+        Limit::StackBytes(_) | Limit::CompilationMilliseconds(_) | Limit::CompilationBytes(_) => {
+            false
         }
-        Abort::Limit(Limit::ThunkCount(_)) => raise(&mut options.max_thunk_count),
-        Abort::Limit(Limit::AwaitDepth(_)) => raise(&mut options.max_await_depth),
-        Abort::Limit(_) => [memory_bytes, fuel, output_bytes].map(raise).contains(&true),
-        _ => false,
     }
 }
 
@@ -179,8 +205,9 @@ fn confirm_result(
     evaluator: &mut Evaluator,
     thunk: Hash,
     expected: Hash,
+    ceilings: Ceilings,
 ) -> Result<Handle, ReplayError> {
-    let found = match evaluate_with_rising_limits(evaluator, thunk) {
+    let found = match evaluate_with_rising_limits(evaluator, thunk, ceilings) {
         Ok(handle) if handle.hash == expected => return Ok(handle),
         Ok(handle) => handle.hash.to_string(),
         Err(error) => match error.cause {
@@ -188,6 +215,9 @@ fn confirm_result(
             Cause::UnknownObject(hash)
             | Cause::Abort(Abort::MissingObject(Handle { hash, .. })) => {
                 return Err(ReplayError::MissingObject(hash));
+            }
+            Cause::Abort(Abort::Limit(Limit::Fuel(_) | Limit::ThunkCount(_))) => {
+                return Err(ReplayError::LimitReached(Box::new(error)));
             }
             _ => return Err(ReplayError::Aborted(Box::new(error))),
         },

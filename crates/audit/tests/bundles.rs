@@ -84,7 +84,7 @@ fn list_records(
 }
 
 fn replay(bundle: Bundle) -> Result<Replay, ReplayError> {
-    replay_bundle(bundle, Some(SIGNER.public_key()), SANDBOX.clone())
+    replay_bundle(bundle, Some(SIGNER.public_key()), SANDBOX.clone(), false)
 }
 
 fn replay_edited(
@@ -113,6 +113,25 @@ fn receipt_whose_limits_are_too_low_is_replayed() {
 }
 
 #[test]
+fn replay_of_a_result_that_is_claimed_for_an_endless_step_ends() {
+    let mut builder = GraphBuilder::default();
+    let module =
+        builder.add_literal(include_bytes!("../../../procedures/modules/toolbox.wasm")[..].into());
+    let args = vec!["spin".into(), "forever".into()];
+    let operation = Operation::Apply(Application { args, ..Default::default() });
+    builder.add_step(&operation, &[Argument::Object(module)], Limits::default()).unwrap();
+    let (graph, hashes) = builder.finish();
+    let (result, limits) = (Object::from_blob("42"), Limits { fuel: 1000, ..Limits::default() });
+    let receipt = Receipt::new(&graph.get_thunk(0, &hashes), |_| result.handle(), limits, 0);
+    let (mut objects, _) = list_contents(&graph, &receipt, true);
+    objects.push(Object::from_blob(graph.literals()[0].clone()));
+    objects.dedup_by_key(|object| object.handle());
+    let manifest = Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry: true };
+    let error = replay(Bundle::read(&write_bundle(&objects, &manifest)[..]).unwrap()).err();
+    assert!(matches!(error, Some(ReplayError::LimitReached(_))), "{error:?}");
+}
+
+#[test]
 fn signed_but_false_receipt_is_refuted() {
     let other = Object::from_blob("4").handle();
     let error = replay_edited(false, |receipt| receipt.result = other).err().unwrap();
@@ -138,7 +157,7 @@ fn other_key_changed_statement_and_missing_object_are_errors() {
     let create_bundle =
         |objects: &[_]| Bundle::read(&write_bundle(objects, &manifest)[..]).unwrap();
     let other_key = Signer::from_secret(b"other").public_key();
-    let result = replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone());
+    let result = replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone(), false);
     assert!(matches!(result, Err(ReplayError::WrongKey { .. })));
 
     let mut envelope = serde_json::to_value(&manifest.receipt).unwrap();

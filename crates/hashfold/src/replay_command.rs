@@ -3,7 +3,7 @@
 use crate::descriptor::duplicate_descriptor;
 use crate::destination::{is_standard_output, write_file};
 use crate::{ExitStatus, output::Output};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use hashfold_audit::{Bundle, PublicKey, Replay, ReplayError, replay_bundle};
 use hashfold_client::api::{Answer, AnswerStatus};
@@ -24,6 +24,9 @@ pub struct ReplayArguments {
     /// Require a receipt signed by this key, as printed by `receipt-key`
     #[arg(long, value_name = "KEY")]
     public_key: Option<PublicKey>,
+    /// Allow any fuel and number of thunks; the replay of a false receipt may then never end
+    #[arg(long)]
+    unlimited: bool,
 }
 
 struct ReplayedResult(Replay);
@@ -42,13 +45,17 @@ fn convert_error(error: ReplayError) -> anyhow::Error {
     let status = match error {
         ReplayError::Mismatch { .. } => ExitStatus::DeterminismFault,
         ReplayError::Aborted(_) => ExitStatus::StepFailed,
+        ReplayError::LimitReached(_) => {
+            let error = anyhow!("{error}; pass --unlimited if you trust the bundle to finish");
+            return error.context(ExitStatus::StepFailed);
+        }
         _ => return error.into(),
     };
     anyhow::Error::new(error).context(status)
 }
 
 pub fn run_replay(
-    ReplayArguments { bundle: path, output: result_path, public_key }: ReplayArguments,
+    ReplayArguments { bundle: path, output: result_path, public_key, unlimited }: ReplayArguments,
     is_json: bool,
 ) -> Result<ExitStatus> {
     let describe_path = || path.display().to_string();
@@ -62,12 +69,17 @@ pub fn run_replay(
         };
     let bundle = bundle.with_context(describe_path)?;
     let compiler_thread_count = crate::node_command::get_core_count() as usize;
-    let sandbox = Sandbox::new(SandboxOptions { compiler_thread_count, ..Default::default() })?;
+    let sandbox = Sandbox::new(SandboxOptions {
+        compiler_thread_count,
+        always_uses_fallback: true,
+        ..Default::default()
+    })?;
     hashfold_sandbox::run_self_test(&sandbox)
         .context("this machine computes wrong results in the sandbox's self-test")?;
     // An awaited thunk is executed below the frames of the step that awaits it.
     let builder = std::thread::Builder::new().stack_size(2 * EXECUTION_STACK_BYTES);
-    let thread = builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox)))?;
+    let thread =
+        builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox), unlimited))?;
     let result = thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload));
     let mut replay = result.map_err(convert_error)?;
     let Replay { signing_key, execution_count, .. } = replay;

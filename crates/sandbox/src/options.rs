@@ -62,6 +62,8 @@ pub struct SandboxOptions {
     pub backend: Backend,
     pub nan_canonicalization: NanCanonicalization,
     pub memory_allocator: MemoryAllocator,
+    /// Gives every execution the larger stack and the second back end that an unbounded one gets.
+    pub always_uses_fallback: bool,
     /// Without it, every result is in memory.
     pub spill: Option<SpillOptions>,
 }
@@ -79,6 +81,7 @@ impl Default for SandboxOptions {
             backend: Backend::default(),
             nan_canonicalization: NanCanonicalization::default(),
             memory_allocator: MemoryAllocator::default(),
+            always_uses_fallback: false,
             spill: None,
         }
     }

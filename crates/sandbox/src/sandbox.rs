@@ -249,7 +249,7 @@ impl Engine for Sandbox {
         let key = self.create_module_key(&get_module(request).hash, request.code);
         let mut execution = self.execute_with_code(request, key, host);
         for uses_winch in [key.uses_winch, !key.uses_winch] {
-            if request.limits.is_unbounded()
+            if (request.limits.is_unbounded() || self.options.always_uses_fallback)
                 && execution.result.as_ref().is_err_and(Abort::depends_on_engine)
             {
                 let key = ModuleKey { uses_winch, is_private: true, is_fallback: true, ..key };
