@@ -21,7 +21,7 @@ member that could execute it, and says so in `waiting_for`. `verify` fails after
 no such member. An aborted check now also fails the settled outputs that depend on its step.
 
 A cluster with a single member still repeats its own executions. It has no other node by construction, no promise covers
-it, and refusing would stop `verify` in every development cluster.
+it, and refusing would stop `verify` in every development cluster. It [says so](single-node-check-is-silent.md).
 
 ## Test
 

@@ -5,7 +5,7 @@ use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Path, Query, create_binary_response};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, body::Body, extract::State};
+use axum::{Json, body::Body, extract::State, http::HeaderValue};
 use hashfold_client::api::binary::{MAX_HASH_COUNT, encode_value};
 use hashfold_client::api::{Answer, AnswerRecord, AnswerStatus, ErrorCode};
 use hashfold_model::Hash;
@@ -139,5 +139,13 @@ async fn verify_step(
     gateway.write_limiter.admit_request(caller.tenant)?;
     let answer =
         gateway.node.jobs.verify_step(caller.tenant, computation, ancestry.unwrap_or(false)).await;
-    create_step_response(formats, computation, answer)
+    Ok(mark_single_node_check(&gateway, create_step_response(formats, computation, answer)?))
+}
+
+/// Tells the client of a check that the cluster has no other node than the executor for it.
+pub(super) fn mark_single_node_check(gateway: &Gateway, mut response: Response) -> Response {
+    if gateway.node.control().subscribe_view().borrow().members().len() == 1 {
+        response.headers_mut().insert("hashfold-check", HeaderValue::from_static("same-node"));
+    }
+    response
 }

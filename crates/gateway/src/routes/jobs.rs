@@ -1,6 +1,7 @@
 //! Routes that submit, observe and cancel jobs.
 
 use super::billing::convert_usage;
+use super::computations::mark_single_node_check;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Path, Query};
@@ -344,7 +345,8 @@ async fn submit_job(
     }
     drop(submission);
     let report = gateway.poll_job(caller.tenant, job, milestone, timeout_ms);
-    Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
+    let response = create_report_response(formats, &report.await.map_err(convert_error(job))?);
+    Ok(if execute_twice { mark_single_node_check(&gateway, response) } else { response })
 }
 
 /// Compile the procedures of the first steps of a graph that is about to be submitted

@@ -143,6 +143,9 @@ impl Context {
     ) -> anyhow::Result<ExitStatus> {
         let running = self.start_job(arguments, Milestone::Finished, output_directory.is_some());
         let report = running.await?;
+        if arguments.execute_twice {
+            self.warn_about_single_node().await;
+        }
         self.finish_job(&report, output_directory).await
     }
 
@@ -151,6 +154,9 @@ impl Context {
         arguments: &SubmissionArguments,
     ) -> anyhow::Result<()> {
         let status = self.start_job(arguments, Milestone::Accepted, false).await?.status;
+        if arguments.execute_twice {
+            self.warn_about_single_node().await;
+        }
         Ok(self.output.write_record(&status, || status.job.to_string())?)
     }
 

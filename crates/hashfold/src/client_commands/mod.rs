@@ -192,6 +192,9 @@ impl Context {
             }
             Verify { computation, ancestry } => {
                 let result = self.client.verify_step(computation, ancestry).await;
+                if result.is_ok() {
+                    self.warn_about_single_node().await;
+                }
                 return self.print_answer(computation, result);
             }
             Audit(command) => return self.run_audit_command(command).await,

@@ -32,6 +32,17 @@ impl Context {
         Ok(ExitStatus::from_answers(&answers))
     }
 
+    /// A cluster of one node has no other node for a check.
+    pub(super) async fn warn_about_single_node(&self) {
+        if self.client.get_cluster_status().await.is_ok_and(|status| status.members.len() == 1) {
+            self.progress.clear();
+            eprintln!(
+                "warning: the cluster has one node, which repeats its own executions, so this \
+                 check cannot confirm that the machine computes correctly"
+            );
+        }
+    }
+
     /// Prints the result of `eval` or `verify`, for which an unknown computation is bad input.
     pub(super) fn print_answer(
         &mut self,
