@@ -89,7 +89,6 @@ ext4 indexes about 250,000 directory blocks without `large_dir`, which we estima
   that this reading found: decoding a binary graph, and compilation.
 - A started job counts toward `queued_step_count` by its labels, so unlabelled steps of a binary graph
   count only at submission.
-- `CLOCK_MONOTONIC` stops during a system suspend, so a lease can outlast it. `docs/guarantees.md` says so.
 - A pipe receives a large blob before the client's own check. Verifying each chunk would need the chunk
   hashes in the download protocol. `docs/cli.md` says so.
 - A non-ASCII name in a NetCDF-3 file is decoded as Latin-1, as xarray's SciPy engine does.

@@ -55,5 +55,5 @@ kept its outcome, and later jobs used it.
 | The same, but only a writer's parents are ever refused | Chosen. The stored format is unchanged, and a key with fewer than 64 parents costs nothing more. |
 
 There was also a race: a parent recorded after the search, but before its node knew the fault. The
-search is now repeated after the fault has propagated, until it finds nothing new. That race is argued,
-not tested. The cost is that a fault's size in the control state has no bound but its dependents.
+search is now repeated after the fault has propagated, until it finds nothing new. [A test](bugs/kb71-new-parent-misses-fault.md)
+covers that race. The cost is that a fault's size in the control state has no bound but its dependents.

@@ -19,7 +19,7 @@ awaits a thunk that was a memo hit. A recursion stays below `await_depth` only b
 | Give `verify` and `replay` options for limits | An auditor cannot know the values. Not built. |
 | Execute a step that has an outcome without limits | Chosen. Execution is deterministic, so an outcome proves that the step finishes. It stores nothing, and covers old records. |
 
-The cost: if faulty hardware gave an outcome to a step that never finishes, its check runs until it is cancelled.
+The cost: if faulty hardware gave an outcome to a step that never finishes, its check runs [until its timeout](bugs/kb29-check-of-endless-step.md).
 A graph cannot ask for `Limits::UNBOUNDED`, since that would lift `await_depth` for a new step.
 
 A wrong guess: that everything a finished step awaits also finishes. A thunk with one failed argument has failed, even if

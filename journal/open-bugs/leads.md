@@ -8,11 +8,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Possible wrong answers
 
-- With `--execute-twice` and a budget, a failure outcome is published without its check (`list_new_publications`).
-- A node whose results are only doubted still executes, and can return a new wrong result until a check proves it faulty.
-- A witness has no code origin if the module leaves both caches during the execution.
-- `would_check_own_reduction` takes an unreachable record as absent, so a node may then check its own tail call.
-- A node whose suspicion the log rejects is not doubted either. An output that failed through a suspect's step is not reviewed.
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 

@@ -9,6 +9,7 @@ use crate::record::{
     Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
 };
 use crate::shared::Shared;
+use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use crate::{
     Applied, Command, ControlError, ControlOptions, ControlStatus, Faults, JobEntry,
@@ -80,7 +81,10 @@ impl Control {
         };
         let (log_file, contents, table) = tasks.run_blocking(open_files).await?;
         transport.set_addresses(options.peers.iter().cloned());
-        let shared = Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup));
+        let lease_duration = options.tuning.lease_duration;
+        let detector = SuspendDetector::new(options.read_suspended_time, lease_duration);
+        let shared =
+            Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup, detector));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let is_disk_empty = matches!(contents, LogContents::Empty(_));
@@ -94,7 +98,6 @@ impl Control {
         snapshot::register_handlers(&shared);
         crate::rollback::register_handlers(&shared);
 
-        let lease_duration = options.tuning.lease_duration;
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
@@ -152,7 +155,9 @@ impl Control {
     }
 
     pub async fn wait_until_ready(&self) {
-        drop(self.shared.lease.subscribe().wait_for(|lease| lease.is_valid()).await);
+        drop(
+            self.shared.lease.subscribe().wait_for(|lease| self.shared.is_lease_valid(lease)).await,
+        );
     }
 
     /// Returns once `command` is committed and applied on this node, retrying across elections.

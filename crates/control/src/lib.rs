@@ -29,6 +29,7 @@ mod root_set;
 mod shared;
 mod snapshot;
 mod state;
+mod suspension;
 mod table;
 
 pub use command::{
@@ -49,7 +50,7 @@ pub use state::retention::{
     CLOCK_STEP_MS, Protection, RetentionCommand, TenantRetention, TreeRoot,
 };
 pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
-pub use state::{Doubts, Faults, ReviewCommand};
+pub use state::{Doubts, Faults, NO_NODE, ReviewCommand};
 pub use state::{DrainState, MembershipCommand};
 pub use state::{Payment, Settlement, StatementState, Verification};
 pub use state::{ProvisionalPayment, ProvisionalQueue, Refund};

@@ -1,6 +1,7 @@
 //! How a node finds its cluster, and the protocol's timeouts and limits.
 
 use crate::FoundingPermit;
+use crate::suspension::read_suspended_time;
 use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -39,6 +40,8 @@ pub struct ControlOptions {
     pub founding_permit: Arc<dyn FoundingPermit>,
     /// Must differ at every start: it distinguishes this process and a new disk from earlier ones.
     pub seed: u64,
+    /// The total time for which the machine was suspended, which the monotonic clock omits.
+    pub read_suspended_time: fn() -> Duration,
     pub tuning: Tuning,
 }
 
@@ -50,7 +53,8 @@ impl ControlOptions {
         seed: u64,
         founding_permit: Arc<dyn FoundingPermit>,
     ) -> Self {
-        Self { descriptor, peers, bootstrap, founding_permit, seed, tuning: Tuning::default() }
+        let tuning = Tuning::default();
+        Self { descriptor, peers, bootstrap, founding_permit, seed, read_suspended_time, tuning }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::consensus::BarrierProgress;
 use crate::state::{Faults, State};
+use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use hashfold_model::{ClusterView, NodeIndex};
 use hashfold_transport::{Tasks, Transport, watch};
@@ -30,12 +31,6 @@ pub struct LeaseStatus {
     pub propagated_index: u64,
 }
 
-impl LeaseStatus {
-    pub fn is_valid(&self) -> bool {
-        self.expires_at.is_some_and(|expires_at| Instant::now() < expires_at)
-    }
-}
-
 pub struct Shared {
     pub transport: Transport,
     pub tasks: Tasks,
@@ -50,6 +45,7 @@ pub struct Shared {
     pub faults_changed_at: Mutex<Instant>,
     pub jobs: watch::Sender<()>,
     pub lease: watch::Sender<LeaseStatus>,
+    suspend_detector: SuspendDetector,
     pub status: Mutex<ControlStatus>,
     /// The latest barrier ticket that a reader took.
     pub barrier_ticket: AtomicU64,
@@ -63,7 +59,13 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(transport: Transport, tasks: Tasks, table: LocalTable, wakeup: Arc<Notify>) -> Self {
+    pub fn new(
+        transport: Transport,
+        tasks: Tasks,
+        table: LocalTable,
+        wakeup: Arc<Notify>,
+        suspend_detector: SuspendDetector,
+    ) -> Self {
         Self {
             transport,
             tasks,
@@ -74,6 +76,7 @@ impl Shared {
             faults_changed_at: Mutex::new(Instant::now()),
             jobs: watch::Sender::default(),
             lease: watch::Sender::default(),
+            suspend_detector,
             status: Mutex::default(),
             barrier_ticket: AtomicU64::new(0),
             barrier: watch::Sender::default(),
@@ -84,7 +87,13 @@ impl Shared {
     }
 
     pub fn has_lease(&self) -> bool {
-        self.lease.borrow().is_valid()
+        self.is_lease_valid(&self.lease.borrow())
+    }
+
+    pub fn is_lease_valid(&self, lease: &LeaseStatus) -> bool {
+        lease.expires_at.is_some_and(|expires_at| {
+            !self.suspend_detector.is_lease_void(expires_at) && Instant::now() < expires_at
+        })
     }
 
     fn has_view(&self) -> bool {
@@ -97,7 +106,7 @@ impl Shared {
     }
 
     pub fn publish_lease(&self, lease: LeaseStatus) {
-        if lease.is_valid() {
+        if self.is_lease_valid(&lease) {
             self.is_rolled_back.store(false, Ordering::SeqCst);
             if !self.has_view() {
                 self.publish_view();

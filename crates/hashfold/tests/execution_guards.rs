@@ -145,3 +145,48 @@ fn python_with_numpy_compiles_within_the_default_limits() {
     let output = cluster.expect_success(&["run", "graph.jsonl"]);
     assert_eq!(cluster.get_result(&output.find_record("step")), b"4.5\n");
 }
+
+#[test]
+fn endless_arguments_of_a_failed_thunk_are_stopped() {
+    let cluster = Cluster::start_with(1, &["--slots", "2"], &[]);
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "recursion", "file": get_module_path("recursion")}));
+    // The second endless step takes the slot of the failing one, which the waiter needs.
+    graph.add_step("first", "spin forever 1", &[]);
+    graph.add_step("failing", "exit 3", &[]);
+    graph.add_step("second", "spin forever 2", &[]);
+    graph.add_step("consumer", "sum", &["first", "failing", "second"]);
+    graph.add_line(json!({"name": "waiter", "procedure": "recursion", "args": ["try"],
+        "thunks": {"0": "consumer"}}));
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let job = cluster.submit_job("graph.jsonl");
+    wait_until("the job's end", || cluster.get_job_status(&job)["state"] == "succeeded");
+    let record = cluster.expect_success(&["wait", &job]).find_record("waiter");
+    assert_eq!(cluster.get_result(&record), b"failed");
+}
+
+#[test]
+fn a_cluster_of_one_node_says_that_it_checks_its_own_executions() {
+    for node_count in [1, 2] {
+        let cluster = Cluster::start(node_count);
+        write_step(&cluster, "echo done");
+        let run = cluster.expect_success(&["run", "graph.jsonl", "--execute-twice"]);
+        let record = run.find_record("step");
+        let computation = get_text(&record, "computation");
+        let submission = cluster.expect_success(&["submit", "graph.jsonl", "--execute-twice"]);
+        for output in [run, submission, cluster.expect_success(&["verify", computation])] {
+            assert_eq!(output.stderr.contains("repeats its own executions"), node_count == 1);
+        }
+        let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+        let graph = json!({"name": "head", "select": "text", "offset": 0, "length": 1});
+        let graph = format!("{}\n{graph}\n", json!({"name": "text", "text": "text"}));
+        for (route, body) in [
+            (format!("POST /v1/computations/{computation}/verify"), ""),
+            ("POST /v1/jobs?execute_twice=true&wait=finished".into(), &graph),
+        ] {
+            let response = common::send_request(&endpoint, Some(&token), &route, body.as_bytes());
+            let headers = response.expect_status(200).headers;
+            assert_eq!(headers.contains_key("hashfold-check"), node_count == 1, "{route}");
+        }
+    }
+}

@@ -127,6 +127,11 @@ define_rpc!(ReportSteps, 402, bool);
 pub struct EndRun(pub RunId);
 define_rpc!(EndRun, 403, ());
 
+/// Stops the run's steps, and keeps its values live.
+#[derive(Serialize, Deserialize)]
+pub struct StopSteps(pub RunId);
+define_rpc!(StopSteps, 441, ());
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Persistence {
     Durable,

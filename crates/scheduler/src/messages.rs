@@ -27,6 +27,8 @@ pub struct RunContext {
     /// The run repeats earlier executions. It pays nothing, returns nothing, and is sampled only
     /// if it is also resumed.
     pub is_check: bool,
+    /// The run, or one that encloses it, is a further execution of a faulted step.
+    pub is_arbitration: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
     pub is_resumed: bool,
     /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
@@ -68,6 +70,7 @@ impl RunContext {
             depth: 0,
             executes_twice: false,
             is_check: false,
+            is_arbitration: false,
             is_resumed: false,
             suspects: Vec::new(),
             requires_bytes: false,
@@ -307,6 +310,8 @@ pub struct FinishedStep {
     pub witness: Option<Witness>,
     /// After such a hit, a node that executed the step's first reduction.
     pub hit_witness: Option<NodeIndex>,
+    /// It was a hit on an execution that the tenant has not paid for, and no second node has made.
+    pub is_unchecked_hit: bool,
     /// The step had [`ExecutionMode::Check`], and so used the code that the check asked for.
     pub is_check: bool,
     /// Three nodes have synced the value.

@@ -214,7 +214,8 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
         let list_suspects =
             |node: &Node| node.control().subscribe_faults().borrow().suspects().to_vec();
         let corrupting_node = cluster.settings.corruption.map(|(index, _)| index);
-        let mut suspects = nodes.iter().flat_map(list_suspects);
+        let suspects = nodes.iter().flat_map(list_suspects);
+        let mut suspects = suspects.filter(|(index, _)| *index != hashfold_control::NO_NODE);
         if let Some((index, _)) = suspects.find(|(index, _)| Some(*index) != corrupting_node) {
             let description = format!("node {index} is suspect, but corrupts nothing");
             return cluster.checker.report_violation(Promise::Doubt, description);

@@ -30,7 +30,7 @@ pub use history::HistoryPoint;
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
-pub use reviews::{Doubts, ReviewCommand};
+pub use reviews::{Doubts, NO_NODE, ReviewCommand};
 pub use statements::{Payment, Settlement, StatementState, Verification};
 pub use version_1::StateV1;
 pub use version_2::StateV2;

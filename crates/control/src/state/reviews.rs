@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 /// No disk has it, so the node can still become suspect after its results were doubted.
 const NO_INCARNATION: u32 = u32::MAX;
+/// No member has it, so doubting it doubts only the outcomes that used run-time thunks.
+pub const NO_NODE: NodeIndex = NodeIndex::MAX;
 
 /// Counts the reasons to doubt results that were published before them. Both counts only grow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +58,9 @@ pub enum ReviewCommand {
         node: NodeIndex,
         suspect_count: u32,
     },
+    /// Precedes faults whose dependants may not all be listed, and doubts the results of [`NO_NODE`].
+    /// It is ignored if all these keys are faulted already, so a node can repeat its proposal.
+    DoubtDependants(Vec<Hash>),
 }
 
 impl Faults {
@@ -66,6 +71,12 @@ impl Faults {
 }
 
 impl State {
+    fn doubt_results(&mut self, node: NodeIndex) {
+        let faults = Arc::make_mut(&mut self.faults);
+        faults.suspects.push((node, NO_INCARNATION));
+        faults.log_index = self.position.index;
+    }
+
     /// A majority without an executing node would finish no accepted job.
     fn permits_suspect(&self, node: NodeIndex) -> bool {
         let members = &self.membership.members;
@@ -106,9 +117,12 @@ impl<R: Records> Transaction<'_, R> {
             ReviewCommand::DoubtResults { node, suspect_count } => {
                 let mut later_suspects = state.faults.suspects.iter().skip(suspect_count as usize);
                 if !later_suspects.any(|(index, _)| *index == node) {
-                    let faults = Arc::make_mut(&mut state.faults);
-                    faults.suspects.push((node, NO_INCARNATION));
-                    faults.log_index = state.position.index;
+                    state.doubt_results(node);
+                }
+            }
+            ReviewCommand::DoubtDependants(keys) => {
+                if !keys.iter().all(|key| state.faults.contains(key)) {
+                    state.doubt_results(NO_NODE);
                 }
             }
             ReviewCommand::AddDescendants(fault) => {

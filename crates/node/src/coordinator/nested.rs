@@ -3,7 +3,7 @@
 use super::Coordinator;
 use super::{RunDriver, RunGoal};
 use crate::jobs::describe_step_error;
-use crate::rpc::{CALL_TIMEOUT, ReportSpending};
+use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
 use crate::worker::{Hold, Stop, WorkerJob};
 use futures::future::join_all;
 use hashfold_model::{
@@ -170,7 +170,7 @@ impl Coordinator {
         if let Some(node) = request.preferred_worker {
             progress.prefer_worker(progress.outputs()[0], node);
         }
-        let loading = self.load_records(&mut progress, |_| !request.context.requires_bytes);
+        let loading = self.load_records(&mut progress, |_| true);
         let (locations, ()) =
             tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
         (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));
@@ -215,6 +215,11 @@ impl Coordinator {
             request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
         }
         spending.append(driver.progress.take_spending());
+        // A thunk with a failed argument may have another one that never finishes.
+        if result.is_ok() && driver.progress.count_assigned_steps() > 0 {
+            let workers = driver.progress.iterate_worker_totals().map(|(node, _)| node);
+            self.transport.multicast(&NodeList::from_iter(workers), StopSteps(driver.id));
+        }
         let result =
             result.map(|evaluated| Evaluated { hold: Some(driver.into_hold()), ..evaluated });
 

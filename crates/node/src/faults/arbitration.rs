@@ -5,12 +5,15 @@ use super::{COMPLETION_INTERVAL, RETRY_DELAY};
 use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
 use hashfold_control::{ControlError, Fault, Lookup};
-use hashfold_model::{Evidence, Hash, NodeIndex, Outcome, StepIndex, StepRecord, Witness};
+use hashfold_model::{
+    Evidence, Hash, Kind, NodeIndex, Outcome, StepIndex, StepRecord, Witness, rules,
+};
 use hashfold_replication::Unavailable;
-use hashfold_scheduler::{CheckPurpose, Progress, StepResolution};
-use std::time::Duration;
-use tokio::time::timeout;
+use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::{sync::oneshot, time::timeout};
 
+/// How long an undecided arbitration waits for nodes that are down.
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// One faulty node causes many faults, and each third execution would name the same node.
 const MAX_ARBITRATIONS_PER_RUN: usize = 4;
@@ -22,6 +25,15 @@ struct Dispute {
     /// Under a computation hash, the outcomes may come from different arguments.
     is_resolved_key: bool,
     evidence: [Evidence; 2],
+    /// The step's resolved key, if `key` is none of its own and may belong to one of its tail calls.
+    caller_key: Option<Hash>,
+}
+
+impl Dispute {
+    /// Whether a reduction returned two different thunks, which no step's outcome shows.
+    fn has_thunks(&self) -> bool {
+        self.evidence[0].outcome.get_value().is_some_and(|value| value.kind == Kind::Thunk)
+    }
 }
 
 impl Coordinator {
@@ -36,6 +48,10 @@ impl Coordinator {
         }
         let known = self.get_faults();
         let (tenant, mut additions, mut disputes) = (progress.context().tenant, vec![], vec![]);
+        let mut caller_disputes: Vec<Dispute> = Vec::new();
+        // An arbitration follows only one path of awaits down to its fault.
+        let RunContext { job, is_arbitration, .. } = *progress.context();
+        let max_caller_count = if is_arbitration { 1 } else { MAX_ARBITRATIONS_PER_RUN };
         for step in steps {
             let computation = progress.hashes()[step as usize];
             let keys = progress.compute_resolved_key(step).into_iter().chain([computation]);
@@ -45,15 +61,22 @@ impl Coordinator {
                 let (key, tenants) = (fault.key, vec![tenant]);
                 additions.push(Fault { key, related_keys, tenants, ..Fault::default() });
             }
-            let is_own_key = [progress.compute_resolved_key(step), Some(computation)];
-            if let [first, second] = fault.evidence[..]
-                && is_own_key.contains(&Some(fault.key))
-                && disputes.len() < MAX_ARBITRATIONS_PER_RUN
+            let [first, second] = fault.evidence[..] else { continue };
+            let (key, evidence) = (fault.key, [first, second]);
+            let resolved_key = progress.compute_resolved_key(step);
+            let is_resolved_key = resolved_key == Some(key);
+            let dispute = Dispute { step, key, is_resolved_key, evidence, caller_key: None };
+            if is_resolved_key || key == computation {
+                disputes.extend((disputes.len() < MAX_ARBITRATIONS_PER_RUN).then_some(dispute));
+            } else if resolved_key.is_some_and(|key| known.contains(&key))
+                && caller_disputes.len() < max_caller_count
+                && caller_disputes.iter().all(|dispute| dispute.key != key)
             {
-                let (key, is_resolved_key) = (fault.key, is_own_key[0] == Some(fault.key));
-                disputes.push(Dispute { step, key, is_resolved_key, evidence: [first, second] });
+                let caller_key = resolved_key;
+                caller_disputes.push(Dispute { is_resolved_key: true, caller_key, ..dispute });
             }
         }
+        disputes.append(&mut caller_disputes);
         self.fault_log.commit_faults(additions).await;
         if let Err(error) = self.fault_published_outputs(progress).await {
             tracing::warn!(%error, "cannot fault the published outputs of a run");
@@ -65,26 +88,69 @@ impl Coordinator {
         }
         let steps = disputes.iter().map(|dispute| dispute.step).collect();
         let (coordinator, inputs) = (self.clone(), progress.fork_for_checks(steps));
+        let registration = self.samples.register_job(job);
+        let (sender, receiver) = oneshot::channel::<()>();
         self.tasks.spawn(async move {
-            // Only the step's record tells who executed and compiled it. An arbitration that names no
-            // suspect from a part of the record is repeated with the whole.
-            let mut undecided_disputes = Vec::new();
-            for dispute in disputes {
-                let (record, conclusion) = coordinator.search_disputed_record(&dispute).await;
-                let arbitration = coordinator.arbitrate_dispute(&inputs, &dispute, record);
-                let result = timeout(ARBITRATION_TIMEOUT, arbitration).await;
-                if result.ok().flatten().is_none() && conclusion.is_err() {
-                    undecided_disputes.push(dispute);
-                }
-            }
-            let repeating = async {
-                for dispute in undecided_disputes {
-                    let record = coordinator.wait_for_disputed_record(&dispute).await;
-                    coordinator.arbitrate_dispute(&inputs, &dispute, record).await;
-                }
-            };
+            let undecided_disputes = coordinator.arbitrate_disputes(&inputs, disputes).await;
+            drop(sender);
+            coordinator.release_sample(job, registration).await;
+            let repeating = coordinator.repeat_arbitrations(&inputs, undecided_disputes);
             timeout(ARBITRATION_TIMEOUT, repeating).await.ok();
         });
+        // The job's note in the control log ends with the outermost arbitration.
+        if is_arbitration {
+            receiver.await.ok();
+        }
+    }
+
+    /// Only a step's record tells who executed and compiled it, and only a running node can repeat
+    /// its error. Returns the disputes that lacked either, each with the nodes to wait for.
+    async fn arbitrate_disputes(
+        &self,
+        inputs: &Progress,
+        disputes: Vec<Dispute>,
+    ) -> Vec<(Dispute, Vec<NodeIndex>)> {
+        let mut undecided_disputes = Vec::new();
+        for dispute in disputes {
+            // The run that awaited a thunk arbitrates its fault. Only the outermost run repeats that,
+            // since it is the one that is resumed.
+            let RunContext { depth, is_arbitration, .. } = *inputs.context();
+            if let Some(key) = dispute.caller_key.filter(|_| depth > 0 && !is_arbitration)
+                && !self.may_have_tail_call(&key).await
+            {
+                continue;
+            }
+            let (record, conclusion) = self.search_disputed_record(&dispute).await;
+            match self.arbitrate_dispute(inputs, &dispute, record).await {
+                None if conclusion.is_err() => undecided_disputes.push((dispute, Vec::new())),
+                Some(nodes) if !nodes.is_empty() => undecided_disputes.push((dispute, nodes)),
+                _ => {}
+            }
+        }
+        undecided_disputes
+    }
+
+    async fn repeat_arbitrations(
+        &self,
+        inputs: &Progress,
+        disputes: Vec<(Dispute, Vec<NodeIndex>)>,
+    ) {
+        for (dispute, untested_nodes) in disputes {
+            while untested_nodes.iter().any(|node| self.is_member_down(*node)) {
+                tokio::time::sleep(COMPLETION_INTERVAL).await;
+            }
+            let record = self.wait_for_disputed_record(&dispute).await;
+            self.arbitrate_dispute(inputs, &dispute, record).await;
+        }
+    }
+
+    fn is_member_down(&self, node: NodeIndex) -> bool {
+        self.get_view().find_member(node).is_some_and(|member| !member.is_up)
+    }
+
+    async fn may_have_tail_call(&self, resolved_key: &Hash) -> bool {
+        let key = rules::compute_tail_call_key(resolved_key);
+        !matches!(self.replication.search_step_records(&[key]).await.remove(0), (None, Ok(())))
     }
 
     /// The review of the fault may have ended before this run, without a job that describes them.
@@ -113,7 +179,9 @@ impl Coordinator {
         &self,
         dispute: &Dispute,
     ) -> (Option<StepRecord>, Result<(), Unavailable>) {
-        self.replication.search_step_records(&[dispute.key]).await.remove(0)
+        // The record of a returned thunk has no witnesses.
+        let key = dispute.caller_key.filter(|_| dispute.has_thunks()).unwrap_or(dispute.key);
+        self.replication.search_step_records(&[key]).await.remove(0)
     }
 
     async fn wait_for_disputed_record(&self, dispute: &Dispute) -> Option<StepRecord> {
@@ -126,12 +194,14 @@ impl Coordinator {
     }
 
     /// Executes a faulted step on a third node. The result names a suspect, never a winner.
+    ///
+    /// Returns `None` if it blamed no node, and otherwise the newly doubted nodes that are down.
     async fn arbitrate_dispute(
         &self,
         inputs: &Progress,
         dispute: &Dispute,
         record: Option<StepRecord>,
-    ) -> Option<()> {
+    ) -> Option<Vec<NodeIndex>> {
         let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
         let record = record.unwrap_or_default();
         let faults = self.get_faults();
@@ -146,16 +216,36 @@ impl Coordinator {
         {
             return None;
         }
+        self.begin_resumable_checks(inputs.context()).await;
         let (third, expected) =
             self.execute_dispute(inputs, dispute, CheckPurpose::Requested, &nodes).await?;
-        let mut mismatches = dispute.evidence.iter().filter(|known| known.outcome != expected);
-        let (Some(mismatch), None) = (mismatches.next(), mismatches.next()) else { return None };
         if nodes.contains(&third.executor) {
             return None;
         }
-        let witness = record.find_witness(mismatch);
-        let culprit = self.find_culprit(inputs, dispute, expected, mismatch.node, witness).await;
-        let Some(member) = culprit.and_then(|node| view.find_member(node)) else {
+        let mut mismatches = dispute.evidence.iter().filter(|known| known.outcome != expected);
+        let candidates = match (mismatches.next(), mismatches.next()) {
+            (Some(mismatch), None) => vec![(mismatch, record.find_witness(mismatch))],
+            _ if dispute.has_thunks() => {
+                let find_witness =
+                    |node| record.witnesses.iter().copied().find(|w| w.executor == node);
+                dispute.evidence.iter().map(|known| (known, find_witness(known.node))).collect()
+            }
+            _ => return None,
+        };
+        let mut culprits = BTreeSet::new();
+        for (Evidence { node, .. }, witness) in &candidates {
+            culprits.extend(self.find_culprit(inputs, dispute, expected, *node, *witness).await);
+        }
+        // If both candidates contradict the third node, that one may be faulty.
+        let culprit = culprits.first().copied().filter(|_| culprits.len() == 1);
+        if let Some(node) = culprit
+            && self.mark_suspect(node).await
+        {
+            return Some(Vec::new());
+        }
+
+        let (mut doubted_nodes, mut suspect_count) = (Vec::from_iter(culprit), u32::MAX);
+        for (mismatch, witness) in candidates {
             // With equal inputs, the executor or its code is at fault even if neither repeats it.
             // An outcome of format 1 has no witness, and any earlier suspect has put it in doubt.
             let checksum = mismatch.outcome.compute_checksum();
@@ -163,23 +253,41 @@ impl Coordinator {
                 && record.witnesses.iter().all(|witness| witness.outcome_checksum != checksum);
             let has_equal_inputs = dispute.is_resolved_key
                 && witness.map_or(is_format_1, |witness| witness.is_self_contained);
-            let compiler = witness.and_then(|witness| witness.find_remote_compiler());
-            let nodes = match culprit {
-                Some(node) => vec![node],
-                None if has_equal_inputs => [mismatch.node].into_iter().chain(compiler).collect(),
-                None => return None,
-            };
-            let suspect_count = witness.map_or(0, |witness| witness.suspect_count);
-            self.fault_log.doubt_results(nodes, suspect_count).await;
-            return Some(());
-        };
-        let node = member.index;
-        let result = self.fault_log.add_suspect((node, member.incarnation)).await;
-        match &result {
-            Ok(()) => tracing::error!(node, "two nodes contradict the node; it is suspect"),
-            Err(error) => tracing::error!(node, %error, "two nodes contradict the node"),
+            if culprit.is_none() && (has_equal_inputs || dispute.has_thunks()) {
+                doubted_nodes.push(mismatch.node);
+                doubted_nodes.extend(witness.and_then(|witness| witness.find_remote_compiler()));
+            }
+            suspect_count = suspect_count.min(witness.map_or(0, |witness| witness.suspect_count));
         }
-        result.ok()
+        doubted_nodes.first()?;
+        let faults = self.get_faults();
+        let is_untested = |node: &NodeIndex| {
+            let mut later_suspects = faults.suspects().iter().skip(suspect_count as usize);
+            self.is_member_down(*node) && later_suspects.all(|(index, _)| index != node)
+        };
+        let untested_nodes = doubted_nodes.iter().copied().filter(is_untested).collect();
+        self.fault_log.doubt_results(doubted_nodes, suspect_count).await;
+        Some(untested_nodes)
+    }
+
+    /// Returns false if `node` is no member, or the control log allows no further suspect.
+    async fn mark_suspect(&self, node: NodeIndex) -> bool {
+        let Some(incarnation) = self.get_view().find_member(node).map(|m| m.incarnation) else {
+            return false;
+        };
+        loop {
+            match self.fault_log.add_suspect((node, incarnation)).await {
+                Ok(()) => {
+                    tracing::error!(node, "two nodes contradict the node; it is suspect");
+                    return true;
+                }
+                Err(error @ ControlError::Rejected(_)) => {
+                    tracing::error!(node, %error, "two nodes contradict the node");
+                    return false;
+                }
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
     }
 
     /// Tells whether `executor`, which did not give `expected`, or the compiler of its code is at
@@ -197,7 +305,8 @@ impl Coordinator {
             view.find_member(node).filter(|member| member.can_execute())?;
             let others = view.members().iter().map(|member| member.index).filter(|n| *n != node);
             let others: Vec<NodeIndex> = others.collect();
-            let result = self.execute_dispute(inputs, dispute, purpose, &others).await;
+            let executing = self.execute_dispute(inputs, dispute, purpose, &others);
+            let result = self.control.run_while_up(node, executing).await?;
             result.filter(|(witness, _)| witness.executor == node)
         };
         // Any other witness does not name all the code that the step executed.
@@ -214,7 +323,11 @@ impl Coordinator {
                     own => own.is_some_and(|(own, _)| get_checksum(own) == get_checksum(witness)),
                 },
             };
-            if has_right_code && has_equal_inputs {
+            // A witness names only an index. A member that is not the first at its index may be
+            // another machine, so it must repeat the error.
+            let is_same_machine =
+                self.get_view().find_member(executor).is_none_or(|member| member.incarnation == 0);
+            if has_right_code && has_equal_inputs && is_same_machine {
                 return Some(executor);
             }
         }
@@ -229,11 +342,18 @@ impl Coordinator {
         purpose: CheckPurpose,
         excluded: &[NodeIndex],
     ) -> Option<(Witness, Outcome)> {
-        let mut progress = inputs.fork_for_checks(vec![dispute.step]);
+        let mut progress = inputs.fork_for_arbitration(dispute.step);
         progress.apply_publication(dispute.step, dispute.evidence[0].outcome);
         let mut driver = RunDriver::new(self, progress, RunGoal::Arbitrate);
         driver.progress.request_check(dispute.step, purpose, excluded);
-        driver.drive(|progress| progress.has_lost_run_time_input()).await;
+        let should_stop = |progress: &mut Progress| {
+            // The evidence is of another key, and must not be recorded as the step's.
+            if dispute.caller_key.is_some() {
+                progress.take_records();
+            }
+            self.lacks_input_for_good(progress)
+        };
+        driver.drive(should_stop).await;
         driver.progress.find_check_outcome(dispute.step)
     }
 }

@@ -11,10 +11,10 @@ pub(crate) use sampling::RunningSamples;
 
 use crate::Services;
 use crate::component::{Component, deref_to_services};
-use futures::future::{BoxFuture, FutureExt, join_all};
-use hashfold_control::{Command, ControlError, Fault, ReviewCommand};
-use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord};
-use hashfold_replication::{Effort, FaultReporter};
+use futures::future::{BoxFuture, join_all};
+use hashfold_control::{Command, ControlError, Fault, NO_NODE, ReviewCommand};
+use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord, Witness};
+use hashfold_replication::FaultReporter;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
@@ -86,22 +86,59 @@ impl FaultLog {
                 tracing::error!(%key, evidence = ?record.evidence, "executions disagree");
                 records.entry(*key).or_default().merge(record);
             }
-            let keys: Vec<Hash> = records.keys().copied().collect();
-            let describe = |(key, record)| self.describe_fault(key, record, Effort::Fast);
-            let descriptions = join_all(records.into_iter().map(describe)).await;
-            self.commit_faults(descriptions.into_iter().map(|(fault, _)| fault).collect()).await;
-            // The leader repeats an inconclusive search.
-            self.tasks.spawn(self.clone().complete_faults(keys).map(drop));
+            self.commit_records(records).await;
             for conflict in conflicts.drain(..) {
                 conflict.committed.send(()).ok();
             }
         }
     }
 
+    /// Faults the key of each record, and every key that it leads to.
+    ///
+    /// A dependant whose edge is unreachable can only be found from its own side. A doubt without a
+    /// node has the reviews do that: they compare every resolved key with the faults, and execute the
+    /// steps that used thunks again. It is committed with the fault, so no review misses it.
+    async fn commit_records(&self, records: BTreeMap<Hash, StepRecord>) {
+        let keys: Vec<Hash> = records.keys().copied().collect();
+        let descriptions = self.describe_faults(records).await;
+        let incomplete_faults = descriptions.iter().filter(|(_, is_complete)| !is_complete);
+        let incomplete_keys: Set<Hash> = incomplete_faults.map(|(fault, _)| fault.key).collect();
+        for faults in split_faults(descriptions.into_iter().map(|(fault, _)| fault).collect()) {
+            let mut keys: Vec<Hash> = faults.iter().map(|fault| fault.key).collect();
+            keys.retain(|key| incomplete_keys.contains(key));
+            let doubt = (!keys.is_empty()).then_some(ReviewCommand::DoubtDependants(keys));
+            let commands = doubt.into_iter().map(Command::Review);
+            self.commit_batch(commands.chain(faults.into_iter().map(Command::Fault)).collect())
+                .await;
+        }
+        let (fault_log, suspect_count) =
+            (self.clone(), self.get_faults().get_doubts().suspect_count);
+        // The leader repeats an inconclusive search.
+        self.tasks.spawn(async move {
+            let keys = fault_log.clone().complete_faults(keys).await;
+            if keys.iter().any(|key| !incomplete_keys.contains(key)) {
+                let doubt = ReviewCommand::DoubtResults { node: NO_NODE, suspect_count };
+                fault_log.commit_batch(vec![Command::Review(doubt)]).await;
+            }
+        });
+    }
+
     async fn commit_faults(&self, faults: Vec<Fault>) {
         for batch in split_faults(faults) {
             self.commit_batch(batch.into_iter().map(Command::Fault).collect()).await;
         }
+    }
+
+    /// Faults `key`, whose execution on this node has used far more fuel than the one in `record`.
+    /// It may never end, so no third execution can decide between them.
+    pub(crate) async fn commit_overrun(&self, key: Hash, record: StepRecord) {
+        tracing::error!(%key, evidence = ?record.evidence, "an execution outlasts its recorded fuel");
+        let nodes = record.evidence.iter().map(|evidence| evidence.node);
+        let compilers = record.witnesses.iter().filter_map(Witness::find_remote_compiler);
+        let nodes = nodes.chain(compilers).collect();
+        let suspect_count = record.witnesses.first().map_or(0, |witness| witness.suspect_count);
+        self.commit_records([(key, record)].into()).await;
+        self.doubt_results(nodes, suspect_count).await;
     }
 
     /// Has the results of `nodes` reviewed, unless that began after `suspect_count` suspects.
@@ -138,12 +175,32 @@ impl FaultLog {
         true
     }
 
+    /// Applies [`Self::describe_fault`] to each record, merged with those that the replicas have.
+    async fn describe_faults(&self, records: BTreeMap<Hash, StepRecord>) -> Vec<(Fault, bool)> {
+        let keys: Vec<Hash> = records.keys().copied().collect();
+        let results = self.replication.search_step_records(&keys).await;
+        let descriptions = records.into_iter().zip(results).map(|((key, mut record), result)| {
+            let (stored, conclusion) = result;
+            let mut stored = stored.unwrap_or_default();
+            // A merge of equal lists takes quadratic time.
+            record.parents.append(&mut stored.parents);
+            record.parents.sort_unstable();
+            record.parents.dedup();
+            record.merge(&stored);
+            async move {
+                let (fault, is_complete) = self.describe_fault(key, record).await;
+                (fault, is_complete && conclusion.is_ok())
+            }
+        });
+        join_all(descriptions).await
+    }
+
     /// Adds the keys that share the conflicting outcome or awaited it, and their tenants. Also returns
     /// whether the search proved that there are no others.
-    async fn describe_fault(&self, key: Hash, record: StepRecord, effort: Effort) -> (Fault, bool) {
+    async fn describe_fault(&self, key: Hash, record: StepRecord) -> (Fault, bool) {
         let (evidence, mut tenants) = (record.evidence.to_vec(), Vec::new());
         let (mut related_keys, mut visited) = (Vec::new(), Set::from_iter([key]));
-        let (mut level, mut is_complete) = (vec![(key, record)], effort == Effort::Thorough);
+        let (mut level, mut is_complete) = (vec![(key, record)], true);
         while !level.is_empty() {
             let mut keys = Vec::new();
             for (key, mut record) in level {
@@ -155,15 +212,9 @@ impl FaultLog {
                 related_keys.extend_from_slice(&record.parents);
                 keys.append(&mut record.parents);
             }
-            let records = match effort {
-                Effort::Fast => self.replication.read_step_records(&keys, effort).await,
-                Effort::Thorough => {
-                    let results = self.replication.search_step_records(&keys).await;
-                    is_complete &= results.iter().all(|(_, conclusion)| conclusion.is_ok());
-                    results.into_iter().map(|(record, _)| record).collect()
-                }
-            };
-            level = keys.into_iter().zip(records).filter_map(|(k, r)| Some((k, r?))).collect();
+            let results = self.replication.search_step_records(&keys).await;
+            is_complete &= results.iter().all(|(_, conclusion)| conclusion.is_ok());
+            level = keys.into_iter().zip(results).filter_map(|(k, (r, _))| Some((k, r?))).collect();
         }
         tenants.sort_unstable();
         tenants.dedup();
@@ -179,19 +230,14 @@ impl FaultLog {
         let mut incomplete_keys = Vec::new();
         while !keys.is_empty() {
             self.control.wait_for_fault_propagation().await;
-            let results = self.replication.search_step_records(&keys).await;
-            let (records, conclusions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-            let describe = |(key, record): (Hash, Option<StepRecord>)| {
-                self.describe_fault(key, record.unwrap_or_default(), Effort::Thorough)
-            };
-            let descriptions = join_all(keys.into_iter().zip(records).map(describe)).await;
+            let records = keys.into_iter().map(|key| (key, StepRecord::default()));
+            let descriptions = self.describe_faults(records.collect()).await;
             let (known, mut faults) = (self.get_faults(), Vec::new());
-            for ((mut fault, is_complete), conclusion) in descriptions.into_iter().zip(conclusions)
-            {
+            for (mut fault, is_complete) in descriptions {
                 fault.related_keys.retain(|key| !known.contains(key));
                 if !fault.related_keys.is_empty() {
                     faults.push(fault);
-                } else if !is_complete || conclusion.is_err() {
+                } else if !is_complete {
                     incomplete_keys.push(fault.key);
                 }
             }

@@ -13,12 +13,12 @@ use crate::jobs::Storage;
 use crate::jobs::{Description, JobError, JobOptions, list_needed_objects};
 use crate::rpc::ReviewJob;
 use hashfold_control::{
-    Command, ControlError, Doubts, Fault, Faults, JobEntry, Lookup, ReviewCommand,
+    Command, ControlError, Doubts, EndState, Fault, Faults, JobEntry, Lookup, ReviewCommand,
 };
 use hashfold_model::{
     Edge, Evidence, Graph, Hash, JobId, Map, Member, Outcome, Set, StepIndex, StepRecord, TenantId,
 };
-use hashfold_replication::LocateError;
+use hashfold_replication::{Effort, LocateError};
 use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
 use parking_lot::Mutex;
 use smallvec::smallvec;
@@ -167,7 +167,7 @@ impl Reviewer {
         // A later publication is confirmed for these doubts when it is made.
         let doubts @ Doubts { suspect_count, .. } = self.get_faults().get_doubts();
         let read = || self.control.read_local_publications(tenant, hashes);
-        let publications = self.run_in_place(hashes.len(), read)?;
+        let mut publications = self.run_in_place(hashes.len(), read)?;
         let find_outcome = |(step, lookup): (StepIndex, &Lookup)| match lookup {
             Lookup::Found(outcome) => Some((step, *outcome)),
             Lookup::Faulted | Lookup::NotFound => None,
@@ -178,9 +178,17 @@ impl Reviewer {
         let read = || self.control.read_confirmations(tenant, &keys);
         let confirmations = self.run_in_place(keys.len(), read)?;
 
-        let doubted: Vec<(StepIndex, Outcome)> = (published.into_iter().zip(&confirmations))
+        let mut doubted: Vec<(StepIndex, Outcome)> = (published.into_iter().zip(&confirmations))
             .filter_map(|(item, known)| (known.suspect_count < suspect_count).then_some(item))
             .collect();
+        if suspect_count > 0 && entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed)
+        {
+            // The report shows these failures, so they are reviewed like publications.
+            for (step, outcome) in self.list_causing_failures(&description, &publications).await {
+                publications[step as usize] = Lookup::Found(outcome);
+                doubted.push((step, outcome));
+            }
+        }
         let mut unsettled_steps = Vec::new();
         if !doubted.is_empty() {
             unsettled_steps = self.evaluate_publications(&entry, &description, doubted).await;
@@ -207,6 +215,31 @@ impl Reviewer {
         let step = self.find_step_with_inputs(tenant, &description.graph, unsettled_steps).await;
         let unconfirmed_key = step.map(|step| hashes[step as usize]);
         Ok(Review { doubts, unconfirmed_key, finished_at: Instant::now() })
+    }
+
+    /// The recorded failures, without a publication, on which an unpublished output depends.
+    async fn list_causing_failures(
+        &self,
+        Description { graph, hashes }: &Description,
+        publications: &[Lookup],
+    ) -> Vec<(StepIndex, Outcome)> {
+        let is_unpublished = |step: &StepIndex| publications[*step as usize] == Lookup::NotFound;
+        let mut is_needed = vec![false; hashes.len()];
+        for label in graph.labels().iter().filter(|label| label.is_output) {
+            is_needed[label.step as usize] = is_unpublished(&label.step);
+        }
+        mark_ancestors(graph, &mut is_needed);
+        let steps = (0..hashes.len() as StepIndex).filter(|step| is_needed[*step as usize]);
+        let mut failures = Vec::new();
+        for steps in Vec::from_iter(steps.filter(is_unpublished)).chunks(MAX_KEYS_PER_COMMAND) {
+            let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
+            let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
+            failures.extend(steps.iter().zip(records).filter_map(|(step, record)| {
+                let outcome = record?.find_hit(&[])?.outcome;
+                outcome.get_value().is_none().then_some((*step, outcome))
+            }));
+        }
+        failures
     }
 
     /// One of `steps` that depends on no deleted or lost object, so that a later review may settle it.

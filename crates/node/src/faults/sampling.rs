@@ -8,23 +8,34 @@ use super::Reviewer;
 use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions, list_outputs};
+use futures::FutureExt;
 use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{JobId, Map, Set};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-/// Sampled checks that find no idle slot within this time are dropped.
+/// Sampled checks that find no idle slot within this time are then queued like any other step.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
 const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The jobs whose steps or thunks this node is checking. Each sample holds a reference to its entry.
 #[derive(Default)]
-pub(crate) struct RunningSamples(Mutex<Map<JobId, Weak<()>>>);
+pub(crate) struct RunningSamples(Mutex<Map<JobId, Weak<JobChecks>>>);
+
+/// What the running checks of one job share on this node.
+#[derive(Default)]
+pub(super) struct JobChecks {
+    /// Of the sampled keys. Many steps may be hits on one execution.
+    key_prefixes: Mutex<Set<u64>>,
+    /// They include all that the job's note in the control log stands for.
+    covers_note: AtomicBool,
+}
 
 impl RunningSamples {
-    fn register_job(&self, job: JobId) -> Arc<()> {
+    pub(super) fn register_job(&self, job: JobId) -> Arc<JobChecks> {
         let mut jobs = self.0.lock();
         let registration = jobs.get(&job).and_then(Weak::upgrade).unwrap_or_default();
         jobs.insert(job, Arc::downgrade(&registration));
@@ -53,69 +64,108 @@ impl Coordinator {
 
     /// Checks a sample of an ended run in the background.
     pub(crate) fn start_sample(&self, progress: &Progress) {
-        let (steps, context) = (progress.sample_executed_steps(), progress.context());
+        let (mut steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
         if steps.is_empty() && !is_noted_job() {
             return;
         }
-        let step_count = progress.graph().step_count();
-        let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
         let (coordinator, job) = (self.clone(), context.job);
         let registration = self.samples.register_job(job);
+        registration.covers_note.fetch_or(context.depth == 0 && !context.is_check, Relaxed);
+        // A resumed sample replaces checks that may have stopped.
+        steps.retain(|step| {
+            registration.key_prefixes.lock().insert(progress.get_key_prefix(*step))
+                || context.is_resumed
+        });
+        let step_count = progress.graph().step_count();
+        let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
         self.tasks.spawn(async move {
             coordinator.check_outputs(checks).await;
-            let is_last = Arc::into_inner(registration).is_some();
-            let entry = coordinator.control.get_job(job).ok().flatten();
-            if is_last && entry.is_some_and(|entry| entry.coordinator == coordinator.index) {
-                coordinator.end_sample(job).await;
-            }
+            coordinator.release_sample(job, registration).await;
         });
+    }
+
+    /// Notes the job in the control log, so that its faults are arbitrated even if this node stops.
+    pub(super) async fn begin_resumable_checks(&self, context: &RunContext) {
+        let RunContext { job, is_resumed, is_arbitration, .. } = *context;
+        // These descend from a noted job, which they would have resumed without end.
+        if !is_resumed
+            && !is_arbitration
+            && !self.control.is_job_sampled(job)
+            && self.control.get_job(job).is_ok_and(|entry| entry.is_some())
+        {
+            self.samples.register_job(job).covers_note.store(true, Relaxed);
+            self.control.propose(Command::Review(ReviewCommand::BeginSample(job))).await.ok();
+        }
+    }
+
+    /// Ends the job's note in the control log with the last of its checks on the responsible node.
+    /// If the proposal fails, the sample counts as abandoned and is repeated.
+    pub(super) async fn release_sample(&self, job: JobId, registration: Arc<JobChecks>) {
+        if Arc::into_inner(registration).is_some_and(|checks| checks.covers_note.into_inner())
+            && self.control.is_job_sampled(job)
+            && self.is_responsible_for_sample(job)
+        {
+            self.control.propose(Command::Review(ReviewCommand::EndSample(job))).await.ok();
+        }
+    }
+
+    /// The leader takes the samples of coordinators that are down.
+    fn is_responsible_for_sample(&self, job: JobId) -> bool {
+        self.control.get_job(job).ok().flatten().is_some_and(|entry| {
+            entry.coordinator == self.index
+                || self.control.get_status().leader == Some(self.index)
+                    && !self.get_view().is_up(entry.coordinator)
+        })
+    }
+
+    /// The inputs of a released job may have been deleted, and then never return.
+    pub(super) fn lacks_input_for_good(&self, progress: &Progress) -> bool {
+        let RunContext { tenant, job, .. } = *progress.context();
+        let is_released = || self.control.is_job_released(tenant, job).is_ok_and(|is_set| is_set);
+        progress.has_lost_run_time_input() || progress.is_waiting_for_objects() && is_released()
     }
 
     async fn check_outputs(&self, progress: Progress) {
+        if let Some(remainder) = self.run_checks(progress, CheckPurpose::Sampled).await {
+            self.run_checks(remainder, CheckPurpose::Requested).await;
+        }
+    }
+
+    /// Checks the outputs of `progress`. Returns the sampled checks that have timed out, if any.
+    async fn run_checks(&self, progress: Progress, purpose: CheckPurpose) -> Option<Progress> {
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         for step in driver.progress.outputs().to_vec() {
-            driver.progress.request_check(step, CheckPurpose::Sampled, &[]);
+            driver.progress.request_check(step, purpose, &[]);
         }
-        let RunContext { tenant, job, .. } = *driver.progress.context();
-        // The inputs of a released job may have been deleted, and then never return.
-        let is_released = || self.control.is_job_released(tenant, job).is_ok_and(|is_set| is_set);
-        let checking = driver.drive(|progress| {
-            progress.has_lost_run_time_input() || progress.is_waiting_for_objects() && is_released()
-        });
-        tokio::time::timeout(SAMPLE_TIMEOUT, checking).await.ok();
+        let checking = driver.drive(|progress| self.lacks_input_for_good(progress));
+        let is_overdue = match purpose {
+            CheckPurpose::Sampled => tokio::time::timeout(SAMPLE_TIMEOUT, checking).await.is_err(),
+            _ => checking.map(|_| false).await,
+        };
         driver.flush_records().await;
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-    }
-
-    /// If the proposal fails, the sample counts as abandoned and is repeated.
-    async fn end_sample(&self, job: JobId) {
-        if self.control.is_job_sampled(job) {
-            self.control.propose(Command::Review(ReviewCommand::EndSample(job))).await.ok();
-        }
+        let (progress, steps) = (&driver.progress, driver.progress.list_pending_checks());
+        let fork = || progress.fork_for_checks(steps);
+        is_overdue.then(|| self.run_in_place(progress.graph().step_count(), fork))
     }
 }
 
 impl Reviewer {
-    /// Takes over the samples that this node had before a restart. The leader also takes those of
-    /// coordinators that are down.
+    /// Takes over the samples and arbitrations that a node had before it stopped.
     pub(crate) async fn resume_abandoned_samples(self) {
         // A coordinator starts its sample just after it applies `Finish`, so a job must be idle twice.
         let mut previous_idle_jobs = Set::default();
         loop {
             tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
-            let (view, running_jobs) = (self.get_view(), self.coordinator.samples.list_jobs());
-            let is_leader = self.control.get_status().leader == Some(self.index);
+            let running_jobs = self.coordinator.samples.list_jobs();
             let mut idle_jobs = self.control.list_sampled_jobs();
             idle_jobs.retain(|job| {
                 !running_jobs.contains(job)
                     && self.control.is_ready()
-                    && self.control.get_job(*job).ok().flatten().is_some_and(|entry| {
-                        entry.coordinator == self.index
-                            || is_leader && !view.is_up(entry.coordinator)
-                    })
+                    && self.coordinator.is_responsible_for_sample(*job)
             });
             for job in idle_jobs.iter().copied().filter(|job| previous_idle_jobs.contains(job)) {
                 let (reviewer, registration) =
@@ -123,11 +173,11 @@ impl Reviewer {
                 self.tasks.spawn(async move {
                     match reviewer.resume_sample(job).await {
                         Ok(()) | Err(JobError::NotFound) => {
-                            reviewer.coordinator.end_sample(job).await
+                            registration.covers_note.store(true, Relaxed);
+                            reviewer.coordinator.release_sample(job, registration).await
                         }
                         Err(error) => tracing::debug!(%job, %error, "cannot resume a sample"),
                     }
-                    drop(registration);
                 });
             }
             previous_idle_jobs = idle_jobs.into_iter().collect();

@@ -281,16 +281,16 @@ impl Worker {
         self.place_reduction(task, continuation).await
     }
 
-    /// Whether this node must not execute the tail-called `key` for a check, because no other node has
-    /// given its outcome. The coordinator knows only the executor of a step's first reduction.
+    /// Whether this node must not execute the tail-called `key` for a check, because no reachable record
+    /// shows that another node has given its outcome. The coordinator knows only the executor of a step's first reduction.
     async fn would_check_own_reduction(&self, task: &Task, key: Hash) -> bool {
         if !requires_other_executor(task) || self.get_view().members().len() == 1 {
             return false;
         }
         let records = self.replication.read_step_records(&[key], Effort::Thorough).await;
-        records.iter().flatten().any(|record| match &record.witnesses[..] {
-            [] => record.evidence.iter().any(|evidence| evidence.node == self.index),
-            witnesses => witnesses.iter().all(|witness| witness.executor == self.index),
+        !records.iter().flatten().any(|record| match &record.witnesses[..] {
+            [] => record.evidence.first().is_some_and(|evidence| evidence.node != self.index),
+            witnesses => witnesses.iter().any(|witness| witness.executor != self.index),
         })
     }
 

@@ -39,7 +39,9 @@ pub(crate) struct Continuation {
     pub(super) key: Hash,
     pub(super) usage: Usage,
     /// The shared code of the latest application.
-    code: Option<CodeOrigin>,
+    pub(super) code: Option<CodeOrigin>,
+    /// That code was shared, and left the caches before its origin was read.
+    pub(super) has_unknown_code: bool,
     /// The current reduction is a tail call that has not been looked up.
     pub(super) is_speculative: bool,
     /// Keeps what the step has stored, fetched or awaited, each with its hash.
@@ -101,6 +103,7 @@ impl Continuation {
             values: task.values.clone(),
             usage: Usage::default(),
             code: None,
+            has_unknown_code: false,
             is_speculative: false,
             holds: Vec::new(),
             awaited: Map::default(),
@@ -275,14 +278,20 @@ impl Worker {
             cancellation_group: host.cancellation_group,
             code,
         };
+        // The module may leave the caches during a long execution, or enter them at its start.
+        let shared_module = module.filter(|_| code == CodeVariant::Shared);
+        let find_origin = || self.find_code_origin(shared_module?);
+        let earlier_origin = find_origin();
         host.begin_reduction();
         let execution = rules::reduce(&reduction, &*self.engine, host);
         let interruption = host.interruption.take();
         let continuation = &mut *host.continuation;
         continuation.usage = execution.usage;
-        if let Some(module) = module {
-            let is_shared = code == CodeVariant::Shared;
-            continuation.code = is_shared.then(|| self.find_code_origin(module)).flatten();
+        if module.is_some() {
+            continuation.code = earlier_origin.or_else(find_origin);
+            continuation.has_unknown_code = shared_module.is_some()
+                && continuation.code.is_none()
+                && self.engine.get_code_cache().is_some();
         }
         Some(match (execution.result, interruption) {
             (Ok(Completion::Outcome(outcome)), _) => {
@@ -434,11 +443,10 @@ impl Worker {
                         false => state.queue.resume_step(task.ticket, Box::new(continuation)),
                     }
                 }
-                Some(Interruption::TimedOut) => {
-                    state.stop_step(&task, continuation, Stop::TimedOut)
-                }
+                Some(Interruption::TimedOut) => self.stop_timed_out_step(state, task, continuation),
                 None => state.stop_step(&task, continuation, Stop::Unable),
             },
+            Ending::Stopped(Stop::TimedOut) => self.stop_timed_out_step(state, task, continuation),
             Ending::Stopped(stop) => self.stop_step(state, task, continuation, stop),
         }
     }

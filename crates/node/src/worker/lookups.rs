@@ -6,18 +6,23 @@ use super::holds::Hold;
 use super::recording::CompletedStep;
 use super::running::Interruption;
 use super::{State, Task};
-use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord};
+use crate::billing::Payments;
+use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord, rules};
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
 use std::{pin::pin, time::Duration};
 
 /// A lookup only saves work, so no step waits longer for a replica that is paused.
 const MAX_LOOKUP_WAIT: Duration = Duration::from_millis(200);
+/// Fuel is deterministic. The margin keeps a damaged count from faulting a step that is only slow.
+const MAX_FUEL_RATIO: u64 = 2;
 
 pub(super) struct Hit {
     pub evidence: Evidence,
     /// The executor of the first reduction. After a tail call, `evidence` may name another node.
     pub witness: Option<NodeIndex>,
+    /// The run that executed it may have stopped without sampling it.
+    pub is_unchecked: bool,
     pub cost: Option<Cost>,
     /// Set if the bytes were fetched to prove that they exist.
     pub hold: Option<Hold>,
@@ -34,7 +39,8 @@ impl State {
         let Evidence { outcome, node } = hit.evidence;
         let source = (node, [node][..].into());
         let completed = CompletedStep::from_known_outcome(origin, continuation, outcome, source);
-        self.complete_step(completed.with_hit_witness(hit.witness), (false, hit.hold), None);
+        let completed = completed.with_hit_witness(hit.witness, hit.is_unchecked);
+        self.complete_step(completed, (false, hit.hold), None);
     }
 }
 
@@ -51,9 +57,11 @@ impl Worker {
         };
         let record = record.filter(is_usable)?;
         let witness = record.find_trusted_witness(&context.suspects).map(|found| found.executor);
+        let is_unchecked =
+            record.witnesses.len() < 2 && !Payments::new(self, context.tenant).is_paid(&record);
         let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);
         let Outcome::Value(handle) = evidence.outcome else {
-            return Some(Hit { evidence, witness, cost, hold: None });
+            return Some(Hit { evidence, witness, is_unchecked, cost, hold: None });
         };
         self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
         let mut hold = None;
@@ -61,7 +69,7 @@ impl Worker {
             let location = Location { handle, holders: [evidence.node][..].into() };
             hold = Some(self.fetch_and_hold(vec![location], &task.run.meter).await.pop()?.ok()?);
         }
-        Some(Hit { evidence, witness, cost, hold })
+        Some(Hit { evidence, witness, is_unchecked, cost, hold })
     }
 
     /// A step that reached a limit or its job's budget is looked up first, so that whether it has
@@ -89,6 +97,35 @@ impl Worker {
                 }
                 None => state.stop_step(&task, continuation, stop),
             });
+        });
+    }
+
+    /// A step has no limits if it has an outcome. If faulty hardware gave that to a step that never
+    /// finishes, only the recorded fuel shows it.
+    pub(super) fn stop_timed_out_step(
+        &self,
+        state: &mut State,
+        task: Task,
+        continuation: Continuation,
+    ) {
+        if !task.limits.is_unbounded() {
+            return state.stop_step(&task, continuation, Stop::TimedOut);
+        }
+        state.queue.suspend_step(task.ticket);
+        let worker = self.clone();
+        self.tasks.spawn(async move {
+            let keys = [continuation.key, rules::compute_tail_call_key(&continuation.key)];
+            let mut records = worker.replication.read_step_records(&keys, Effort::Fast).await;
+            let executions = records.iter().flatten().filter_map(|r| r.cost.as_ref()?.execution);
+            let recorded_fuel = executions.map(|execution| execution.usage.fuel).max();
+            let mut stop = Stop::TimedOut;
+            if recorded_fuel.is_some_and(|fuel| continuation.usage.fuel / MAX_FUEL_RATIO > fuel)
+                && let Some(record) = records.swap_remove(0)
+            {
+                worker.fault_log.commit_overrun(continuation.key, record).await;
+                stop = Stop::Faulted;
+            }
+            worker.update_worker(|state| state.stop_step(&task, continuation, stop));
         });
     }
 

@@ -36,7 +36,7 @@ use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
 use crate::faults::FaultLog;
 use crate::rpc::{
-    Advertise, Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps,
+    Advertise, Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps, StopSteps,
 };
 use execution::Continuation;
 pub(crate) use execution::Stop;
@@ -277,6 +277,7 @@ impl Worker {
         self.register(|worker, _, request| worker.lend_values(request));
         self.register(|worker, _, request| worker.queue_group_write(request));
         self.register(|worker, _, EndRun(run)| async move { worker.end_run(run) });
+        self.register(|worker, _, StopSteps(run)| async move { worker.cancel_steps(run) });
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));
         self.register(|worker, _, request| worker.serve_module_loading(request));

@@ -10,7 +10,7 @@ use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
     Claim, Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin,
-    Outcome, StepRecord, TenantId, rules,
+    Outcome, StepRecord, TenantId, Witness, rules,
 };
 use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
@@ -47,6 +47,8 @@ pub(super) struct CompletedStep {
     computation: Option<Hash>,
     /// The last reduction. Earlier ones are in `tail_calls`.
     key: Hash,
+    /// Of the last reduction alone, if it was executed.
+    last_witness: Option<Witness>,
     limits: Limits,
     costs: StepCosts,
     hit_cost: Option<Cost>,
@@ -64,13 +66,16 @@ impl CompletedStep {
         source: (NodeIndex, NodeList),
         duration: Duration,
     ) -> Self {
-        let is_self_contained =
-            continuation.tail_calls.is_empty() && continuation.awaited.is_empty();
-        let witness = task.run.context.create_witness(
+        let last_witness = task.run.context.create_witness(
             Evidence { outcome, node: source.0 },
-            is_self_contained,
-            continuation.find_sole_code(),
+            continuation.awaited.is_empty() && !continuation.has_unknown_code,
+            continuation.code,
         );
+        let witness = Witness {
+            is_self_contained: last_witness.is_self_contained && continuation.tail_calls.is_empty(),
+            code: continuation.find_sole_code(),
+            ..last_witness
+        };
         let duration_us = duration.as_micros() as u64 + 1;
         let cost = Cost { duration_us, ..continuation.take_cost(task.limits) };
         let context = &task.run.context;
@@ -84,7 +89,7 @@ impl CompletedStep {
             statement: blocks.select_statement(task.ticket.step),
         });
         completed.finished.was_executed = true;
-        completed.finished.witness = Some(witness);
+        (completed.finished.witness, completed.last_witness) = (Some(witness), Some(last_witness));
         (completed.finished.diagnostic, completed.duration_us) = (diagnostic, duration_us);
         completed
     }
@@ -120,6 +125,7 @@ impl CompletedStep {
             claim: None,
             computation: task.computation,
             key: continuation.key,
+            last_witness: None,
             limits: task.limits,
             hit_cost: continuation.hit_cost.take(),
             reports_hit_cost: context.requires_whole_costs,
@@ -137,6 +143,7 @@ impl CompletedStep {
                     context.create_witness(Evidence { outcome, node: local_node }, false, None)
                 }),
                 hit_witness: None,
+                is_unchecked_hit: false,
                 is_check: matches!(task.mode, ExecutionMode::Check { .. }),
                 is_durable: false,
                 charges: continuation.charges.into(),
@@ -146,8 +153,8 @@ impl CompletedStep {
         }
     }
 
-    pub fn with_hit_witness(mut self, node: Option<NodeIndex>) -> Self {
-        self.finished.hit_witness = node;
+    pub fn with_hit_witness(mut self, node: Option<NodeIndex>, is_unchecked: bool) -> Self {
+        (self.finished.hit_witness, self.finished.is_unchecked_hit) = (node, is_unchecked);
         self
     }
 
@@ -167,14 +174,15 @@ impl CompletedStep {
     /// The record of the `position`-th reduction's resolved key.
     fn create_outcome_record(&self, position: usize) -> StepRecord {
         let FinishedStep { outcome, executor, ref diagnostic, .. } = self.finished;
-        let is_executed = position < self.tail_calls.len() || self.costs.last.is_some();
+        let is_last = position == self.tail_calls.len();
+        let witness = if is_last { self.last_witness } else { self.finished.witness };
         let has_diagnostic =
             position == 0 || position + MAX_CALLER_DIAGNOSTIC_COUNT >= self.tail_calls.len();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
         StepRecord {
             claims: self.claim.into_iter().collect(),
             evidence: smallvec![Evidence { outcome, node: executor }],
-            witnesses: self.finished.witness.filter(|_| is_executed).into_iter().collect(),
+            witnesses: witness.into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
             parents: parent.or(self.computation).into_iter().collect(),
             cost: self.create_cost(position),
@@ -350,7 +358,8 @@ impl Worker {
         }
 
         // A reduction may have been a hit on a key that is faulted without a conflict of its own.
-        for (index, step) in steps.iter().enumerate().filter(|(_, s)| !s.tail_calls.is_empty()) {
+        let has_faults = self.get_faults().count() > 0;
+        for (index, step) in steps.iter().enumerate().filter(|_| has_faults) {
             let callers = step.tail_calls.iter().map(|call| call.key);
             let chain = step.computation.into_iter().chain(callers).chain([step.key]);
             conflicts[index] |= self.fault_log.fault_callers(chain).await;

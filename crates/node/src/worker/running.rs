@@ -312,6 +312,15 @@ impl Worker {
             .saturating_mul(GROWTH_FACTOR.saturating_pow(count_timeouts(task).into()))
     }
 
+    pub(super) fn cancel_steps(&self, id: RunId) {
+        self.update_worker(|state| {
+            if let Some((_, run)) = state.queue.get_status(id) {
+                run.cancellation.cancel();
+                state.executions.interrupt_due_executions();
+            }
+        });
+    }
+
     pub(super) async fn enforce_timeouts(self) {
         let interval = self.options.execution_timeout.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
         loop {

@@ -135,3 +135,82 @@ async fn recomputation_with_shared_code_does_not_count_as_a_check() {
     let answer = cluster.get_gateway().jobs.verify_step(TENANT, key, true).await.unwrap();
     assert!(matches!(answer.status, AnswerStatus::DeterminismFault(_)), "{answer:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn step_whose_record_is_unreachable_is_still_executed_on_two_nodes() {
+    let (mut cluster, engines) = start_cluster(7).await;
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("branch").await,
+        json!({"name": "yes", "text": "1"}),
+    ];
+    let allow_nodes = |nodes: &[usize]| {
+        for (node, engine) in engines.iter().enumerate() {
+            engine.is_refusing.store(!nodes.contains(&node), Relaxed);
+        }
+    };
+    let name_callee = |index: usize| format!("callee-{index}");
+    lines
+        .extend((0..50).map(|i| create_step(&name_callee(i), "toolbox", &format!("sum {i}"), &[])));
+    allow_nodes(&[1]);
+    cluster.run_checked(&lines).await;
+    lines.extend((0..50).map(|index| {
+        json!({"name": index.to_string(), "procedure": "branch", "args": [index.to_string()],
+            "inputs": {"condition": "yes"}, "thunks": {"then": name_callee(index)}})
+    }));
+    allow_nodes(&[0]);
+    let answers = cluster.run_checked(&lines).await.outputs;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    allow_nodes(&[0, 1]);
+    let (jobs, mut verified_indexes) = (&cluster.get_gateway().jobs, Vec::new());
+    for (index, answer) in answers.iter().enumerate() {
+        let result = jobs.verify_step(TENANT, answer.computation, false).await;
+        verified_indexes.extend(result.is_ok_and(|a| a.get_result().is_some()).then_some(index));
+    }
+    assert!(verified_indexes.len() > 25, "{verified_indexes:?}");
+    let executors = take_executors(&engines);
+    for command in verified_indexes.iter().flat_map(|i| [i.to_string(), format!("sum {i}")]) {
+        let nodes = &executors[&command];
+        assert!(nodes.contains(&0) && nodes.contains(&1), "{command}: {nodes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recomputation_does_not_start_the_other_arguments_of_a_failed_thunk() {
+    let engines = [(); 3].map(|()| RecordingEngine::new(NanCanonicalization::Deferred));
+    let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
+    let mut cluster = Cluster::start_nodes(node_engines, |options| {
+        (options.check_rate, options.disk_cache_bytes) = (0.0, 0);
+    })
+    .await;
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("recursion").await,
+        create_step("failing", "toolbox", "exit 3", &[]),
+    ];
+    cluster.run_checked(&lines).await;
+    let create_waiter = |name: &str, thunk: &str| json!({"name": name, "procedure": "recursion", "args": ["try"], "thunks": {"0": thunk}});
+    lines.extend([
+        create_step("unneeded", "toolbox", "sum 7", &[]),
+        create_step("consumer", "toolbox", "sum", &["unneeded", "failing"]),
+        create_waiter("handler", "consumer"),
+        create_step("large", "toolbox", "generate 2000000 1", &["handler"]),
+        create_waiter("outer", "large"),
+        json!({"name": "head", "select": "outer", "offset": 0, "length": 1}),
+    ]);
+    cluster.run_checked(&lines).await;
+    for node in 0..3 {
+        cluster.crash_node(node);
+    }
+    for node in 0..3 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    take_executors(&engines);
+    lines.pop();
+    cluster.run_checked(&lines).await;
+    let executors = take_executors(&engines);
+    assert!(executors.contains_key("generate 2000000 1"), "{executors:?}");
+    assert!(!executors.contains_key("sum 7"), "{executors:?}");
+}

@@ -73,7 +73,7 @@ async fn add_suspect(cluster: &Cluster, node: NodeIndex) {
     cluster.get_gateway().control().propose(command).await.unwrap();
 }
 
-async fn restart_nodes(cluster: &mut Cluster) {
+pub async fn restart_nodes(cluster: &mut Cluster) {
     (0..5).for_each(|node| cluster.crash_node(node));
     for node in 0..5 {
         cluster.start_node(node).await;

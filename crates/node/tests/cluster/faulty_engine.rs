@@ -4,9 +4,10 @@ use crate::harness::{Cluster, ENGINE};
 use bytes::Bytes;
 use hashfold_model::{
     Abort, CodeCache, CodeOrigin, CodeVariant, CompilationPriority, Completion, Engine, Execution,
-    Handle, Hash, Host, Kind, NodeIndex, Object, Outcome, Request,
+    Handle, Hash, Host, Kind, NodeIndex, Object, Outcome, Request, Value,
 };
 use hashfold_node::NodeOptions;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 /// The node whose shared code every [`FaultyEngine`] claims to use.
@@ -14,12 +15,16 @@ pub const COMPILER: NodeIndex = 3;
 
 pub struct FaultyEngine {
     node: NodeIndex,
-    /// Selects the executions whose blob is replaced by a number that no test expects.
+    /// Selects the executions whose blob is replaced by a number that no test expects, or whose tail
+    /// call is replaced by another lazy argument.
     is_corrupted: Mutex<fn(&Request<'_>) -> bool>,
     /// Selects the executions that are aborted, and then retried.
     is_refused: Mutex<fn(&Request<'_>) -> bool>,
     /// The `args` of every check, joined by spaces.
     pub checked_commands: Mutex<Vec<String>>,
+    /// The module leaves the caches during each execution, and returns before the next.
+    pub evicts_code: AtomicBool,
+    has_executed: AtomicBool,
 }
 
 /// Five nodes, none of which is faulty yet.
@@ -32,6 +37,8 @@ pub async fn start_faulty_cluster(
             is_corrupted: Mutex::new(|_| false),
             is_refused: Mutex::new(|_| false),
             checked_commands: Mutex::default(),
+            evicts_code: AtomicBool::new(false),
+            has_executed: AtomicBool::new(false),
         })
     };
     let engines: Vec<_> = (0..5).map(create_engine).collect();
@@ -74,6 +81,16 @@ impl Engine for FaultyEngine {
             *value = object.handle();
             host.store_object(object).unwrap();
         }
+        if let Ok(Completion::TailCall { thunk, .. }) = &mut execution.result
+            && self.is_corrupted.lock().unwrap()(request)
+        {
+            let other_thunk = request.arguments.iter().find_map(|value| match value {
+                Value::Thunk(hash) if hash != thunk => Some(*hash),
+                _ => None,
+            });
+            *thunk = other_thunk.unwrap_or(*thunk);
+        }
+        self.has_executed.store(true, Relaxed);
         execution
     }
 
@@ -104,10 +121,13 @@ impl CodeCache for FaultyEngine {
     unsafe fn store_code(&self, _: &Hash, _: &[u8], _: NodeIndex) {}
 
     fn find_code_origin(&self, _: &Handle) -> Option<CodeOrigin> {
-        Some(CodeOrigin { compiler: (self.node != COMPILER).then_some(COMPILER), checksum: 1 })
+        let compiler = (self.node != COMPILER).then_some(COMPILER);
+        let is_evicted = self.evicts_code.load(Relaxed) && self.has_executed.load(Relaxed);
+        (!is_evicted).then_some(CodeOrigin { compiler, checksum: 1 })
     }
 
     fn is_variant_prepared(&self, module: &Hash, _: CodeVariant) -> bool {
+        self.has_executed.store(false, Relaxed);
         self.is_prepared(module)
     }
 

@@ -1,13 +1,15 @@
 //! A share of a job's executions is repeated after it has finished.
 
 use crate::deletion::delete_object;
-use crate::faulty_engine::{set_refusal, start_faulty_cluster};
+use crate::doubts::{wait_for_faults, wait_until};
+use crate::faulty_engine::{set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::recording_engine::RecordingEngine;
+use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{CodeVariant, Kind};
-use hashfold_node::{DeletionStatus, JobState};
+use hashfold_node::{DeletionStatus, JobOptions, JobState};
 use serde_json::json;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -64,4 +66,49 @@ async fn resumed_sample_ends_although_the_input_of_a_failed_job_is_deleted() {
     set_refusal(&engines, |_| false);
     tokio::time::sleep(Duration::from_secs(60)).await;
     assert_eq!(node.control().list_sampled_jobs(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sampled_check_waits_for_another_node_for_any_time() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("step", "toolbox", "sum 1", &[])];
+    for node in [1, 2] {
+        let command = Command::Review(ReviewCommand::AddSuspect((node + 2, 0)));
+        cluster.get_gateway().control().propose(command).await.unwrap();
+        cluster.crash_node(node);
+    }
+    set_corruption(&engines[..1], |_| true);
+    let key = cluster.run_lines(&lines).await.outputs[0].computation;
+    tokio::time::sleep(Duration::from_secs(1300)).await;
+    cluster.start_node(1).await;
+    wait_for_faults(&cluster, |faults| faults.contains(&key)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn executions_that_a_stopped_job_never_settled_are_sampled_by_the_next() {
+    for ending in ["budget", "cancellation"] {
+        let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+        let mut lines = vec![cluster.upload_module("toolbox").await];
+        for index in 0..500 {
+            let [leaf, output] = ["leaf", "output"].map(|name| format!("{name}-{index}"));
+            lines.push(create_step(&leaf, "toolbox", &format!("sum {index}"), &[]));
+            lines.push(create_step(&output, "toolbox", &format!("sum 0 {index}"), &[&leaf]));
+        }
+        let options = JobOptions { budget: (ending == "budget").then_some(200), ..<_>::default() };
+        let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+        if ending == "cancellation" {
+            while cluster.sum_loads(|load| load.execution_count) < 100 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            cluster.get_gateway().jobs.cancel_job(TENANT, job).await.unwrap();
+        }
+        assert_ne!(cluster.wait_for_report(job).await.status.state, JobState::Succeeded);
+        let control = cluster.get_gateway().control().clone();
+        wait_until(|| control.list_sampled_jobs().is_empty()).await;
+        cluster.run_checked(&lines).await;
+        wait_until(|| control.list_sampled_jobs().is_empty()).await;
+        let checked = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+        assert_eq!(BTreeSet::from_iter(checked).len(), 1000, "ending = {ending}");
+    }
 }

@@ -2,15 +2,16 @@
 
 use crate::doubts::{
     assert_wrong_answers_are_faulted, count_wrong_answers, disable_checks, is_faulted,
-    look_up_again, wait_for_faults, wait_until,
+    look_up_again, restart_nodes, wait_for_faults, wait_until,
 };
-use crate::faulty_engine::{COMPILER, set_corruption, start_faulty_cluster};
+use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{Answer, CodeVariant, Evidence, StepRecord};
+use hashfold_model::{Answer, CodeVariant, Evidence, NodeIndex, StepRecord};
+use hashfold_node::AnswerStatus;
 use hashfold_replication::Effort;
-use serde_json::Value;
-use std::ops::Range;
+use serde_json::{Value, json};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 const WRONG_BYTES: &str = "999999999";
 
@@ -19,17 +20,30 @@ async fn create_leaves(cluster: &mut Cluster, numbers: Range<u32>) -> Vec<Value>
     numbers.map(create_leaf).chain([cluster.upload_module("toolbox").await]).collect()
 }
 
+fn list_suspect_members(cluster: &Cluster) -> Vec<NodeIndex> {
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    view.members().iter().filter(|member| member.is_suspect).map(|member| member.index).collect()
+}
+
 /// Verifies one wrong answer, and expects a fault for every other and no suspect member.
 async fn check_review(cluster: &Cluster, answers: &[Answer]) {
+    verify_and_review(cluster, answers).await;
+    assert_eq!(list_suspect_members(cluster), [0; 0]);
+}
+
+/// Verifies one wrong answer, and expects a fault for every other.
+async fn verify_and_review(cluster: &Cluster, answers: &[Answer]) {
     assert!(count_wrong_answers(answers) > 1);
+    let faults = cluster.get_gateway().control().subscribe_faults();
+    let suspect_count = faults.borrow().suspects().len();
     let wrong = answers.iter().find(|a| count_wrong_answers(std::slice::from_ref(a)) > 0).unwrap();
     let answer = cluster.get_gateway().jobs.verify_step(TENANT, wrong.computation, false).await;
     assert!(is_faulted(&answer.unwrap()));
-    wait_for_faults(cluster, |faults| !faults.suspects().is_empty() && !faults.needs_review())
-        .await;
+    wait_for_faults(cluster, |faults| {
+        faults.suspects().len() > suspect_count && !faults.needs_review()
+    })
+    .await;
     assert_wrong_answers_are_faulted(answers, &look_up_again(cluster, TENANT, answers).await);
-    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
-    assert!(view.members().iter().all(|member| !member.is_suspect));
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,4 +112,173 @@ async fn doubted_node_becomes_suspect_when_its_review_proves_it_faulty() {
     })
     .await;
     assert_wrong_answers_are_faulted(&answers, &look_up_again(&cluster, TENANT, &answers).await);
+}
+
+/// Steps that tail-call a thunk, and have another thunk that a faulty node may call instead.
+async fn create_callers(cluster: &mut Cluster) -> Vec<Value> {
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("branch").await,
+        json!({"name": "yes", "text": "1"}),
+        create_step("other", "toolbox", "echo other", &[]),
+    ];
+    for number in 0..200 {
+        let callee = format!("callee-{number}");
+        lines.push(create_step(&callee, "toolbox", &format!("sum {number}"), &[]));
+        lines.push(json!({"name": number.to_string(), "procedure": "branch", "args": ["call"],
+            "inputs": {"condition": "yes"}, "thunks": {"then": callee, "else": "other"}}));
+    }
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn fault_in_a_chain_of_tail_calls_has_its_node_reviewed() {
+    for (reduction, is_repeated) in
+        [("callee", true), ("callee", false), ("caller", true), ("caller", false)]
+    {
+        let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+        match reduction {
+            "callee" => set_corruption(&engines[4..], |r| r.application.args[0] == "sum"),
+            _ => set_corruption(&engines[4..], |r| r.application.args[0] == "call"),
+        }
+        let lines = create_callers(&mut cluster).await;
+        let answers = cluster.run_lines(&lines).await.outputs;
+        if !is_repeated {
+            set_corruption(&engines, |_| false);
+        }
+        verify_and_review(&cluster, &answers).await;
+        // Only a repetition tells the executor of several modules from their compilers.
+        let expected = Vec::from_iter(is_repeated.then_some(4));
+        assert_eq!(list_suspect_members(&cluster), expected, "{reduction}, {is_repeated}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_machine_that_reuses_the_index_of_a_faulty_one_is_not_suspect() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    let control = cluster.get_gateway().control().clone();
+    control.propose(Command::Remove { node: 4 }).await.unwrap();
+    wait_until(|| control.get_voters().len() == 4).await;
+    cluster.destroy_node(4);
+    set_corruption(&engines, |_| false);
+    cluster.start_node(4).await;
+    wait_until(|| control.get_voters().len() == 5).await;
+    check_review(&cluster, &answers).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubted_node_that_was_down_is_tested_when_it_returns() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    cluster.destroy_node(4);
+    cluster.start_node(4).await;
+    let control = cluster.get_gateway().control().clone();
+    wait_until(|| control.get_voters().contains(&(4, 1))).await;
+    cluster.crash_node(4);
+    check_review(&cluster, &answers).await;
+    cluster.start_node(4).await;
+    wait_until(|| list_suspect_members(&cluster) == [4]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_beyond_the_limit_of_suspects_is_reviewed() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    for node in [1, 2] {
+        let command = Command::Review(ReviewCommand::AddSuspect((node, 0)));
+        cluster.get_gateway().control().propose(command).await.unwrap();
+    }
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    // The review may execute on node 4 again.
+    set_corruption(&engines, |_| false);
+    verify_and_review(&cluster, &answers).await;
+    assert_eq!(list_suspect_members(&cluster), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn code_that_left_the_caches_during_its_execution_is_traced_to_its_compiler() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    engines.iter().for_each(|engine| engine.evicts_code.store(true, Relaxed));
+    set_corruption(&engines, |request| request.code == CodeVariant::Shared);
+    let lines = create_leaves(&mut cluster, 0..50).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    engines.iter().for_each(|engine| engine.evicts_code.store(false, Relaxed));
+    verify_and_review(&cluster, &answers).await;
+    assert_eq!(list_suspect_members(&cluster), [COMPILER]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn output_that_failed_through_the_step_of_a_suspect_is_faulted() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |request| request.application.args[0] == "echo");
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..100 {
+        let [source, middle] = ["source", "middle"].map(|name| format!("{name}-{index}"));
+        // Three copies of the wrong bytes are no 64-bit integer.
+        let mut copies = create_step(&middle, "toolbox", "concatenate", &[source.as_str(); 3]);
+        copies["salt"] = json!(index.to_string());
+        lines.extend([
+            create_step(&source, "toolbox", &format!("echo {index}"), &[]),
+            copies,
+            create_step(&format!("sum-{index}"), "toolbox", "sum", &[&middle]),
+            create_step(&index.to_string(), "toolbox", "increment", &[&format!("sum-{index}")]),
+        ]);
+    }
+    let report = cluster.run_lines(&lines).await;
+    let is_failed = |answer: &Answer| matches!(answer.status, AnswerStatus::Failed(_));
+    assert!(report.outputs.iter().any(is_failed), "node 4 executed no source");
+    let command = Command::Review(ReviewCommand::AddSuspect((4, 0)));
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    let answers = cluster.wait_for_report(report.status.job).await.outputs;
+    for (earlier, answer) in report.outputs.iter().zip(answers) {
+        assert_eq!(is_faulted(&answer), is_failed(earlier), "{answer:?}");
+    }
+    wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn arbitration_that_a_restart_ends_is_resumed() {
+    for is_awaited in [false, true] {
+        let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+        set_corruption(&engines[4..], |request| request.application.args[0] == "sum");
+        let mut lines = vec![cluster.upload_module("toolbox").await];
+        lines.push(cluster.upload_module("recursion").await);
+        for number in 0..200 {
+            let mut name = format!("{}{number}", if is_awaited { "thunk-" } else { "" });
+            lines.push(create_step(&name, "toolbox", &format!("sum {number}"), &[]));
+            for waiter in [format!("inner-{number}"), number.to_string()] {
+                let thunk = std::mem::replace(&mut name, waiter);
+                let step = json!({"name": name, "procedure": "recursion", "args": ["try"],
+                    "thunks": {"0": thunk}});
+                lines.extend(is_awaited.then_some(step));
+            }
+        }
+        let answers = cluster.run_lines(&lines).await.outputs;
+        let wrong = answers.iter().find(|a| count_wrong_answers(std::slice::from_ref(a)) > 0);
+        let node = cluster.get_gateway().clone();
+        let refuse_third_execution = async {
+            let mut faults = node.control().subscribe_faults();
+            drop(faults.wait_for(|faults| faults.count() > 0).await);
+            set_refusal(&engines, |request| request.application.args[0] == "sum");
+        };
+        let verifying = node.jobs.verify_step(TENANT, wrong.unwrap().computation, false);
+        assert!(is_faulted(&tokio::join!(biased; refuse_third_execution, verifying).1.unwrap()));
+        wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        assert_eq!(list_suspect_members(&cluster), [0; 0]);
+        restart_nodes(&mut cluster).await;
+        set_refusal(&engines, |_| false);
+        wait_for_faults(&cluster, |f| f.suspects().contains(&(4, 0)) && !f.needs_review()).await;
+        assert_wrong_answers_are_faulted(
+            &answers,
+            &look_up_again(&cluster, TENANT, &answers).await,
+        );
+        wait_until(|| cluster.get_gateway().control().list_sampled_jobs().is_empty()).await;
+    }
 }

@@ -126,7 +126,10 @@ impl Progress {
 
     /// Whether the step's outcome must be withheld, because the budget does not pay for it.
     pub fn is_beyond_budget(&self, step: StepIndex) -> bool {
-        self.context.budget.is_some() && !self.is_covered(step)
+        // A budget also stops a job before its checks.
+        let is_unchecked_failure =
+            || self.steps[step].find_settled_failure().is_some() && !self.has_required_check(step);
+        self.context.budget.is_some() && (!self.is_covered(step) || is_unchecked_failure())
     }
 
     /// The settled steps, without those that the budget may not pay for.

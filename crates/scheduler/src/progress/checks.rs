@@ -110,6 +110,28 @@ impl Progress {
         true
     }
 
+    /// Without the step's record, `checker` may have been its executor, so another node must follow.
+    pub(super) fn repeat_check_of_unknown_executor(&mut self, step: StepIndex, checker: NodeIndex) {
+        if self.context.executes_twice
+            && !self.checks.is_single_node
+            && self.steps[step].executor.is_none()
+        {
+            self.steps[step].executor = Some(checker);
+            self.checks.outcomes.remove(&step);
+            self.request_check(step, CheckPurpose::Requested, &[]);
+        }
+    }
+
+    /// Whether the step was executed twice, if the job asks for that.
+    pub(super) fn has_required_check(&self, step: StepIndex) -> bool {
+        !self.context.executes_twice
+            || self.checks.is_empty() && self.checks.outcomes.contains_key(&step)
+    }
+
+    pub fn list_pending_checks(&self) -> Vec<StepIndex> {
+        self.checks.pending.keys().copied().collect()
+    }
+
     /// Checks every settled, demanded step that has no check yet, and returns whether there is one.
     /// Checks may settle more steps, as their inputs, so call it until it returns false.
     pub fn request_all_checks(&mut self) -> bool {

@@ -13,6 +13,7 @@ pub struct RecordSummary {
     pub is_paid: bool,
     has_evidence: bool,
     has_origin: bool,
+    has_second_executor: bool,
     hit: Option<Evidence>,
     witness: Option<Witness>,
     cost: Option<Box<Cost>>,
@@ -31,6 +32,7 @@ impl RecordSummary {
         Self {
             is_paid,
             has_evidence,
+            has_second_executor: record.witnesses.len() > 1,
             has_origin: origin.is_some_and(|origin| origin.is_settled() || !has_evidence),
             hit: record.find_hit(&context.suspects),
             witness: record.find_trusted_witness(&context.suspects),
@@ -60,6 +62,8 @@ impl Progress {
         state.has_origin |= record.has_origin;
         let Some(Evidence { outcome, node }) = record.hit else { return };
         if !admits_hit
+            // The bytes may be lost, and the worker that looks the step up fetches them first.
+            || self.context.requires_bytes && outcome.get_value().is_some()
             || !state.is_settled() && requires_ancestors && state.unsettled_input_count > 0
         {
             return;
@@ -69,7 +73,8 @@ impl Progress {
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
             state.witness = record.witness;
-            state.is_sampling_candidate = self.context.is_resumed;
+            state.is_sampling_candidate = self.context.is_resumed
+                || !(state.is_paid || record.is_paid || record.has_second_executor);
             state.is_unconfirmed = !state.is_published;
             self.steps[step].set_outcome(outcome, smallvec![node]);
             if self.context.requires_whole_costs && !self.steps[step].is_paid {

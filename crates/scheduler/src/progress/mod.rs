@@ -212,8 +212,7 @@ impl Progress {
 
     /// Whether the output is complete, and was executed twice if the job asks for that.
     pub fn is_output_returnable(&self, step: StepIndex) -> bool {
-        let is_checked = self.checks.is_empty() && self.checks.outcomes.contains_key(&step);
-        self.is_output_complete(step) && (is_checked || !self.context.executes_twice)
+        self.is_output_complete(step) && self.has_required_check(step)
     }
 
     pub fn list_faulted_steps(&self) -> Vec<StepIndex> {

@@ -94,6 +94,7 @@ impl Progress {
                 self.end_check(step);
                 // The record under the resolved key may have been lost since the first execution.
                 self.record_disagreement_of_outcome(step, Evidence { outcome, node });
+                self.repeat_check_of_unknown_executor(step, node);
             } else {
                 self.needs_replanning = true;
             }
@@ -121,7 +122,9 @@ impl Progress {
             None => {
                 (state.key_prefix, state.executor) = (key_prefix, Some(executor));
                 state.is_persisted = finished.is_durable;
-                state.is_sampling_candidate = finished.witness.is_some() || self.context.is_resumed;
+                state.is_sampling_candidate = finished.witness.is_some()
+                    || finished.is_unchecked_hit && !state.is_paid
+                    || self.context.is_resumed;
                 let evidence = Evidence { outcome, node: finished.hit_witness.unwrap_or(executor) };
                 let hit_witness = self.context.create_witness(evidence, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));

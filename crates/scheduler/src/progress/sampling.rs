@@ -16,7 +16,7 @@ impl Progress {
         draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.checks.sampling_threshold
     }
 
-    /// The sampled applications that the job executed, and that have settled.
+    /// The sampled applications that have settled, and that the job executed or is the first to pay for.
     pub fn sample_executed_steps(&self) -> Vec<StepIndex> {
         let is_chosen = |step: &StepIndex| {
             let state = &self.steps[*step];
@@ -26,10 +26,24 @@ impl Progress {
                 && state.cause.is_none()
                 && matches!(self.graph.get_operation(*step), Operation::Apply(_))
         };
-        match self.context.is_check && !self.context.is_resumed {
+        match self.context.is_check && !self.context.is_resumed || self.context.is_arbitration {
             true => Vec::new(),
             false => self.topology.order().iter().copied().filter(is_chosen).collect(),
         }
+    }
+
+    /// The prefix of the step's resolved key if a worker reported it, or else of its computation hash.
+    pub fn get_key_prefix(&self, step: StepIndex) -> u64 {
+        match self.steps[step].key_prefix {
+            0 => self.hashes[step as usize].get_prefix(),
+            key_prefix => key_prefix,
+        }
+    }
+
+    pub fn fork_for_arbitration(&self, step: StepIndex) -> Self {
+        let mut fork = self.fork_for_checks(vec![step]);
+        fork.context.is_arbitration = true;
+        fork
     }
 
     /// The settled steps that used run-time thunks on `node`, which then sampled those.

@@ -63,7 +63,7 @@ pub(super) struct StepState {
     pub has_lifted_limits: bool,
     /// The outcome came from one replica, whose record may never have been acknowledged.
     pub is_unconfirmed: bool,
-    /// This run executed the step, or an earlier run of the job may have.
+    /// This run executed the step, or a run that stopped before it could sample it may have.
     pub is_sampling_candidate: bool,
 }
 

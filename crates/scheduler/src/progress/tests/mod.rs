@@ -99,6 +99,7 @@ impl Progress {
             was_executed: true,
             witness: None,
             hit_witness: None,
+            is_unchecked_hit: false,
             is_check: false,
             is_durable: false,
             charges: Default::default(),
