@@ -28,7 +28,8 @@ impl RecordSummary {
         diagnostic_budget: &DiagnosticBudget,
     ) -> Self {
         let has_evidence = !record.evidence.is_empty();
-        let origin = record.find_origin(context.tenant);
+        // An earlier coordinator of this job may have stopped after it wrote a single replica.
+        let origin = record.find_origin(context.tenant).filter(|origin| origin.job != context.job);
         Self {
             is_paid,
             has_evidence,

@@ -3,6 +3,7 @@
 mod claims;
 mod dispatch;
 mod misses;
+mod origins;
 mod sizes;
 mod worker_losses;
 
