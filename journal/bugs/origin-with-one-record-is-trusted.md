@@ -1,4 +1,4 @@
-# A new coordinator trusted an origin that had one replica
+# A resumed job trusted origins that had one replica
 
 ## Found by
 
@@ -6,23 +6,23 @@ The independent test of the core.
 
 ## Symptom
 
-After a failover and the loss of one more node, `eval` and `sources` answered `not_found` for steps of an unreleased job
-that no output demanded.
+A coordinator failed while it wrote the origins of undemanded steps. After its successor had finished the job and a second node
+was lost, `eval` did not find some steps.
 
 ## Cause
 
-The first coordinator stopped while it wrote their origins. Its successor found them on one replica, and took them as
-written.
+The successor skipped each origin that its lookup had found on one replica.
 
 ## Fix
 
-A run writes again each origin that names its own job. Another job's origin is still trusted, since that job's last
-coordinator writes it whole.
+An origin counts as written only if its step is paid, since a job settles only after its records are acknowledged.
+A first fix repeated only the job's own origins, but another job may be cancelled before it completes its write.
 
 ## Test
 
-`crates/scheduler/src/progress/tests/origins.rs`: `origin_that_an_earlier_coordinator_wrote_is_written_again`.
+`an_origin_that_no_payment_confirms_is_written_again` in `crates/scheduler/src/progress/tests/origins.rs`. The original script
+passes too. A version of it on the simulated network passed without the fix, and was discarded.
 
 ## Cost
 
-After a failover, a job writes the origins of its recorded steps again.
+A job writes the origins of its undemanded steps even if an earlier job has.

@@ -232,12 +232,11 @@ impl State {
         })
     }
 
-    /// A blob's recorded holders are trusted only while no member has lost a disk or is leaving.
-    /// Otherwise the replicas are confirmed, and completed if repair has not done so yet.
+    /// Two of the replicas may be lost next, so each is read, and replaced if it is damaged or gone.
     async fn cover_with_replicas(
         &self,
         tenant: TenantId,
-        mut roots: Vec<Location>,
+        roots: Vec<Location>,
         voters: &[DiskId],
     ) -> Result<Coverage> {
         let view = self.get_view();
@@ -246,20 +245,11 @@ impl State {
             let member = view.find_member(*node);
             member.is_some_and(|m| m.role == MemberRole::Voter && m.incarnation == *incarnation)
         });
-        if disks == voters && voters.iter().all(|(_, incarnation)| *incarnation == 0) {
-            // A holder may have been removed. A tree's holders say nothing about its entries'.
-            roots.retain(|root| {
-                let holders = root.holders.iter().filter(|node| voters.contains(&(**node, 0)));
-                root.handle.kind == Kind::Tree || holders.count() < REPLICA_COUNT.min(voters.len())
-            });
-        }
-        if !roots.is_empty() {
-            for result in self.replication.confirm_objects(tenant, roots).await {
-                result.map_err(|error| match error {
-                    PersistError::Missing(handle) => ArchiveError::Missing(handle.hash),
-                    PersistError::Unavailable => ArchiveError::Unavailable,
-                })?;
-            }
+        for result in self.replication.confirm_objects(tenant, roots).await {
+            result.map_err(|error| match error {
+                PersistError::Missing(handle) => ArchiveError::Missing(handle.hash),
+                PersistError::Unavailable => ArchiveError::Unavailable,
+            })?;
         }
         // A member that was promoted meanwhile may hold one of the confirmed replicas.
         if self.control.get_voters() != voters {

@@ -18,6 +18,11 @@ impl Client {
         self.call(&Request::new_json(Method::POST, format!("/v1/jobs/{job}/release"))).await
     }
 
+    /// Every attempt of an upload or a deletion passes it, so that a delayed one has no effect.
+    pub(crate) async fn get_removal_epoch(&self) -> Result<u64> {
+        self.get_json("/v1/storage/epoch").await.map(|EpochRecord { epoch }| epoch)
+    }
+
     /// Returns a record for each distinct hash, then for the entries of a recursive deletion. An
     /// object that is absent after a failed attempt is an error, since that attempt may have deleted it.
     pub async fn delete_objects(
@@ -25,7 +30,7 @@ impl Client {
         hashes: &[Hash],
         is_recursive: bool,
     ) -> Result<Vec<DeletionRecord>> {
-        let EpochRecord { epoch } = self.get_json("/v1/storage/epoch").await?;
+        let epoch = self.get_removal_epoch().await?;
         let path = format!("/v1/objects/delete?recursive={is_recursive}&epoch={epoch}");
         let body = binary::encode_hashes(hashes);
         let request = Request { body, ..Request::new_json(Method::POST, path) };

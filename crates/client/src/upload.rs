@@ -241,9 +241,9 @@ impl Client {
         objects.retain(|object| hashes.insert(object.handle.hash));
         for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
             match self.store_missing_objects(&objects, confirms_copies, graph).await {
-                // A deletion took an entry before its tree was stored.
+                // A removal took an object during the attempt, or an entry before its tree was stored.
                 Err(ClientError::Rejected(body))
-                    if body.code == ErrorCode::UnknownObjects
+                    if matches!(body.code, ErrorCode::Conflict | ErrorCode::UnknownObjects)
                         && body.hashes.iter().all(|hash| hashes.contains(hash)) => {}
                 result => return result,
             }
@@ -262,7 +262,10 @@ impl Client {
         if missing_hashes.is_empty() {
             return Ok(());
         }
-        let members = self.get_cluster_status().await?.members;
+        let (status, epoch) =
+            tokio::try_join!(self.get_cluster_status(), self.get_removal_epoch())?;
+        let (members, query) =
+            (status.members, format!("input={}&epoch={epoch}", self.sends_inputs));
         // Behind a proxy or tunnel, the members' own URLs name other machines or none.
         let reaches_members =
             members.iter().any(|node| self.connection.is_configured(&node.endpoint));
@@ -279,17 +282,24 @@ impl Client {
         let positions = plan_positions(&blobs, &homes, &view);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
         let batches = create_batches(blobs, &view, reaches_members);
-        self.send_batches(batches, CONCURRENT_REQUEST_COUNT).await?;
+        self.send_batches(batches, &query, CONCURRENT_REQUEST_COUNT).await?;
         // A tree is accepted only with or after its entries, so trees form one sequence.
         let trees = trees.into_iter().filter(is_missing).map(|tree| {
             let position = tree.handle.hash.get_prefix();
             (tree, position)
         });
-        self.send_batches(create_batches(trees.collect(), &ClusterView::default(), false), 1).await
+        let batches = create_batches(trees.collect(), &ClusterView::default(), false);
+        self.send_batches(batches, &query, 1).await
     }
 
-    async fn send_batches(&self, batches: Vec<Batch>, concurrency: usize) -> Result<()> {
-        let requests = batches.into_iter().map(|batch| self.clone().send_batch(Arc::new(batch)));
+    async fn send_batches(
+        &self,
+        batches: Vec<Batch>,
+        query: &str,
+        concurrency: usize,
+    ) -> Result<()> {
+        let requests =
+            batches.into_iter().map(|batch| self.clone().send_batch(Arc::new(batch), query.into()));
         run_concurrently(requests.collect(), concurrency).await.map(drop)
     }
 
@@ -333,16 +343,17 @@ impl Client {
         self.connection.call(&request, &[], |_| Ok(())).await
     }
 
-    async fn send_batch(self, batch: Arc<Batch>) -> Result<()> {
+    async fn send_batch(self, batch: Arc<Batch>, query: String) -> Result<()> {
         let (first_object, position) = &batch.objects[0];
         if is_streamed(first_object) {
-            let result = self.stream_blob(first_object, *position, &batch.holder_urls).await;
+            let result =
+                self.stream_blob(first_object, *position, &batch.holder_urls, &query).await;
             result.map_err(|error| batch.explain_error(error))?;
             return run_blocking(move || batch.check_versions()).await;
         }
         let source = batch.clone();
         let frame = run_blocking(move || source.encode_frame()).await?;
-        let path = format!("/v1/objects/upload?input={}", self.sends_inputs);
+        let path = format!("/v1/objects/upload?{query}");
         let request = Request::new_binary(Method::POST, &path, frame);
         let result = self.connection.call(&request, &batch.holder_urls, |_| Ok(())).await;
         result.map_err(|error| batch.explain_error(error))?;
@@ -355,12 +366,10 @@ impl Client {
         blob: &LocalObject,
         position: Position,
         holder_urls: &[String],
+        query: &str,
     ) -> Result<()> {
         let Handle { hash, size, .. } = blob.handle;
-        let path = format!(
-            "/v1/objects?hash={hash}&size={size}&position={position}&input={}",
-            self.sends_inputs
-        );
+        let path = format!("/v1/objects?hash={hash}&size={size}&position={position}&{query}");
         let request = Request::new_json(Method::PUT, path);
         let stream = Arc::new(BlobStream {
             client: self.clone(),

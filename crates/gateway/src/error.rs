@@ -113,6 +113,9 @@ impl From<StoreError> for ApiError {
             StoreError::UnknownEntry { entry, .. } => {
                 Self::new(ErrorCode::UnknownObjects, &error).with_hashes(&[entry.hash])
             }
+            StoreError::Removed(hash) => {
+                Self::new(ErrorCode::Conflict, &error).with_hashes(&[*hash])
+            }
             StoreError::HashMismatch { expected, .. } => {
                 Self::new(ErrorCode::HashMismatch, &error).with_hashes(&[*expected])
             }

@@ -181,6 +181,16 @@ impl Replication {
         self.begin_foreground_work().locate_objects(tenant, hashes).await
     }
 
+    /// Makes the records of the tenant's objects durable. A lookup may have read the only replica of
+    /// a write that was never acknowledged.
+    pub async fn confirm_object_records(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<(), LocateError>> {
+        self.begin_foreground_work().confirm_object_records(tenant, hashes).await
+    }
+
     /// Stores an upload at one position. See [`Self::store_placed_objects`].
     pub async fn store_objects(
         &self,

@@ -160,6 +160,10 @@ pub enum StoreError {
     UnknownEntry { tree: Hash, name: String, entry: Handle },
     #[error("the bytes have hash {actual}, expected {expected}")]
     HashMismatch { expected: Hash, actual: Hash },
+    #[error(
+        "object {0} was deleted or released after the upload's epoch; repeat it with the current one"
+    )]
+    Removed(Hash),
     #[error("cannot read the upload: {0}")]
     Body(std::io::Error),
 }

@@ -365,3 +365,17 @@ async fn a_large_tree_is_packed_only_once_its_fragments_fit_in_memory() {
     cluster.destroy_minority();
     cluster.assert_restorable(&coverage, &objects).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_without_packs_replaces_a_damaged_copy_before_it_accepts_a_job() {
+    let mut cluster = Cluster::start(5, 0).await;
+    let blobs = cluster.upload_tree(&[3 << 20]).await.split_off(1);
+    let has_copy =
+        |node: &u32| !cluster.disks[node].list_files("objects.blob.").unwrap().is_empty();
+    let holders = Vec::from_iter((0..5).filter(has_copy));
+    cluster.disks[&holders[0]].flip_random_bit("objects.blob.").unwrap();
+    cluster.accept_job(&blobs).await;
+    holders[1..].iter().for_each(|node| cluster.crash_node(*node));
+    cluster.wait_for_voter_count(5).await;
+    assert_eq!(cluster.list_lost_hashes(&blobs).await, []);
+}

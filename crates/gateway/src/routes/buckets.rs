@@ -112,7 +112,7 @@ async fn ingest_bucket_objects(
     check_batch(&objects)?;
     let bucket = gateway.buckets.open_bucket(bucket)?;
     let _permits = gateway.buckets.acquire_permits(caller.tenant).await;
-    let uploader = Uploader { tenant: caller.tenant, is_input };
+    let uploader = Uploader { tenant: caller.tenant, is_input, client_epoch: None };
     let handles = gateway.ingest_objects(uploader, &bucket, &objects).await?;
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }

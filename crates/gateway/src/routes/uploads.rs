@@ -40,6 +40,9 @@ struct BlobParameters {
     position: Option<Position>,
     /// Stores a job's input, which the release of its last job removes, rather than an upload.
     input: Option<bool>,
+    /// From `GET /v1/storage/epoch`. If every attempt passes the same one, a delayed attempt cannot
+    /// undo a later deletion. It requires `hash`.
+    epoch: Option<u64>,
 }
 
 /// Store the request body durably as a blob
@@ -50,9 +53,12 @@ struct BlobParameters {
 )]
 async fn put_blob(
     State(gateway): State<Gateway>,
-    Query(BlobParameters { hash, size, position, input }): Query<BlobParameters>,
+    Query(BlobParameters { hash, size, position, input, epoch }): Query<BlobParameters>,
     SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<Json<ObjectRecord>> {
+    if epoch.is_some() && hash.is_none() {
+        return Err(ApiError::from_invalid_input("the parameter `epoch` requires `hash`"));
+    }
     let size = size.or(body.size_hint().exact());
     check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
     let position = position.unwrap_or_else(|| {
@@ -61,12 +67,12 @@ async fn put_blob(
     let chunks =
         stream_body(body, size.unwrap_or(0), size.unwrap_or(gateway.options.max_blob_bytes));
     let (uploader, expected) =
-        (create_uploader(tenant, input), ExpectedBlob { hash, size_bytes: size });
+        (create_uploader(tenant, input, epoch), ExpectedBlob { hash, size_bytes: size });
     Ok(Json(gateway.upload_blob(uploader, position, expected, chunks).await?.into()))
 }
 
-fn create_uploader(tenant: TenantId, input: Option<bool>) -> Uploader {
-    Uploader { tenant, is_input: input == Some(true) }
+fn create_uploader(tenant: TenantId, input: Option<bool>, client_epoch: Option<u64>) -> Uploader {
+    Uploader { tenant, is_input: input == Some(true), client_epoch }
 }
 
 fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
@@ -94,6 +100,8 @@ fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {
 struct BatchParameters {
     /// Stores a job's inputs, which the release of their last job removes, rather than uploads.
     input: Option<bool>,
+    /// As for `PUT /v1/objects`.
+    epoch: Option<u64>,
 }
 
 /// Store a batch of blobs and trees durably
@@ -104,13 +112,13 @@ struct BatchParameters {
 )]
 async fn upload_objects(
     State(gateway): State<Gateway>,
-    Query(BatchParameters { input }): Query<BatchParameters>,
+    Query(BatchParameters { input, epoch }): Query<BatchParameters>,
     SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<StatusCode> {
     let (frame, _reservation) =
         gateway.read_body(tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
-    gateway.upload_batch(create_uploader(tenant, input), objects).await?;
+    gateway.upload_batch(create_uploader(tenant, input, epoch), objects).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -155,7 +163,7 @@ async fn find_missing_objects(
     }
     let mut hashes = gateway.read_hashes(caller.tenant, body, binary::MAX_HASH_COUNT).await?;
     let finding = gateway.node.retention.find_uploaded_objects(
-        create_uploader(caller.tenant, input),
+        create_uploader(caller.tenant, input, None),
         &hashes,
         confirm == Some(true),
     );

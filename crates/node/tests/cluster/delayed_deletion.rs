@@ -1,9 +1,10 @@
-//! A delayed attempt of a deletion takes no upload that follows the reply to another attempt.
+//! A delayed attempt of a deletion takes no upload that follows the reply to another attempt,
+//! and a delayed attempt of an upload undoes no deletion.
 
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step};
 use hashfold_model::{Hash, Object};
-use hashfold_node::{DeletionStatus, Node};
+use hashfold_node::{DeletionStatus, Node, Uploader};
 use serde_json::json;
 use std::time::Duration;
 
@@ -74,4 +75,30 @@ async fn an_upload_through_a_node_whose_log_is_behind_survives() {
     let uploads = blobs.into_iter().map(|blob| (blob, 0)).collect();
     lagging_node.retention.upload_objects(TENANT, uploads).await.unwrap();
     assert_eq!(delete_in_epoch(node, &hashes, 0).await, [DeletionStatus::UploadedLater; 100]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_upload_does_not_undo_a_deletion_at_any_moment() {
+    let cluster = Cluster::start(5).await;
+    let (node, slow_node) = (cluster.get_gateway(), &cluster.nodes[&3]);
+    for delay_ms in 0..60 {
+        let objects = create_directory(&[Object::from_blob(delay_ms.to_string())]);
+        let epoch = node.retention.read_removal_epoch(TENANT).await.unwrap();
+        let hashes = [put_objects(node, &objects).await, objects[0].handle().hash];
+        let uploading = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let uploader = Uploader { client_epoch: Some(epoch), ..TENANT.into() };
+            let objects = objects.iter().map(|object| (object.clone(), 0)).collect();
+            slow_node.retention.upload_objects(uploader, objects).await
+        };
+        let (statuses, result) = tokio::join!(delete_in_epoch(node, &hashes, epoch), uploading);
+        assert!(delay_ms < 59 || result.is_err(), "the last attempt follows the deletion");
+        for (hash, status) in hashes.into_iter().zip(statuses) {
+            assert_eq!(
+                is_readable(node, hash).await,
+                status != DeletionStatus::Deleted,
+                "{delay_ms}"
+            );
+        }
+    }
 }

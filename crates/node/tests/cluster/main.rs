@@ -37,6 +37,7 @@ mod suspension;
 mod sweep;
 mod timelines;
 mod tokens;
+mod unacknowledged_records;
 mod unproven_culprits;
 mod upgrade;
 mod verification;

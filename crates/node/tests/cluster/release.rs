@@ -238,7 +238,8 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
 
 /// Sends `objects` as `run` does, and returns a graph that reads the last one.
 pub async fn send_inputs(cluster: &mut Cluster, objects: &[Object]) -> Vec<Value> {
-    let (node, uploader) = (cluster.get_gateway(), Uploader { tenant: TENANT, is_input: true });
+    let (node, uploader) =
+        (cluster.get_gateway(), Uploader { tenant: TENANT, is_input: true, client_epoch: None });
     let hashes = Vec::from_iter(objects.iter().map(|object| object.handle().hash));
     let stored = node.retention.find_uploaded_objects(uploader, &hashes, false).await.unwrap();
     let missing = objects.iter().filter(|object| !stored.contains(&object.handle().hash));

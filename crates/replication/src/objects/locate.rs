@@ -40,6 +40,27 @@ impl State {
         hashes.iter().zip(records).map(locate_object).collect()
     }
 
+    /// Makes the records that were found durable.
+    async fn write_back(
+        self: &Arc<Self>,
+        hashes: &[Hash],
+        records: &[Result<ObjectRecord, LocateError>],
+    ) -> Result<(), Unavailable> {
+        let found = hashes.iter().zip(records);
+        let found = found.filter_map(|(hash, record)| Some((*hash, record.clone().ok()?)));
+        self.write_records_across_views(&found.collect::<Vec<_>>()).await.map(drop)
+    }
+
+    pub async fn confirm_object_records(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<(), LocateError>> {
+        let records = self.find_object_records(Some(tenant), hashes, GrantState::HeldForRoot).await;
+        let status = self.write_back(hashes, &records).await.map_err(|_| LocateError::Unavailable);
+        records.into_iter().map(|record| record.and(status)).collect()
+    }
+
     pub async fn find_stored_objects(
         self: &Arc<Self>,
         tenant: TenantId,
@@ -50,13 +71,9 @@ impl State {
         let mut records = self.find_object_records(Some(tenant), hashes, minimum_state).await;
         self.discard_records_without_copies(hashes, &mut records).await;
         // The caller skips its upload, but a replica may show a write that was never acknowledged.
-        // A replica that has the record writes nothing. An input's record is written with its pin.
-        if minimum_state != GrantState::Input {
-            let found = hashes.iter().zip(&records);
-            let found = found.filter_map(|(hash, record)| Some((*hash, record.clone().ok()?)));
-            if self.write_records_across_views(&found.collect::<Vec<_>>()).await.is_err() {
-                return Set::default();
-            }
+        // A replica that has the record writes nothing. A job writes its inputs' records itself.
+        if minimum_state != GrantState::Input && self.write_back(hashes, &records).await.is_err() {
+            return Set::default();
         }
         let router = self.create_router();
         let epoch = self.get_closed_epoch(tenant);

@@ -28,13 +28,14 @@ impl RecordSummary {
         diagnostic_budget: &DiagnosticBudget,
     ) -> Self {
         let has_evidence = !record.evidence.is_empty();
-        // An earlier coordinator of this job may have stopped after it wrote a single replica.
-        let origin = record.find_origin(context.tenant).filter(|origin| origin.job != context.job);
+        let origin = record.find_origin(context.tenant);
         Self {
             is_paid,
             has_evidence,
             has_second_executor: record.witnesses.len() > 1,
-            has_origin: origin.is_some_and(|origin| origin.is_settled() || !has_evidence),
+            // A job pays after its writes are acknowledged. Any other origin may have one replica.
+            has_origin: is_paid
+                && origin.is_some_and(|origin| origin.is_settled() || !has_evidence),
             hit: record.find_hit(&context.suspects),
             witness: record.find_trusted_witness(&context.suspects),
             // A nested run charges paid steps too.

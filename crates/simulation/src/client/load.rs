@@ -171,7 +171,8 @@ impl Client {
         ));
         // Otherwise the job relies on earlier uploads, which may be deleted or another tenant's.
         let uploaded_count = if self.random.draw_bool(0.9) { workload.inputs.len() } else { 1 };
-        let uploader = Uploader { tenant, is_input: self.random.draw_bool(0.5) };
+        let uploader =
+            Uploader { tenant, is_input: self.random.draw_bool(0.5), client_epoch: None };
         self.upload_objects(uploader, &workload.inputs[..uploaded_count]).await?;
         let (mut graph, mut options) = (workload.graph.clone(), self.draw_job_options());
         match self.random.draw_count(0..20) {

@@ -123,7 +123,7 @@ impl Client {
 
     async fn attempt_upload(&mut self, uploader: Uploader, uploads: &[Upload]) -> Result<()> {
         use UploadMode::*;
-        let Uploader { tenant, is_input } = uploader;
+        let Uploader { tenant, is_input, .. } = uploader;
         let mut hashes = Set::default();
         let mut objects: Vec<_> = uploads.iter().flat_map(|upload| upload.0.clone()).collect();
         objects.retain(|object| hashes.insert(object.handle().hash));

@@ -23,12 +23,15 @@ pub struct Uploader {
     pub tenant: TenantId,
     /// The objects are a job's inputs, which the release of their last job removes.
     pub is_input: bool,
+    /// The epoch before the client's first attempt. The upload fails if one of its objects was
+    /// removed since, because it may be a delayed attempt that nobody awaits.
+    pub client_epoch: Option<u64>,
 }
 
 /// An upload that stays until it is deleted.
 impl From<TenantId> for Uploader {
     fn from(tenant: TenantId) -> Self {
-        Self { tenant, is_input: false }
+        Self { tenant, is_input: false, client_epoch: None }
     }
 }
 
@@ -62,8 +65,8 @@ impl Retention {
         let (trees, blobs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
         if !blobs.is_empty() {
-            let guard = self.create_upload_guard(tenant).await?;
             let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
+            let guard = self.create_upload_guard(uploader, handles.iter().map(|h| h.hash)).await?;
             let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
             let modules: Vec<_> =
                 modules.map(|(blob, position)| (blob.handle(), *position)).collect();
@@ -87,7 +90,8 @@ impl Retention {
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
-        let guard = self.create_upload_guard(tenant).await?;
+        let expected = expected.into();
+        let guard = self.create_upload_guard(uploader, expected.hash).await?;
         let grant = uploader.create_grant(guard.epoch);
         let mut header = Vec::new();
         let body = body.inspect_ok(|bytes| {
@@ -106,7 +110,8 @@ impl Retention {
         uploader: Uploader,
         location: Location,
     ) -> Result<Handle, StoreError> {
-        let (guard, handle) = (self.create_upload_guard(uploader.tenant).await?, location.handle);
+        let handle = location.handle;
+        let guard = self.create_upload_guard(uploader, [handle.hash]).await?;
         let grant = uploader.create_grant(guard.epoch);
         for result in self.replication.persist_objects(grant, vec![location]).await {
             result.map_err(convert_error)?;
@@ -116,9 +121,32 @@ impl Retention {
 
     /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed
     /// attempt of that deletion, so the epoch is read after a barrier.
-    async fn create_upload_guard(&self, tenant: TenantId) -> Result<RemovalGuard, StoreError> {
-        let epoch = self.read_removal_epoch(tenant).await.map_err(convert_error)?;
-        Ok(RemovalGuard { tenant, epoch })
+    async fn create_upload_guard(
+        &self,
+        uploader: Uploader,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<RemovalGuard, StoreError> {
+        let epoch = self.read_removal_epoch(uploader.tenant).await.map_err(convert_error)?;
+        let guard = RemovalGuard { tenant: uploader.tenant, epoch };
+        self.check_client_epoch(uploader, guard, hashes).map(|()| guard)
+    }
+
+    /// Call it before each grant in the guard's epoch, which only a later removal revokes.
+    fn check_client_epoch(
+        &self,
+        uploader: Uploader,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<(), StoreError> {
+        let Some(client_epoch) = uploader.client_epoch.filter(|e| *e < epoch) else {
+            return Ok(());
+        };
+        for hash in hashes {
+            if self.control.read_tombstone(tenant, hash).map_err(convert_error)? > client_epoch {
+                return Err(StoreError::Removed(hash));
+            }
+        }
+        Ok(())
     }
 
     /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
@@ -140,6 +168,7 @@ impl Retention {
             if blobs.is_empty() {
                 return Ok(());
             }
+            self.check_client_epoch(uploader, guard, blobs.iter().map(|blob| blob.hash))?;
             let locations =
                 blobs.iter().map(|blob| Location { handle: *blob, holders: NodeList::new() });
             let grant = uploader.create_grant(guard.epoch);
@@ -174,7 +203,8 @@ impl Retention {
             }
         });
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let guard @ RemovalGuard { epoch, .. } = self.create_upload_guard(tenant).await?;
+            let guard @ RemovalGuard { epoch, .. } =
+                self.create_upload_guard(uploader, tree_hashes.iter().copied()).await?;
             self.replication
                 .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
                 .await?;

@@ -7,7 +7,7 @@ use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{DeletionStatus, Uploader};
 use serde_json::json;
 
-const INPUT_UPLOADER: Uploader = Uploader { tenant: TENANT, is_input: true };
+const INPUT_UPLOADER: Uploader = Uploader { tenant: TENANT, is_input: true, client_epoch: None };
 
 /// Runs `N` jobs with one intermediate step, and evaluates it. Returns the jobs and the step's result.
 async fn evaluate_shared_step<const N: usize>(cluster: &mut Cluster) -> ([JobId; N], Hash) {

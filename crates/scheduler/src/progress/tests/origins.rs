@@ -1,21 +1,21 @@
-//! Which origins a job writes before it finishes.
+//! Which origins a job writes before it ends.
 
 use super::*;
 use crate::RecordSummary;
-use hashfold_model::{Origin, StepRecord};
+use hashfold_model::{DiagnosticBudget, Origin, StepRecord};
 
 #[test]
-fn origin_that_an_earlier_coordinator_wrote_is_written_again() {
-    let mut scenario = Scenario::default();
-    (0..2).for_each(|_| _ = scenario.add_step("sum", &[]));
-    let mut progress = scenario.start_run(1);
-    for (step, job) in [(0, progress.context.job), (1, JobId([1; 16]))] {
-        let origins = [Origin::new(TenantId(0), job, false)].into();
-        let record = StepRecord { origins, ..StepRecord::default() };
-        let summary = RecordSummary::new(record, &progress.context, false, &Default::default());
+fn an_origin_that_no_payment_confirms_is_written_again() {
+    for is_paid in [false, true] {
+        let mut scenario = Scenario::default();
+        let step = scenario.add_step("sum", &[]);
+        let mut progress = scenario.start_run(1);
+        let origin = Origin::new(progress.context.tenant, progress.context.job, is_paid);
+        let record = StepRecord { origins: [origin].into(), ..StepRecord::default() };
+        let summary =
+            RecordSummary::new(record, &progress.context, is_paid, &DiagnosticBudget::default());
         progress.apply_record(step, &summary, false);
+        progress.queue_remaining_origins();
+        assert_eq!(progress.take_records().len(), usize::from(!is_paid));
     }
-    progress.queue_remaining_origins();
-    let keys = Vec::from_iter(progress.take_records().iter().map(|record| *record.key()));
-    assert_eq!(keys, progress.hashes[..1]);
 }
