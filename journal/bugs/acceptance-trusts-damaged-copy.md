@@ -15,7 +15,8 @@ Without packs, acceptance trusted a blob's recorded holders unless a disk had be
 
 ## Fix
 
-It always has the holders verify their copies, and replaces a damaged one.
+It always has the holders verify their copies, and replaces a damaged one. A bit that flips after that is a third fault, which three
+copies cannot survive.
 
 ## Test
 
