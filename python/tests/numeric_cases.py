@@ -64,6 +64,11 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "one time": lambda x: TIMES[1].astype(int),
     "times in xarray": lambda x: xr.DataArray(TIMES).astype(int).values[1],
     "array of times": lambda x: np.array(TIMES, dtype=int)[1] - np.asarray(TIMES, np.int_)[0],
+    "constructor": lambda x: (
+        np.int_(x[1] * 1e12) + np.int_(x * 1e12).max() + np.int_("7") + np.int_()
+    ),
+    "keyword": lambda x: np.asarray(a=x * 1e12, dtype=int).max(),
+    "large factor": lambda x: (np.arange(5) * 10**10).max(),
     "large floats": lambda x: (x * 1e12).astype(int).max(),
     "scalars": compute_mann_kendall_variance,
     "SciPy": lambda x: scipy.stats.mstats.kurtosistest(x).statistic,
@@ -100,6 +105,7 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "in place": multiply_in_place,
     "assignment": assign_times,
+    "fill value": lambda x: np.full(2, x[1] * 1e12, int)[0],
     "at": add_at_index,
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
 }

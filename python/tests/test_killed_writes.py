@@ -202,6 +202,8 @@ def test_concurrent_regions_that_share_a_chunk_are_both_stored(
         region = {"time": slice(start, start + 3)}
         lazy.isel(region).drop_vars("x").to_zarr(store, region=region)
 
+    # A result in memory reads the shared chunk before the other writer starts.
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 1 << 20)
     options: Any = {"compute": not is_template}
     (SERIES * 0).chunk(time=2).to_zarr(store, **options)
     write_before_commit(monkeypatch, lambda: write_region(3))

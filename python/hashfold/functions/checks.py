@@ -21,10 +21,10 @@ def convert_result(result: Any, dtype: np.dtype[Any], casting: Any) -> NDArray[A
     values = np.ma.filled(result, 0) if has_mask else np.asarray(result)
     converted = values
     if values.dtype != dtype:
-        # `astype` would widen an `int32` that overflows.
-        converted = np.empty(values.shape, dtype)
+        # `astype` would widen an `int32` that overflows, but this function is not wrapped.
         with np.errstate(all="ignore"):
-            np.copyto(converted, values, casting=casting)
+            converted = np.concatenate([values.ravel()], dtype=dtype, casting=casting)
+        converted = converted.reshape(values.shape)
         if dtype.kind == "b":
             # A count's truth value is exact, but a missing value has none.
             is_changed = np.asarray(values != values)

@@ -72,7 +72,14 @@ def call_arithmetic(
     function: Callable[..., Any], operands: Sequence[Any], options: Any, is_ambiguous: bool = True
 ) -> Any:
     if options.get("out") is None or options["out"] is ...:
-        result = function(*operands, **options)
+        try:
+            result = function(*operands, **options)
+        except OverflowError:
+            # An operand is a Python integer of over 32 bits.
+            if state.is_wrapping or not any(map(is_int32, operands)):
+                raise
+            state.has_ambiguous_overflow = True
+            return call_widened(function, operands, options)
         if not is_int32(result):
             return result
         return choose_result(result, call_widened(function, operands, options), is_ambiguous)
@@ -184,6 +191,8 @@ def is_truncated(value: Any) -> bool:
 
 def wrap_conversion(original: Any) -> Any:
     def convert_array(*arguments: Any, **options: Any) -> Any:
+        for name in () if arguments else options.keys() & {"a", "object"}:
+            arguments = (options.pop(name),)
         result = original(*arguments, **options)
         dtype = arguments[1] if len(arguments) > 1 else options.get("dtype")
         if dtype is None or not (arguments and is_int32(result) and is_truncated(arguments[0])):
@@ -207,6 +216,20 @@ def wrap_assignment(original: Any) -> Any:
     return assign_elements
 
 
+def wrap_copy(original: Any) -> Any:
+    def copy_elements(dst: Any, src: Any, *arguments: Any, **options: Any) -> None:
+        if is_int32(dst) and is_truncated(src):
+            raise_overflow("a fill value or a copy")
+        original(dst, src, *arguments, **options)
+
+    return copy_elements
+
+
+def wrap_constructor(_: Any) -> Any:
+    """The original would call this again."""
+    return lambda _type, value=0, /: np.array(value, np.int32)[()]
+
+
 def install_checks() -> None:
     wrap_attribute(np.ufunc, "__call__", wrap_call)
     wrap_attribute(np.ufunc, "outer", wrap_outer)
@@ -222,6 +245,10 @@ def install_checks() -> None:
     wrap_attribute(np, "einsum", functools.partial(wrap_product, None))
     wrap_attribute(np.ndarray, "dot", functools.partial(wrap_product, 2))
     wrap_attribute(np.ndarray, "__setitem__", wrap_assignment)
+    wrap_attribute(np.int32, "__new__", wrap_constructor)
+    # `numpy.full` and `numpy.full_like` call the second.
+    for module in (np, sys.modules["numpy._core.multiarray"]):
+        wrap_attribute(module, "copyto", wrap_copy)
     for owner in (np.ndarray, np.generic):
         wrap_attribute(owner, "astype", wrap_conversion)
     for name in ("array", "asarray", "asanyarray", "ascontiguousarray"):
