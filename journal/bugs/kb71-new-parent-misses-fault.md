@@ -19,7 +19,9 @@ Every step does so once the cluster has a fault.
 
 ## Test
 
-`crates/node/tests/cluster/fault_propagation.rs`: `parent_that_is_recorded_before_during_or_after_a_fault_is_faulted`.
+`crates/node/tests/cluster/fault_propagation.rs`: `new_step_that_hits_the_key_of_a_faulted_waiter_is_faulted`
+shows the bug. `parent_that_is_recorded_before_during_or_after_a_fault_is_faulted` runs the race itself at 41 delays. It passed
+before the fix too, since its steps execute and reach the faulted thunk.
 
 ## Cost
 

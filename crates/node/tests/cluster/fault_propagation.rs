@@ -179,3 +179,27 @@ async fn failure_is_withheld_if_a_budget_stops_its_job_before_the_checks() {
     }
     assert_eq!(look_up_again(&cluster, TENANT, &answers).await[0].status, AnswerStatus::NotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_step_that_hits_the_key_of_a_faulted_waiter_is_faulted() {
+    let mut cluster = Cluster::start_with_options(7, disable_checks).await;
+    let (mut lines, key) = create_shared_step(&mut cluster).await;
+    // No node has both inputs, so the worker looks the key up before it executes the step.
+    for (name, holder) in [("left", 0), ("right", 3)] {
+        lines.push(cluster.upload_blob(name, vec![holder as u8; 4 << 20], holder).await);
+    }
+    let create_step_with_inputs = |name: &str, source: &str| {
+        let mut step = create_waiter(name, &[source]);
+        (step["inputs"]["left"], step["inputs"]["right"]) = ("left".into(), "right".into());
+        step
+    };
+    lines.push(create_step_with_inputs("earlier", "text"));
+    cluster.run_checked(&lines).await;
+    record_conflict(cluster.get_gateway(), key).await;
+    sleep(Duration::from_secs(60)).await;
+    lines.pop();
+    lines.push(create_step("source", "toolbox", "echo same", &[]));
+    lines.push(create_step_with_inputs("resolving", "source"));
+    let answers = cluster.run_lines(&lines).await.outputs;
+    assert!(answers.len() == 1 && is_faulted(&answers[0]), "{answers:?}");
+}
