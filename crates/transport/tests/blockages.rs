@@ -1,4 +1,4 @@
-//! Links that pass pings but not data. Each test runs in its own network namespace, and needs `nft`.
+//! Links that pass pings but not data. Each test runs in its own network namespace.
 
 #![cfg(target_os = "linux")]
 
@@ -25,7 +25,9 @@ fn enter_namespace() -> bool {
     }
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
-    command.args(["--exact", std::thread::current().name().unwrap()]).env(NAMESPACE_VARIABLE, "1");
+    command
+        .args(["--include-ignored", "--exact", std::thread::current().name().unwrap()])
+        .env(NAMESPACE_VARIABLE, "1");
     let output = command.output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(text.contains("1 passed"), "{text}{}", String::from_utf8_lossy(&output.stderr));
@@ -97,21 +99,25 @@ async fn wait_until_call_succeeds(node: &Transport) {
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces, nft and ip"]
 async fn peer_is_unreachable_while_large_requests_are_lost() {
     check_lost_large_packets("input", "dport").await;
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces, nft and ip"]
 async fn peer_is_unreachable_while_large_replies_are_lost() {
     check_lost_large_packets("input", "sport").await;
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces, nft and ip"]
 async fn peer_is_unreachable_while_a_local_filter_drops_large_requests() {
     check_lost_large_packets("output", "dport").await;
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces, nft and ip"]
 async fn connection_that_a_firewall_forgets_is_replaced() {
     if !enter_namespace() {
         return;

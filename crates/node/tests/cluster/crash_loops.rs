@@ -136,7 +136,7 @@ async fn job_finishes_although_a_node_crashes_during_each_confirmation_of_its_ou
         lines.push(create_step(&format!("step-{index}"), "toolbox", &format!("sum {index}"), &[]));
     }
     // Every pass over the outputs then takes longer than one cycle of node 4.
-    (0..4).for_each(|node| cluster.get_disk(node).set_sync_latency(Duration::from_millis(900)));
+    cluster.get_disk(3).set_sync_latency(Duration::from_millis(900));
     let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
     let control = cluster.get_gateway().control().clone();
     let mut views = control.subscribe_view();

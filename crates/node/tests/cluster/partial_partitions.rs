@@ -50,7 +50,10 @@ async fn steps_leave_a_worker_that_reaches_only_the_leader() {
     let mut cluster = start_cluster(5).await;
     let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
     lines.push(cluster.upload_module("toolbox").await);
-    cut_off_follower(&cluster, 3);
+    cluster.network.partition(&[3], &[1, 2, 4]);
+    // Until the worker finds its peers silent, its writes take detours through the leader.
+    [1, 2, 4].into_iter().for_each(|node| cluster.nodes[&3].transport().probe_peer(node));
+    sleep(Duration::from_secs(2)).await;
     cluster.run_checked(&lines).await;
     assert!(cluster.nodes[&3].worker.get_worker_load().execution_count > 0);
 }
