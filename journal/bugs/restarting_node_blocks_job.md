@@ -17,6 +17,9 @@ Every failure of any node made the coordinator confirm all outputs again, and a 
 Only a disk's first failure in a run repeats the confirmation. Later ones do so if three such disks are down together, or if
 one is replaced. After an ignored failure, the next job does not inherit the outputs' durability.
 
+From the fourth confirmation on, first failures are treated in the same way, since different nodes of a large cluster may fail
+in turn.
+
 ## Test
 
 `job_finishes_although_a_node_crashes_during_each_confirmation_of_its_outputs` in `crates/node/tests/cluster/crash_loops.rs`,

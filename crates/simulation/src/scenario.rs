@@ -54,6 +54,8 @@ pub enum Scenario {
     FailuresAfterRepair,
     /// One node reaches only the leader, and is never healed
     ReachesOnlyLeader,
+    /// One node misses some of its peers, and is never healed
+    MissesSomePeers,
     /// One node crashes soon after each start, without end
     CrashLoop,
     /// A literal of one graph is a hash in the next

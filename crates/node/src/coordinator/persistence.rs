@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
 const MAX_CALLS_PER_NODE: u32 = 2;
+/// In a large cluster, different nodes may fail more often than one confirmation takes.
+const MAX_FIRST_FAILURE_CONFIRMATION_COUNT: u32 = 3;
 /// Copying large results takes long. The transport still notices a failed peer at once.
 const PERSIST_TIMEOUT: Duration = Duration::from_secs(1800);
 
@@ -22,7 +24,8 @@ pub(super) struct PersistenceQueue {
     /// Each disk that has gone down during the run. A crash loop must not repeat the confirmation
     /// without end, so only its first failure does.
     failed_disks: Set<DiskId>,
-    /// The disks that have failed again since the confirmation began.
+    confirmation_count: u32,
+    /// The disks whose failures since the confirmation began did not repeat it.
     ignored_disks: Set<DiskId>,
     /// The version of the last view before those failures.
     confirmed_view_version: u64,
@@ -37,6 +40,7 @@ impl PersistenceQueue {
             view,
             has_lost_holder: false,
             failed_disks: Set::default(),
+            confirmation_count: 0,
             ignored_disks: Set::default(),
         }
     }
@@ -45,11 +49,14 @@ impl PersistenceQueue {
         let find_member = |(node, incarnation): DiskId| {
             view.find_member(node).filter(|member| member.incarnation == incarnation)
         };
+        let ignores_all = self.confirmation_count >= MAX_FIRST_FAILURE_CONFIRMATION_COUNT;
         for old in self.view.members().iter().filter(|old| old.is_up) {
             let disk = (old.index, old.incarnation);
             match find_member(disk) {
                 Some(member) if member.is_up => {}
-                Some(_) if !self.failed_disks.insert(disk) => _ = self.ignored_disks.insert(disk),
+                Some(_) if ignores_all || !self.failed_disks.insert(disk) => {
+                    _ = self.ignored_disks.insert(disk)
+                }
                 _ => self.has_lost_holder = true,
             }
         }
@@ -96,6 +103,7 @@ impl RunDriver {
         let is_due =
             std::mem::take(&mut self.persistence.has_lost_holder) && self.goal == RunGoal::Return;
         if is_due {
+            self.persistence.confirmation_count += 1;
             self.persistence.ignored_disks.clear();
             self.persistence.confirmed_view_version = self.persistence.view.version();
             self.progress.reconfirm_outputs();

@@ -67,7 +67,8 @@ impl Services {
     }
 }
 
-/// Whether a node cannot write three replicas, or misses a majority of the members that are up.
+/// Whether a node cannot write three replicas, or reaches no majority of the members that are up. One
+/// missed peer does not tell which end is at fault.
 fn is_cut_off(
     view: &ClusterView,
     sample: &[NodeIndex],
@@ -76,6 +77,6 @@ fn is_cut_off(
     let up_peers = || sample.iter().filter(|node| view.is_up(**node));
     let missed_count = up_peers().filter(|node| !is_reachable(**node)).count();
     let reached_count = sample.iter().filter(|node| is_reachable(**node)).count();
-    2 * missed_count > up_peers().count() + 1
+    missed_count > 1 && 2 * missed_count > up_peers().count()
         || reached_count + 1 < REPLICA_COUNT && !is_development_cluster(view)
 }

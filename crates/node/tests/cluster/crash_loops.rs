@@ -128,27 +128,38 @@ async fn job_finishes_after_many_power_failures() {
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
 
-#[tokio::test(start_paused = true)]
-async fn job_finishes_although_a_node_crashes_during_each_confirmation_of_its_outputs() {
-    let mut cluster = Cluster::start(5).await;
+/// Restarts the nodes from index 4 on in turn, until a job has finished.
+async fn run_job_during_restarts(node_count: u32, max_crash_count: u32) {
+    let mut cluster = Cluster::start(node_count).await;
     let mut lines = vec![cluster.upload_module("toolbox").await];
-    for index in 0..20 {
+    for index in 0..200 {
         lines.push(create_step(&format!("step-{index}"), "toolbox", &format!("sum {index}"), &[]));
     }
-    // Every pass over the outputs then takes longer than one cycle of node 4.
+    // Every pass over the outputs then takes longer than one restart.
     cluster.get_disk(3).set_sync_latency(Duration::from_millis(900));
     let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
     let control = cluster.get_gateway().control().clone();
     let mut views = control.subscribe_view();
     let mut crash_count = 0;
     while control.get_job(job).unwrap().unwrap().end.is_none() {
-        assert!(crash_count < 100, "the job does not finish");
+        assert!(crash_count < max_crash_count, "the job does not finish");
+        let node = 4 + crash_count % (node_count - 4);
         crash_count += 1;
-        cluster.crash_node(4);
-        drop(views.wait_for(|view| !view.is_up(4)).await);
-        cluster.start_node(4).await;
-        drop(views.wait_for(|view| view.is_up(4)).await);
+        cluster.crash_node(node);
+        drop(views.wait_for(|view| !view.is_up(node)).await);
+        cluster.start_node(node).await;
+        drop(views.wait_for(|view| view.is_up(node)).await);
     }
     assert!(crash_count > 2);
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_finishes_although_a_node_crashes_during_each_confirmation_of_its_outputs() {
+    run_job_during_restarts(5, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_finishes_although_another_node_crashes_during_each_confirmation() {
+    run_job_during_restarts(64, 60).await;
 }

@@ -97,6 +97,14 @@ async fn nodes_that_miss_only_a_minority_stay_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_reach_only_half_of_the_members_are_down() {
+    let cluster = start_cluster(6).await;
+    cluster.network.partition(&[1, 2], &[3, 4, 5]);
+    sleep(DETECTION_TIME).await;
+    assert_eq!(list_down_nodes(&cluster), [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn job_finishes_if_every_follower_reaches_only_the_leader() {
     let mut cluster = start_cluster(5).await;
     let mut lines = create_reduction(64, |index| format!("sum {index}"));

@@ -1,6 +1,6 @@
 //! One faulty node is never healed or stopped. The others must finish every job beside it.
 
-use super::{OWNER, Script};
+use super::{OWNER, Script, list_root_hashes};
 use crate::client::Result;
 use crate::cluster::StopKind;
 use crate::workload::Workload;
@@ -11,10 +11,12 @@ use tokio::time::sleep;
 
 const JOB_COUNT: usize = 4;
 const FILE_COUNT: usize = 200;
+const DELETED_FILE_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) enum LastingFault {
     ReachesOnlyLeader,
+    MissesSomePeers,
     CrashLoop,
 }
 
@@ -41,6 +43,10 @@ impl Script {
         for (tenant, hash) in self.cluster.checker.list_readable_objects() {
             self.client.read_object(tenant, hash).await?;
         }
+        self.client
+            .delete_objects(OWNER, list_root_hashes(&files[..DELETED_FILE_COUNT]), false)
+            .await?;
+        self.check_deleted_objects().await?;
         tasks.shut_down();
         Ok(())
     }
@@ -57,6 +63,10 @@ impl Script {
         tracing::info!(target, "starting a lasting fault");
         match fault {
             LastingFault::ReachesOnlyLeader => self.block_links(target, &followers),
+            LastingFault::MissesSomePeers => {
+                let count = self.random.draw_count(1..followers.len());
+                self.block_links(target, &followers[..count]);
+            }
             LastingFault::CrashLoop => {
                 let uptime = Duration::from_millis(100) + self.random.draw_duration(2000);
                 let cluster = self.cluster.clone();

@@ -74,6 +74,9 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::ReachesOnlyLeader => {
             create_script().run_lasting_fault(LastingFault::ReachesOnlyLeader).await
         }
+        Scenario::MissesSomePeers => {
+            create_script().run_lasting_fault(LastingFault::MissesSomePeers).await
+        }
         Scenario::CrashLoop => create_script().run_lasting_fault(LastingFault::CrashLoop).await,
         _ => return false,
     };

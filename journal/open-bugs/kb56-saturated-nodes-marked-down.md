@@ -1,0 +1,20 @@
+# A node whose link is saturated can be marked down
+
+**Found by:** the measurements in [real-size.md](../real-size.md) and [large-clusters.md](../large-clusters.md).
+
+**Attempt to reproduce it:** five nodes ran on one machine with Reno and an MTU of 1,500. Six clients uploaded blobs of 8 MiB through one
+follower for 40 s, while `nft` limited that node's packets to its peers.
+
+| limit | runs | runs in which the node was marked down |
+| --- | --- | --- |
+| 5,000 or 500 kB/s | 2 | 0 |
+| 4,000 packets/s | 2 | 0 |
+| 400 packets/s | 2 | 1, after 42 s |
+
+That kernel had no `netem`, so no run had the long queue of a real link. No run reported a blocked link.
+
+**Cause, by reading:** heartbeats have their own connection and thread, but share the link. A few lost retransmissions exceed the
+timeout of 0.8 s, which adapts only after a late reply, and at most fourfold.
+
+**Why it is open:** one failure in six runs cannot show that a change helps. A longer timeout would delay every real failover.
+Marking the urgent connections for low delay helps only where the queue honours that, and was not tried.
