@@ -13,15 +13,14 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
-- A firewall that forgets the bulk connections stalls a job until TCP's own timeout. A node limited to 100 kB/s delays jobs by minutes.
+- A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
 - A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
 - `cluster remove` of a running node waits without a message if a live voter refuses a fragment, or a pack needs a node that is down.
   With two of five nodes drained, the removal of a dead third is refused.
 - `ok-to-stop` keeps refusing beside a full holder, since its substitutes' copies count as misplaced.
-- Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers. No backoff
-  protects the cluster from a job that still kills its node.
+- Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers.
 - Step records and the control log can fill a disk's reserve. A read error under a spilled result is a `SIGBUS`.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
 - The lowest seed needs `admin-token` at every start.
