@@ -283,13 +283,8 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
         None => {}
     }
-    if let Some(object) = progress.find_irreplaceable_object() {
+    if let Some(object) = progress.find_irreplaceable_object().or(progress.find_missing_input()) {
         return Err(Stop::Missing(object));
-    }
-    if let Some(index) = progress.unlocated_objects().first() {
-        let input = progress.graph().objects()[*index as usize];
-        // If the input is a tree, the job must restore the entry that is missing.
-        return Err(Stop::Missing(progress.take_missing_objects().pop_first().unwrap_or(input)));
     }
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
     for step in progress.outputs() {

@@ -36,6 +36,7 @@ impl Progress {
             match value {
                 ValueId::Object(index) => {
                     self.objects.locations.get_mut(index as usize).map(Option::take);
+                    self.objects.miss_causes.insert(index, object);
                 }
                 ValueId::Step(input) if delay_count.is_some() => self.mark_value_lost(input),
                 ValueId::Step(input) => self.set_availability(input, Availability::Doubtful),

@@ -30,6 +30,8 @@ pub(super) struct StoredObjects {
     pub unlocated: BTreeSet<u32>,
     /// The hashes that workers could not fetch, and that the driver has not taken yet.
     pub missing: BTreeSet<Hash>,
+    /// The hash whose miss last discarded the location of each object. It may be an entry of it.
+    pub miss_causes: Map<u32, Hash>,
     pub latest_miss_time: Option<Duration>,
     /// An object that a nested run needs, and that only an enclosing run can restore or recompute.
     pub irreplaceable: Option<Hash>,
@@ -96,6 +98,14 @@ impl Progress {
     /// Objects that steps wait for. Pass each to `set_object` once it is available.
     pub fn unlocated_objects(&self) -> &BTreeSet<u32> {
         &self.objects.unlocated
+    }
+
+    /// The hash that an enclosing run must restore for the first of `unlocated_objects`. If that is
+    /// a tree, it may be intact while the returned entry is lost.
+    pub fn find_missing_input(&self) -> Option<Hash> {
+        let index = self.objects.unlocated.first()?;
+        let cause = self.objects.miss_causes.get(index);
+        Some(*cause.unwrap_or(&self.graph.objects()[*index as usize]))
     }
 
     /// The hashes that workers could not fetch. Some are intermediates, which are recomputed.

@@ -49,6 +49,22 @@ fn nested_run_stops_only_for_repeated_misses_of_one_object() {
     assert_eq!(progress.find_irreplaceable_object(), Some(create_handle("unreachable", 0).hash));
 }
 
+#[test]
+fn nested_run_names_the_missing_entry_of_a_tree_after_an_attempt_to_locate_it() {
+    let mut scenario = Scenario::default();
+    let tree = scenario.add_input(100, &[0]);
+    scenario.add_step("list", &[tree]);
+    let mut progress = scenario.start_run(3);
+    progress.context.depth = 1;
+    assert_eq!(progress.find_missing_input(), None);
+    let object = create_handle("entry", 0).hash;
+    let missing = MissingInput { object, inputs: Vec::from_iter(ValueId::from_edge(tree)) };
+    progress.handle_missing_input(progress.get_assignee(0), 0, missing);
+    progress.update_plan();
+    assert_eq!(Vec::from_iter(progress.take_missing_objects()), [object]);
+    assert_eq!(progress.find_missing_input(), Some(object));
+}
+
 const CHAIN_LENGTH: StepIndex = 100;
 const LAST: StepIndex = CHAIN_LENGTH - 1;
 
