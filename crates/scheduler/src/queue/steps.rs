@@ -235,6 +235,14 @@ impl<D: QueueData> RunEditor<'_, D> {
             known.assigned.binding = known.assigned.binding.max(assigned.binding);
             known.assigned.destinations = assigned.destinations;
             known.assigned.pushes_bytes = assigned.pushes_bytes;
+            // A further handover would give the step the binding of its next assignment.
+            if !known.assigned.binding.allows_handover() {
+                known.assigned.is_movable = false;
+                let rank = known.assigned.rank;
+                let turn = self.get_turn(step, rank);
+                self.shared.remove_straggler(&turn);
+                self.shared.movable.remove(&turn);
+            }
             return None;
         }
         // A value from an earlier assignment is lost or wrong, unless this one only checks it.

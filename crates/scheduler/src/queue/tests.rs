@@ -354,6 +354,27 @@ fn straggler_is_copied_once_and_keeps_running() {
 }
 
 #[test]
+fn executing_step_is_not_copied_after_it_returns_with_its_last_handover() {
+    for is_offered_earlier in [false, true] {
+        let (mut slow, mut idle) = (Worker::new(0), Worker::new(1));
+        slow.take_assignment(create_assignment(&[&[]], Vec::new()));
+        let ticket = Ticket { run: RUN, step: slow.start_step().unwrap() };
+        if is_offered_earlier {
+            slow.queue.offer_copy(ticket, Duration::from_secs(1));
+        }
+        let mut assignment = create_assignment(&[&[]], Vec::new());
+        let assigned = &mut assignment.steps[0];
+        while assigned.binding.allows_handover() {
+            assigned.binding = assigned.binding.advance_by_handover();
+        }
+        assigned.is_movable = false;
+        slow.take_assignment(assignment);
+        slow.queue.offer_copy(ticket, Duration::from_secs(1));
+        assert_eq!(slow.offer_steps(&mut idle, 2000), []);
+    }
+}
+
+#[test]
 fn advertisement_is_retracted_when_the_last_waiting_step_starts() {
     let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
     busy.take_assignment(create_assignment(&[&[], &[]], Vec::new()));
