@@ -56,6 +56,12 @@ impl ObjectRecord {
         Self::new(handle, 0, NodeList::new()).with_grant(&Grant::for_abandonment())
     }
 
+    /// Whether the sweep abandoned the copies, and no writer has confirmed any since. The other
+    /// grants may then be those of a failed write that the sweep could not see.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.placement.generation == 0 && self.grants.contains(&Grant::for_abandonment())
+    }
+
     pub fn has_placement(&self) -> bool {
         self.placement.position > 0 || !self.placement.holders.is_empty()
     }
@@ -169,7 +175,7 @@ impl State {
         create_offer: impl Fn(usize) -> Offer,
     ) -> Result<(), Unavailable> {
         let mut offsets: Vec<usize> = (0..records.len()).collect();
-        let mut doubtful_records = BTreeMap::new();
+        let (mut doubtful_records, mut unconfirmed_records) = (BTreeMap::new(), Vec::new());
         for _ in 0..MAX_WRITE_ROUND_COUNT {
             if records.is_empty() {
                 break;
@@ -188,13 +194,20 @@ impl State {
                 if is_overridden {
                     records.push((hash, record));
                     offsets.push(offset);
+                } else if merged.is_unconfirmed() {
+                    record.placement.generation = 1;
+                    unconfirmed_records.push((hash, record));
                 }
             }
         }
         if doubtful_records.is_empty() {
             return Ok(());
         }
-        self.reconfirm_replicas(doubtful_records, create_offer).await
+        self.reconfirm_replicas(doubtful_records, create_offer).await?;
+        if !unconfirmed_records.is_empty() {
+            self.write_records_across_views(&unconfirmed_records).await?;
+        }
+        Ok(())
     }
 
     async fn reconfirm_replicas(

@@ -135,7 +135,9 @@ impl State {
         let results = self.probe_copies(&records).await;
         let mut missing_objects = self.repair.missing_objects.lock();
         for ((hash, record), result) in records.into_iter().zip(results) {
-            if result == Availability::Stored {
+            // The sweep collects the copies of a failed write, whose record may arrive later.
+            let is_failed_write = result == Availability::Lost && record.is_unconfirmed();
+            if result == Availability::Stored || is_failed_write {
                 missing_objects.remove(&hash);
             } else {
                 let tenants = self.list_tenants(hash, &record);

@@ -239,3 +239,39 @@ async fn repair_ends_although_revoked_copies_cannot_be_collected() {
     };
     cluster.wait_until("repair ends", is_repaired).await;
 }
+
+/// Stores copies of `blob` without a record, and has the sweep abandon and collect them. Returns the
+/// record that their writer failed to write.
+async fn abandon_upload(cluster: &TestCluster, blob: &Object) -> ObjectRecord {
+    let (replication, hash) = (cluster.get_replication(0), get_hash(blob));
+    replication.state.replicate_objects([Offer::from_memory(blob.clone(), 0)].into()).await;
+    let record = ObjectRecord::new(blob.handle(), 0, cluster.list_object_holders(&hash));
+    replication.abandon_objects(&[blob.handle()]).await.unwrap();
+    join_all(cluster.nodes.iter().map(|node| node.replication.collect_objects(vec![hash]))).await;
+    assert!(cluster.list_object_holders(&hash).is_empty());
+    record.with_grant(&Grant::for_upload(TENANT, 0))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_object_counts_as_missing_only_after_an_acknowledged_upload() {
+    let (mut cluster, _) = TombstoneLog::start_cluster(7);
+    let [failed_blob, repeated_blob] = [0, 1].map(|seed| create_blob(seed, 100));
+    let record = abandon_upload(&cluster, &failed_blob).await;
+    let holders = record.placement.holders.clone();
+    let records = vec![(get_hash(&failed_blob), record)];
+    cluster.get_replication(0).state.write_records(records).await.unwrap();
+    abandon_upload(&cluster, &repeated_blob).await;
+    cluster.get_replication(0).store_objects(TENANT, 0, vec![repeated_blob.clone()]).await.unwrap();
+
+    let expected_hashes = [get_hash(&repeated_blob)];
+    for holder in &holders {
+        cluster.get_replication(*holder).state.store.remove_objects(&expected_hashes).unwrap();
+    }
+    cluster.wipe_node(holders[0]);
+    sleep(Duration::from_secs(120)).await;
+    let missing_objects =
+        cluster.nodes.iter().flat_map(|node| node.replication.list_missing_objects(usize::MAX));
+    let mut missing_hashes = Vec::from_iter(missing_objects.map(|(hash, _)| hash));
+    missing_hashes.dedup();
+    assert_eq!(missing_hashes, expected_hashes);
+}
