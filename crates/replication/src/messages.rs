@@ -213,8 +213,6 @@ pub struct RequestRepair {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadInventory {
     pub tenant: TenantId,
-    /// The receiver must know the tenant's removals through this epoch.
-    pub epoch: u64,
     pub lists_trees: bool,
     pub excluded_nodes: Vec<NodeIndex>,
     /// The hash prefixes, sorted, of objects that must be listed and not summed.

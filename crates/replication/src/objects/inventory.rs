@@ -1,7 +1,8 @@
 //! What each tenant stores, summed over the object records.
 //!
-//! Each node sums the segments of which it is the first stable, responsive holder, so every object
-//! counts once. If a segment has no such holder, all nodes list their objects in it. A record on
+//! Each node sums the segments of which it is the first stable, responsive holder that has held them
+//! in every unconfirmed view, so every object counts once.
+//! If a segment has no such holder, all nodes list their objects in it. A record on
 //! a substitute may be missing from that holder, so a second round lists those objects too.
 //! Nothing is maintained on the write path; a node scans its table when it is asked.
 
@@ -40,7 +41,7 @@ impl State {
     ) -> Result<Inventory, Unavailable> {
         let mut listed_prefixes = Vec::from_iter(sizes.keys().copied());
         listed_prefixes.sort_unstable();
-        let (mut failed_nodes, epoch) = (Vec::new(), self.get_closed_epoch(tenant));
+        let mut failed_nodes = Vec::new();
         for _ in 0..=REPLICA_COUNT {
             let router = self.create_router();
             let (view, members) = (router.view(), router.view().members());
@@ -51,7 +52,6 @@ impl State {
                 holders.map(|member| member.index).partition(is_responsive);
             let request = ReadInventory {
                 tenant,
-                epoch,
                 lists_trees,
                 excluded_nodes,
                 listed_prefixes: listed_prefixes.clone(),
@@ -100,7 +100,12 @@ impl State {
             request.stability.is_stable(*node) && !request.excluded_nodes.contains(node)
         };
         let mut summing_nodes = SegmentCache::new(&view, |position: Position| {
-            let holders = view.select_holders(position);
+            // A node that took the position over from a changed member may not have its records yet.
+            let mut holders = view.select_nodes(position, REPLICA_COUNT, |member| {
+                member.can_hold_replicas() || !request.stability.is_stable(member.index)
+            });
+            let current_holders = view.select_holders(position);
+            holders.retain(|node| current_holders.contains(node));
             (holders.iter().copied().find(is_summing), !holders.contains(&self.local_index))
         });
         let is_incomplete = self.is_incomplete(&self.object_table);
@@ -147,10 +152,7 @@ pub async fn handle_read_inventory(
     if !state.is_voter() {
         return None;
     }
-    if state.get_closed_epoch(request.tenant) < request.epoch
-        || state.get_view().version() < request.view_version
-    {
-        state.wait_for_read_barrier().await.then_some(())?;
-    }
+    // Even with the caller's view, this node may not know yet that its disk is an old copy.
+    state.wait_for_read_barrier().await.then_some(())?;
     state.run_blocking(move |state| state.scan_inventory(&request)).await
 }

@@ -211,6 +211,11 @@ pub async fn handle_release_storage(
     _sender: NodeIndex,
     request: ReleaseStorage,
 ) -> Option<()> {
-    state.get_account(request.tenant).reservations.lock().remove(&request.id);
+    let account = state.get_account(request.tenant);
+    let is_unknown = account.reservations.lock().remove(&request.id).is_none();
+    // Another accountant, or this one before its restart, admitted an upload that the bound may lack.
+    if is_unknown {
+        *account.bound.lock().await = None;
+    }
     Some(())
 }

@@ -164,3 +164,51 @@ async fn open_uploads_of_one_tenant_leave_room_for_another() {
         results = late_uploads => assert_eq!(results, [false, true]),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_spans_the_restart_of_its_accountant_counts_once_it_has_ended() {
+    let mut cluster = TestCluster::start(5);
+    for seed in 0..8 {
+        upload_blob(&cluster, seed, 0).await.unwrap();
+    }
+    let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
+    let replication = cluster.get_replication(holders[1]).clone();
+    let slow_upload = tokio::spawn(async move {
+        let upload = async {
+            sleep(Duration::from_secs(2)).await;
+            replication.store_objects(TENANT, 8, vec![create_blob(8, 100)]).await.unwrap();
+        };
+        replication.run_within_quota(TENANT, 1000, 100, upload).await
+    });
+    sleep(Duration::from_millis(100)).await;
+    cluster.restart_node(holders[0]);
+    sleep(Duration::from_secs(1)).await;
+    upload_blob(&cluster, 9, 0).await.unwrap();
+    slow_upload.await.unwrap().unwrap();
+    let refusal = QuotaError::Exceeded { limit_bytes: 1000, stored_bytes: 1000, size_bytes: 100 };
+    assert_eq!(upload_blob(&cluster, 10, 0).await, Err(refusal));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_are_not_summed_by_a_node_that_has_just_become_a_holder() {
+    let cluster = TestCluster::start(5);
+    let replication = cluster.get_replication(0);
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..100)).await.unwrap();
+    for (node, is_up) in [(2, false), (2, true), (3, false), (3, true), (4, false)] {
+        cluster.set_up(node, is_up);
+    }
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(10_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_are_not_summed_from_a_disk_that_may_be_an_old_copy() {
+    let mut cluster = TestCluster::start(5);
+    let snapshot = cluster.get_node(4).disk.take_snapshot();
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..100)).await.unwrap();
+    cluster.crash_node(4);
+    cluster.get_node(4).disk.roll_back(&snapshot);
+    cluster.restart_with_stale_view(4, false);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(10_000));
+}
