@@ -6,6 +6,7 @@ mod fast_reads;
 mod faults;
 mod incarnations;
 mod intact_copies;
+mod known_bugs;
 mod minority_loss;
 mod objects;
 mod overload;

@@ -54,3 +54,21 @@ fn equal_seeds_give_equal_findings() {
         assert_eq!(run_seed(report.seed, None), *report);
     }
 }
+
+/// An expected failure for `journal/open-bugs/kb55-step-executes-three-times.md`. It is not strict,
+/// because any change of timing can make a seed miss the bug. Every other statement must hold.
+#[test]
+fn lost_worker_may_violate_only_recomputation() {
+    for seed in [4268, 5448] {
+        let (recomputations, findings): (Vec<_>, Vec<_>) =
+            (run_seed(seed, None).findings.into_iter())
+                .partition(|finding| finding.statement == Statement::Recomputation);
+        assert_eq!(recomputations.len(), 1, "seed {seed} loses no worker");
+        assert!(
+            !findings.iter().any(|finding| finding.is_violation()),
+            "seed {seed}: {findings:?}"
+        );
+        let outcome = if recomputations[0].is_violation() { "xfail" } else { "xpass" };
+        println!("{outcome}: seed {seed}: {recomputations:?}");
+    }
+}
