@@ -53,6 +53,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 ## Testing
 
 - [The simulation](simulation.md), and [its checks of scheduling](scheduling-checks.md).
+- [Checks that had been loosened](loosened-checks.md): what each requires now, and why the remaining exceptions hide no promise.
 - [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).
 
 ## Measurements

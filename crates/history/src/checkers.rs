@@ -131,10 +131,10 @@ fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
     }
     for (event, answer) in history.iterate_answers() {
         let computation = answer.computation;
-        // `eval` and `verify` also need the step's description, which three lost nodes may take.
+        // `eval` and `verify` also need the step's description, which three emptied disks may take.
         // For a step whose job may be released, `check_reproducibility` decides.
         let is_exempt = !matches!(event.request, Request::Lookup(_))
-            && (history.is_under(FaultClass::MinorityLoss, event.end_us)
+            && (history.is_under(FaultClass::EmptiedMinority, event.end_us)
                 || history.steps.get(&computation).is_some_and(|step| step.price.is_some()));
         if answer.status == AnswerStatus::NotFound
             && facts.results.is_before(&computation, event.start_us)

@@ -5,7 +5,7 @@ use crate::checker::Promise;
 use crate::client::{Client, Load, QUOTA_TENANT, QuotaLedger};
 use crate::cluster::{Cluster, wait_until};
 use crate::dataset::generate_dataset;
-use crate::faults::{FaultInjector, RECOVERY_TIMEOUT, is_ready_voter};
+use crate::faults::{FaultInjector, MIN_VOTER_COUNT, RECOVERY_TIMEOUT, is_ready_voter};
 use crate::random::Random;
 use crate::scripts::run_script;
 use crate::workload::Workload;
@@ -164,12 +164,16 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
             .ok_or("the cluster does not form")
     };
     wait_for_nodes(is_ready_voter).await?;
-    // Until then, the nodes assume that a few of the first members may have the only copies.
-    wait_for_nodes(|node| {
-        let (ledger, view) = (node.control().get_disk_ledger(), node.control().subscribe_view());
-        ledger.is_ok_and(|ledger| ledger.holders.len() == view.borrow().members().len())
-    })
-    .await?;
+    // Fewer founders start as a development cluster, whose records may have one copy until the ledger
+    // lists the nodes that joined. The promises begin only then.
+    if cluster.settings.seed_count < MIN_VOTER_COUNT as u32 {
+        wait_for_nodes(|node| {
+            let (ledger, view) =
+                (node.control().get_disk_ledger(), node.control().subscribe_view());
+            ledger.is_ok_and(|ledger| ledger.holders.len() == view.borrow().members().len())
+        })
+        .await?;
+    }
     for TenantId(id) in TENANTS[1..].iter().chain([&QUOTA_TENANT]) {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
     }

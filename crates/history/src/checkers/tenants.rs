@@ -48,7 +48,7 @@ fn list_final_audits(history: &History) -> impl Iterator<Item = &Audit> {
 
 pub fn check_deletion(history: &History, facts: &Facts) -> Vec<String> {
     let mut reads = list_forbidden_reads(history, facts, Expectation::Deleted);
-    reads.retain(|event| !history.is_under(FaultClass::MinorityLoss, event.end_us));
+    reads.retain(|event| !history.is_under(FaultClass::EmptiedMinority, event.end_us));
     let describe_read = |event| format!("a deleted object is found: {}", describe_event(event));
     let mut messages: Vec<_> = reads.into_iter().map(describe_read).collect();
     for audit in list_final_audits(history) {
@@ -105,7 +105,7 @@ pub fn check_reproducibility(history: &History, facts: &Facts) -> Vec<String> {
             || event.get_answers().iter().any(|answer| answer.status == AnswerStatus::NotFound);
         if is_absent
             && facts.is_retained(step, event.get_interval())
-            && !history.is_under(FaultClass::MinorityLoss, event.end_us)
+            && !history.is_under(FaultClass::EmptiedMinority, event.end_us)
         {
             messages
                 .push(format!("a retained step or its input is absent: {}", describe_event(event)));

@@ -327,3 +327,14 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
         assert_eq!(list_violated(&history), expected, "{bill:?}");
     }
 }
+
+#[test]
+fn only_an_emptied_minority_excuses_an_evaluation_that_misses_a_returned_step() {
+    let mut history = create_history(RESULT);
+    history.fault_classes.insert(FaultClass::MinorityLoss, 0);
+    add_event(&mut history, Request::Verify(STEP), create_answers(AnswerStatus::NotFound, None));
+    assert!(list_violated(&history).contains(&Promise::Durability));
+
+    history.fault_classes.insert(FaultClass::EmptiedMinority, 0);
+    assert_eq!(list_violated(&history), []);
+}

@@ -42,7 +42,7 @@ impl Audit {
         let checker = self.cluster.checker.clone();
         self.compare_bills().await?;
         for job in checker.list_jobs() {
-            if !checker.is_workload_answered(&job) && checker.is_hardware_sound() {
+            if !checker.is_workload_answered(&job) && !checker.has_corrupt_execution(job.tenant) {
                 let steps = Vec::from_iter(0..job.graph.step_count() as StepIndex);
                 let graph = job.workload.graph.clone().with_outputs(&steps);
                 let new_job = self.submit_workload(job.tenant, &job.workload, graph).await?;

@@ -11,7 +11,7 @@ use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
 use crate::random::Random;
 use crate::scenario::TENANTS;
 use crate::workload::Workload;
-use hashfold_model::{Graph, Handle, NodeIndex, REPLICA_COUNT, TenantId};
+use hashfold_model::{Coverage, Graph, Handle, NodeIndex, REPLICA_COUNT, TenantId};
 use hashfold_node::{AnswerStatus, JobState, JobStatus, Node};
 use hashfold_oracle::{Expectation, Interval};
 use std::sync::Arc;
@@ -52,10 +52,15 @@ impl Audit {
         nodes
     }
 
+    /// A client that makes one attempt, which may fail but must not get a wrong answer.
+    fn create_probe(&mut self) -> Client {
+        Client::new(self.cluster.clone(), self.random.draw_seed(), Duration::ZERO)
+    }
+
     pub async fn check_survivors(&mut self, new_workload: Workload) -> AuditResult {
         let checker = self.cluster.checker.clone();
-        if !self.keeps_replicas() {
-            checker.record_excess_failures();
+        if !self.keeps_replicas() && self.loss.is_replaced {
+            checker.record_excess_replacements();
         }
         // Before the jobs finish, since they could publish a lost result again.
         for tenant in TENANTS {
@@ -83,6 +88,11 @@ impl Audit {
             self.check_reviews().await?;
             self.check_suspect_results().await?;
             self.check_bills().await?;
+        } else {
+            self.probe_objects().await;
+            if !self.loss.is_replaced {
+                self.probe_evaluations().await;
+            }
         }
         let nodes = &self.loss.unresponsive_nodes;
         if !wait_until(RECOVERY_TIMEOUT, || self.is_detected(nodes)).await {
@@ -132,6 +142,8 @@ impl Audit {
         let create_violation = |error| (Promise::Completion, format!("accepted job {id}: {error}"));
         let is_failure_recoverable =
             !job.options.execute_twice && self.cluster.settings.corruption.is_none();
+        // Without packs, a replaced disk and a lost minority can take all three replicas of an input.
+        let has_original_disks = self.injector.has_original_disks();
         let (finished_at_ms, is_covered) = self
             .client
             .call(|node| async move {
@@ -142,18 +154,20 @@ impl Audit {
                     .map_err(|error| error.to_string())?;
                 let JobStatus { state, coordinator, waiting_for, .. } = status;
                 let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
-                let is_covered = entry.is_some_and(|entry| entry.coverage.is_some())
-                    && (state != JobState::Failed || is_failure_recoverable);
+                let coverage = entry.and_then(|entry| entry.coverage);
+                let is_covered = coverage.is_some_and(|coverage| {
+                    has_original_disks || matches!(coverage, Coverage::Packs { .. })
+                }) && (state != JobState::Failed || is_failure_recoverable);
                 (status.finished_at_ms.map(|time| (time, is_covered)))
                     .ok_or(format!("{state:?} on node {coordinator}, waiting for {waiting_for:?}"))
             })
             .await
             .map_err(create_violation)?;
         // Beyond two failures, a job that finished before the loss could be noticed is recovered from
-        // its packs, which nothing adapts to new disks or members.
+        // its packs.
         let finished_at = self.cluster.convert_timestamp(finished_at_ms);
         let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
-        if is_intact || is_covered && self.injector.has_original_disks() {
+        if is_intact || is_covered {
             if !is_intact {
                 // Recovery starts once the lost nodes are marked down. A full disk may never be.
                 wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;

@@ -22,14 +22,19 @@ const RECLAMATION_TIMEOUT: Duration = Duration::from_secs(150);
 impl Audit {
     /// Data that was lost must not keep a tenant from storing and deleting other data.
     pub(super) async fn check_new_deletion(&mut self) -> AuditResult {
-        // While three nodes are down, an absent record may be on them.
-        if !self.keeps_replicas() && !self.loss.is_replaced {
-            return Ok(());
-        }
         let upload = Upload::from_blob(generate_blob(&self.random.draw_seed().to_le_bytes(), 100));
-        let (client, hash) = (&mut self.client, upload.get_handle().hash);
+        let hash = upload.get_handle().hash;
+        // While three nodes are down, a later record or a job's description may be on them.
+        let may_be_unavailable = !self.keeps_replicas() && !self.loss.is_replaced;
+        let mut probe = self.create_probe();
         let requests = async {
-            client.upload_objects(TenantId(0), &[upload]).await?;
+            self.client.upload_objects(TenantId(0), &[upload]).await?;
+            if may_be_unavailable {
+                probe.delete_objects(TenantId(0), vec![hash], false).await.ok();
+                probe.read_object(TenantId(0), hash).await.ok();
+                return Ok(());
+            }
+            let client = &mut self.client;
             let kept_hashes = client.delete_objects(TenantId(0), vec![hash], false).await?;
             let is_gone =
                 kept_hashes.is_empty() && client.read_object(TenantId(0), hash).await?.is_none();
@@ -38,6 +43,22 @@ impl Audit {
         requests.await.map_err(|error| {
             (Promise::Deletion, format!("a new upload cannot be deleted: {error}"))
         })
+    }
+
+    /// After three failures, a read may be unavailable. The checker still rejects a kept object that is
+    /// not found, and a deleted or foreign one that is.
+    pub(super) async fn probe_objects(&mut self) {
+        let mut client = self.create_probe();
+        for expectation in [Expectation::Readable, Expectation::Deleted, Expectation::NeverStored] {
+            let objects = self.cluster.checker.list_objects(expectation);
+            for tenant in TENANTS {
+                let own_objects = objects.iter().filter(|object| object.0 == tenant);
+                client
+                    .locate_objects(tenant, own_objects.map(|object| object.1).collect())
+                    .await
+                    .ok();
+            }
+        }
     }
 
     pub(super) async fn check_objects(&mut self) -> AuditResult {

@@ -46,6 +46,16 @@ impl Audit {
         Ok(())
     }
 
+    /// While three nodes are down, an evaluation may be unavailable. The checker still rejects one
+    /// that fails or is not found.
+    pub(super) async fn probe_evaluations(&mut self) {
+        let results = self.random.shuffle_items(self.cluster.checker.list_retained_results());
+        let mut client = self.create_probe();
+        for result in results.into_iter().take(VERIFIED_RESULT_COUNT) {
+            client.query_step(result.tenant, result.computation, QueryKind::Evaluate).await.ok();
+        }
+    }
+
     /// Every sampled check must end, and so must the review that follows a fault or a suspicion.
     pub(super) async fn check_reviews(&mut self) -> AuditResult {
         let review = self.client.call(|node| async move {

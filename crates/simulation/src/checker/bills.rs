@@ -22,8 +22,7 @@ impl Checker {
     /// `totals` is the sum over the tenant's jobs, of which none may be unfinished.
     pub fn check_bills(&self, tenant: TenantId, totals: JobTotals) {
         let history = &mut *self.0.lock();
-        // A corrupt value changes the executions of its descendants.
-        if !history.corrupt_outputs.is_empty() {
+        if history.has_corrupt_execution(tenant) {
             return;
         }
         let billing = &history.get_tenant(tenant).billing;
@@ -34,17 +33,25 @@ impl Checker {
         }
     }
 
+    pub fn has_corrupt_execution(&self, tenant: TenantId) -> bool {
+        self.0.lock().has_corrupt_execution(tenant)
+    }
+
     pub fn count_exact_bills(&self) -> usize {
         self.0.lock().exact_bill_count
     }
 }
 
 impl History {
+    /// Whether a job of `tenant` contains an execution whose output was corrupted. That changes the
+    /// executions of its descendants, so the workload no longer predicts their prices.
+    fn has_corrupt_execution(&self, tenant: TenantId) -> bool {
+        let job_counts = &self.tenants[tenant.0 as usize].job_counts_by_charge;
+        self.corrupt_keys.iter().any(|key| job_counts.contains_key(key))
+    }
+
     pub(super) fn check_job_totals(&mut self, job: &Job, report: &JobReport) {
-        // A corrupt value changes the executions of its descendants.
-        if let Some(reason) =
-            self.find_wrong_total(job, report).filter(|_| self.corrupt_outputs.is_empty())
-        {
+        if let Some(reason) = self.find_wrong_total(job, report) {
             let description =
                 format!("job {} has {:?}, but {reason}", job.id, report.status.totals);
             self.report_violation(Promise::Billing, description);
@@ -53,11 +60,6 @@ impl History {
 
     fn find_wrong_total(&self, job: &Job, report: &JobReport) -> Option<String> {
         let (totals, workload) = (report.status.totals, &job.workload);
-        let demanded_steps = workload.list_ancestry(&list_outputs(&job.graph));
-        let maximum = Bill::from_charges(workload.list_charges(&demanded_steps));
-        if !convert_totals(totals).is_at_most(maximum) {
-            return Some(format!("all its steps cost {maximum:?}"));
-        }
         if let Some(budget) = job.options.budget.filter(|budget| totals.price > *budget) {
             return Some(format!("its budget is {budget}"));
         }
@@ -65,8 +67,15 @@ impl History {
         if itemized_price != totals.price {
             return Some(format!("its items cost {itemized_price}"));
         }
-        if self.exceeds_fault_limit {
+        let demanded_steps = workload.list_ancestry(&list_outputs(&job.graph));
+        let charges = workload.list_charges(&demanded_steps);
+        // A corrupt value changes the executions of its descendants.
+        if charges.iter().any(|charge| self.corrupt_keys.contains(&charge.key)) {
             return None;
+        }
+        let maximum = Bill::from_charges(charges);
+        if !convert_totals(totals).is_at_most(maximum) {
+            return Some(format!("all its steps cost {maximum:?}"));
         }
         // Only the tenant's own other jobs can lower a job's price, or raise its memo hits.
         let job_counts = &self.tenants[job.tenant.0 as usize].job_counts_by_charge;

@@ -97,8 +97,9 @@ struct History {
     /// When every ready node first showed the corrupting node as suspect.
     suspected_at: Option<u64>,
     has_faults: bool,
-    /// Whether more than two nodes have failed.
-    exceeds_fault_limit: bool,
+    /// Whether more than two disks have lost data, and their nodes answer again. A search can then
+    /// miss a record. Only the gateway, which is not simulated, turns that miss into `lost`.
+    may_lack_records: bool,
     checked_read_count: usize,
     exact_bill_count: usize,
 }
@@ -204,8 +205,8 @@ impl Checker {
         self.0.lock().has_faults = true;
     }
 
-    pub fn record_excess_failures(&self) {
-        self.0.lock().exceeds_fault_limit = true;
+    pub fn record_excess_replacements(&self) {
+        self.0.lock().may_lack_records = true;
     }
 
     pub fn check_bytes(&self, reader: &str, handle: &Handle, actual: Hash) {

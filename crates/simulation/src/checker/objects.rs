@@ -77,8 +77,7 @@ impl Checker {
         let is_predictable = history.is_predictable(hash);
         let promise = match (expectation, is_found) {
             (Expectation::NeverStored, true) if is_predictable => Promise::Isolation,
-            _ if history.exceeds_fault_limit => return,
-            (Expectation::Readable, false) => Promise::Durability,
+            (Expectation::Readable, false) if !history.may_lack_records => Promise::Durability,
             (Expectation::Deleted, true) => Promise::Deletion,
             _ => return,
         };
@@ -110,9 +109,11 @@ impl Checker {
         }
     }
 
-    /// After a fault, two nodes may admit uploads at once, or count from outdated records.
-    pub fn check_quota(&self, stored_bytes: u64, limit_bytes: u64) {
-        if stored_bytes > limit_bytes && !self.0.lock().has_faults {
+    /// `concurrent_bytes` is the part of `stored_bytes` that was confirmed while the latest upload ran.
+    /// After a fault, its reservations may have been lost with the node that admitted them.
+    pub fn check_quota(&self, stored_bytes: u64, concurrent_bytes: u64, limit_bytes: u64) {
+        let uncounted_bytes = if self.0.lock().has_faults { concurrent_bytes } else { 0 };
+        if stored_bytes - uncounted_bytes > limit_bytes {
             let description =
                 format!("{stored_bytes} bytes are stored under a quota of {limit_bytes}");
             self.report_violation(Promise::Quota, description);

@@ -217,13 +217,16 @@ impl Client {
             async move {
                 let start = checker.advance_time();
                 let locations = node.retention.locate_current_objects(tenant, &hashes).await;
+                let mut result = Ok(());
                 for (hash, location) in hashes.into_iter().zip(locations) {
-                    if let Err(error @ LocateError::Unavailable) = location {
-                        return Err(format!("object {hash}: {error}"));
+                    match location {
+                        Err(error @ LocateError::Unavailable) => {
+                            result = Err(format!("object {hash}: {error}"));
+                        }
+                        _ => checker.check_read("a read", tenant, hash, start, location.is_ok()),
                     }
-                    checker.check_read("a read", tenant, hash, start, location.is_ok());
                 }
-                Ok(())
+                result
             }
         })
         .await

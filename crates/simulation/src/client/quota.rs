@@ -83,10 +83,18 @@ impl Client {
             }
             let entries = upload.0.iter().map(|o| (o.handle().hash, o.bytes().len() as u64));
             ledger.lock().sent.extend(entries);
+            let earlier_uploads = ledger.lock().kept.clone();
             if self.upload_within_quota(&upload).await == Ok(true) {
                 let mut ledger = ledger.lock();
+                let concurrent_uploads =
+                    ledger.kept.iter().filter(|(hash, _)| !earlier_uploads.contains_key(hash));
+                let concurrent_bytes = concurrent_uploads.map(|(_, size_bytes)| size_bytes).sum();
                 ledger.kept.insert(upload.get_handle().hash, upload.count_bytes());
-                self.cluster.checker.check_quota(ledger.kept.values().sum(), LIMIT_BYTES);
+                self.cluster.checker.check_quota(
+                    ledger.kept.values().sum(),
+                    concurrent_bytes,
+                    LIMIT_BYTES,
+                );
             }
         }
     }

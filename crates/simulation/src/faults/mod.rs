@@ -26,7 +26,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const MAX_DAMAGED_NODE_COUNT: usize = 2;
-const MIN_VOTER_COUNT: usize = 5;
+pub const MIN_VOTER_COUNT: usize = 5;
 /// In virtual time, and far above what a healthy cluster needs.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -382,22 +382,11 @@ impl FaultInjector {
     /// Heals, and renews the budget for damage once the nodes report full replication.
     async fn wait_for_repair(&mut self) {
         self.wait_for_members().await;
-        // Until the ledger lists a replacement disk, the nodes count its predecessor as a failure.
-        let is_in_ledger = |node: &Node| {
-            let (index, control) = (node.transport().get_local_index(), node.control());
-            let incarnation = control.get_status().incarnation;
-            let holders = control.get_disk_ledger().unwrap_or_default().holders;
-            holders.iter().all(|disk| disk.index != index || disk.incarnation == incarnation)
-                && (incarnation == 0
-                    || self.leaving_nodes.contains(&index)
-                    || holders.iter().any(|disk| disk.index == index))
-        };
         let is_repaired = |node: &Node| {
-            let health = node.replication().get_health();
-            health.under_replicated_object_count + health.under_replicated_record_segment_count == 0
-                && health.pending_repair_count == 0
-                && is_in_ledger(node)
-                && node.get_health_report().unrepaired_disk_count == 0
+            let report = node.get_health_report();
+            report.replication.under_replicated_object_count == 0
+                && report.replication.under_replicated_record_segment_count == 0
+                && report.count_pending_repairs() == 0
         };
         // Every node must have seen the last change of the members first.
         sleep(Duration::from_secs(1)).await;
