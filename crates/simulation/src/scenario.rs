@@ -52,6 +52,8 @@ pub enum Scenario {
     RepairBesideFullDisk,
     /// Two nodes fail as soon as a replaced disk is reported as repaired
     FailuresAfterRepair,
+    /// Clients wait for finished jobs as soon as three emptied nodes are back
+    WaitAfterReplacement,
     /// One node reaches only the leader, and is never healed
     ReachesOnlyLeader,
     /// One node misses some of its peers, and is never healed
@@ -91,7 +93,7 @@ impl Scenario {
             Self::InheritedDirectory | Self::PublicationOutage => Some(5),
             Self::InterruptedRemoval | Self::WritesAfterDrain => Some(8),
             Self::RepairBesideFullDisk => Some(5),
-            Self::FailuresAfterRepair => Some(7),
+            Self::FailuresAfterRepair | Self::WaitAfterReplacement => Some(7),
             _ => None,
         }
     }

@@ -171,6 +171,10 @@ impl Audit {
             if !is_intact {
                 // Recovery starts once the lost nodes are marked down. A full disk may never be.
                 wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;
+                // An emptied disk is noticed when its node is admitted again.
+                if self.loss.is_replaced {
+                    self.injector.wait_for_members().await;
+                }
             }
             for answer in self.client.wait_for_outputs(job).await.map_err(create_violation)? {
                 let is_released = self.cluster.checker.may_be_released(tenant, id);

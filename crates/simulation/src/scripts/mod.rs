@@ -14,6 +14,7 @@ mod repeated_deletion;
 mod shared_entries;
 mod successive_failures;
 mod two_outages;
+mod wait_after_replacement;
 mod writes_after_drain;
 
 use crate::checker::{Promise, QueryKind};
@@ -71,6 +72,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::WritesAfterDrain => create_script().run_writes_after_drain().await,
         Scenario::RepairBesideFullDisk => create_script().run_repair_beside_full_disk().await,
         Scenario::FailuresAfterRepair => create_script().run_failures_after_repair().await,
+        Scenario::WaitAfterReplacement => create_script().run_wait_after_replacement().await,
         Scenario::ReachesOnlyLeader => {
             create_script().run_lasting_fault(LastingFault::ReachesOnlyLeader).await
         }

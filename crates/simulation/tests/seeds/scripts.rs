@@ -87,3 +87,8 @@ fn repair_ends_beside_a_disk_that_stays_full() {
 fn a_disk_that_is_reported_as_repaired_no_longer_counts_as_a_failure() {
     check_seeds(Scenario::FailuresAfterRepair, 12);
 }
+
+#[test]
+fn wait_recomputes_lost_outputs_as_soon_as_three_emptied_nodes_are_back() {
+    check_small_seeds(Scenario::WaitAfterReplacement);
+}
