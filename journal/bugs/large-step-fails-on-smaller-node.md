@@ -14,7 +14,7 @@ The worker aborted the step, and no node knew another's memory.
 
 ## Fix
 
-The worker asks the leader, which surveys the workers at most every 5 s, and the coordinator assigns the step to the node that it
+The worker asks the leader, which surveys the workers at most once a second, and the coordinator assigns the step to the node that it
 names. Trying every node in turn was rejected: a step that fits nowhere would fill the memory of 3,000 nodes first.
 
 ## Test

@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const BATCH_BYTES: u64 = 4 << 20;
 const BATCH_LENGTH: usize = 4096;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
-const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
+pub(crate) const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
 /// Moving fewer bytes takes less time than planning a large graph.
 const MIN_PLANNED_BYTES: u64 = 1 << 20;
 const STREAM_CHUNK_BYTES: u64 = 1 << 20;

@@ -6,7 +6,7 @@ use hashfold_control::Doubts;
 use hashfold_model::{
     Handle, Hash, JobId, Location, NodeIndex, StatementId, StepIndex, StepRecord, TenantId,
 };
-use hashfold_replication::Grant;
+use hashfold_replication::{Grant, Unavailable};
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Loan, Report, RunContext, RunId, Spending, Standing,
     StepRequest, Ticket, WorkerStatus,
@@ -102,12 +102,13 @@ pub struct StepReply {
 pub struct GetStepMemory;
 define_rpc!(GetStepMemory, 495, u64);
 
-/// Asks the leader for a worker that has `size_bytes` for one step.
+/// Asks the leader for a worker that has `size_bytes` for one step. It fails if only a silent one
+/// may have.
 #[derive(Serialize, Deserialize)]
 pub struct FindLargerWorker {
     pub size_bytes: u64,
 }
-define_rpc!(FindLargerWorker, 496, Option<NodeIndex>);
+define_rpc!(FindLargerWorker, 496, Result<Option<NodeIndex>, Unavailable>);
 
 /// The reply has those of the runs that have ended.
 #[derive(Serialize, Deserialize)]

@@ -110,7 +110,7 @@ pub struct Health {
 }
 
 /// The operation may have taken effect in part, and is safe to repeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("too few replicas are reachable")]
 pub struct Unavailable;
 

@@ -108,6 +108,8 @@ pub struct BucketIngestRequest {
     /// Stores a job's inputs, which the release of their last job removes, rather than uploads.
     #[serde(default)]
     pub is_input: bool,
+    /// As for `PUT /v1/objects`.
+    pub epoch: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -11,10 +11,11 @@ pub(crate) use write::WriteFence;
 
 use crate::api::{
     Bucket, BucketDescribeRequest, BucketIngestRequest, BucketListRequest, BucketObject,
-    BucketPage, BucketReadRequest, ObjectRecord,
+    BucketPage, BucketReadRequest, ErrorCode, ObjectRecord,
 };
 use crate::connection::{AttemptError, Request};
-use crate::{Client, Progress, Result};
+use crate::upload::MAX_UPLOAD_ATTEMPT_COUNT;
+use crate::{Client, ClientError, Progress, Result};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::Hash;
@@ -194,19 +195,39 @@ impl Client {
         let sizes: &Vec<_> = &objects.iter().map(|object| object.size).collect();
         self.report_progress(Progress::UploadStarted { total_bytes: sizes.iter().sum() });
         let send_batch = |batch: Range<usize>, node_urls: Vec<String>| async move {
-            let objects = objects[batch.clone()].into();
-            let request = BucketIngestRequest {
-                bucket: bucket.clone(),
-                objects,
-                is_input: self.sends_inputs,
-            };
-            let decode = |body: Bytes| decode_list::<ObjectRecord>(&body, batch.len());
-            let records = self.call_bucket_route("ingest", request, &node_urls, decode).await?;
+            let records = self.ingest_batch(bucket, &objects[batch.clone()], &node_urls).await?;
             batch.clone().zip(records).for_each(|(index, record)| on_stored(index, record.hash));
             self.report_progress(Progress::Uploaded { byte_count: sizes[batch].iter().sum() });
             Ok(())
         };
         self.spread_batches(sizes, send_batch).await
+    }
+
+    async fn ingest_batch(
+        &self,
+        bucket: &Bucket,
+        objects: &[BucketObject],
+        node_urls: &[String],
+    ) -> Result<Vec<ObjectRecord>> {
+        let mut attempt_count = 0;
+        loop {
+            let request = BucketIngestRequest {
+                bucket: bucket.clone(),
+                objects: objects.into(),
+                is_input: self.sends_inputs,
+                epoch: Some(self.get_removal_epoch().await?),
+            };
+            let decode = |body: Bytes| decode_list(&body, objects.len());
+            attempt_count += 1;
+            match self.call_bucket_route("ingest", request, node_urls, decode).await {
+                // A removal took one of the blobs during the attempt.
+                Err(ClientError::Rejected(body))
+                    if body.code == ErrorCode::Conflict
+                        && !body.hashes.is_empty()
+                        && attempt_count < MAX_UPLOAD_ATTEMPT_COUNT => {}
+                result => return result,
+            }
+        }
     }
 }
 

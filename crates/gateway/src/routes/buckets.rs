@@ -107,12 +107,12 @@ async fn ingest_bucket_objects(
     body: Body,
 ) -> Result<Json<Vec<ObjectRecord>>> {
     caller.require_submitter()?;
-    let BucketIngestRequest { bucket, objects, is_input } =
+    let BucketIngestRequest { bucket, objects, is_input, epoch } =
         gateway.read_json(caller.tenant, body).await?;
     check_batch(&objects)?;
     let bucket = gateway.buckets.open_bucket(bucket)?;
     let _permits = gateway.buckets.acquire_permits(caller.tenant).await;
-    let uploader = Uploader { tenant: caller.tenant, is_input, client_epoch: None };
+    let uploader = Uploader { tenant: caller.tenant, is_input, client_epoch: epoch };
     let handles = gateway.ingest_objects(uploader, &bucket, &objects).await?;
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }

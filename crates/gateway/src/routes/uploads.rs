@@ -41,7 +41,7 @@ struct BlobParameters {
     /// Stores a job's input, which the release of its last job removes, rather than an upload.
     input: Option<bool>,
     /// From `GET /v1/storage/epoch`. If every attempt passes the same one, a delayed attempt cannot
-    /// undo a later deletion. It requires `hash`.
+    /// undo a later deletion.
     epoch: Option<u64>,
 }
 
@@ -56,9 +56,6 @@ async fn put_blob(
     Query(BlobParameters { hash, size, position, input, epoch }): Query<BlobParameters>,
     SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<Json<ObjectRecord>> {
-    if epoch.is_some() && hash.is_none() {
-        return Err(ApiError::from_invalid_input("the parameter `epoch` requires `hash`"));
-    }
     let size = size.or(body.size_hint().exact());
     check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
     let position = position.unwrap_or_else(|| {

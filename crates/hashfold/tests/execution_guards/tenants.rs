@@ -1,7 +1,7 @@
 //! One tenant's steps stop neither another tenant's steps nor a node.
 
 use crate::common::graph::GraphText;
-use crate::common::{Cluster, CommandOutput, get_text, hash_blob, wait_until};
+use crate::common::{Cluster, CommandOutput, get_text, hash_blob, send_request, wait_until};
 
 const MEMORY: [(&str, &str); 2] = [("HASHFOLD_MEMORY", "1GiB"), ("HASHFOLD_MEMORY_CACHE", "64MiB")];
 const PREEMPTIONS: &str = "hashfold_preemptions_total";
@@ -118,6 +118,25 @@ fn a_step_that_exceeds_the_memory_of_one_node_runs_on_a_larger_one() {
     cluster.kill_nodes(&[2]);
     cluster.start_node(2, &[]);
     expect_echo(&cluster, "large", "allocate 700000000", 6);
+}
+
+#[test]
+fn a_large_step_waits_for_a_node_that_restarts() {
+    let cluster = Cluster::start_with(3, &["--slots", "1"], &MEMORY);
+    cluster.kill_nodes(&[2]);
+    let status =
+        submit_steps(&cluster, ("large", "submit"), "allocate 700000000", 1).get_last_record();
+    let has_executed = |index| {
+        let (endpoint, token) =
+            (cluster.get_node(index).endpoint, cluster.get_client_options().token);
+        let body = send_request(&endpoint, Some(&token), "GET /metrics", b"").body;
+        !String::from_utf8(body).unwrap().contains("hashfold_executions_total 0\n")
+    };
+    wait_until("an attempt on a small node", || (0..2).any(has_executed));
+    cluster.start_node(2, &[]);
+    let job = get_text(&status, "job");
+    wait_until("the job to end", || !cluster.get_job_status(job)["finished_at_ms"].is_null());
+    assert_eq!(cluster.get_job_status(job)["state"], "succeeded");
 }
 
 #[test]

@@ -102,3 +102,28 @@ async fn a_delayed_upload_does_not_undo_a_deletion_at_any_moment() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_stream_of_unknown_hash_does_not_undo_a_deletion() {
+    let cluster = Cluster::start(5).await;
+    let node = cluster.get_gateway();
+    let upload_stream = |bytes: &'static str, epoch| {
+        let uploader = Uploader { client_epoch: Some(epoch), ..TENANT.into() };
+        let expected = hashfold_replication::ExpectedBlob { hash: None, size_bytes: None };
+        node.retention.upload_stream(
+            uploader,
+            0,
+            expected,
+            futures::stream::iter([Ok(bytes.into())]),
+        )
+    };
+    let hash = upload_stream("deleted", 0).await.unwrap().hash;
+    assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
+    upload_stream("deleted", 0).await.unwrap_err();
+    assert!(!is_readable(node, hash).await);
+    assert!(is_readable(node, upload_stream("other", 0).await.unwrap().hash).await);
+    upload_stream("deleted", node.retention.read_removal_epoch(TENANT).await.unwrap())
+        .await
+        .unwrap();
+    assert!(is_readable(node, hash).await);
+}

@@ -92,12 +92,15 @@ impl Retention {
         let uploader @ Uploader { tenant, .. } = uploader.into();
         let expected = expected.into();
         let guard = self.create_upload_guard(uploader, expected.hash).await?;
-        let grant = uploader.create_grant(guard.epoch);
+        // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
+        let unchecked_epoch = uploader.client_epoch.filter(|_| expected.hash.is_none());
+        let grant = uploader.create_grant(guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX)));
         let mut header = Vec::new();
         let body = body.inspect_ok(|bytes| {
             header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
         });
         let handle = self.replication.store_stream(&grant, position, expected, body).await?;
+        self.check_client_epoch(uploader, guard, [handle.hash])?;
         if header == MODULE_HEADER {
             self.worker.start_precompilation(tenant, handle, position);
         }
