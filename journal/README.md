@@ -54,6 +54,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [The simulation](simulation.md), and [its checks of scheduling](scheduling-checks.md).
 - [Checks that had been loosened](loosened-checks.md): what each requires now, and why the remaining exceptions hide no promise.
+- [Seeds that failed on earlier commits](failing-seeds.md), and their causes.
 - [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).
 
 ## Measurements

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Simulation seed 21019448 on 954c010.
+Simulation seeds 21019448 on 954c010 and 77001659 on 437c4ec.
 
 ## Symptom
 
@@ -20,7 +20,7 @@ The run keeps the hash whose miss discarded each input's location, and reports t
 ## Test
 
 `nested_run_names_the_missing_entry_of_a_tree_after_an_attempt_to_locate_it` in `crates/scheduler/src/progress/tests/misses.rs`. With only
-this change, the seed passes on 954c010.
+this change, both seeds pass on their commits.
 
 ## Cost
 

@@ -154,6 +154,12 @@ impl Control {
         self.shared.has_lease()
     }
 
+    /// Whether the node has learned that it was removed or replaced. Its state then never changes, and
+    /// may predate the removal.
+    pub fn is_removed(&self) -> bool {
+        self.shared.is_removed.load(Ordering::SeqCst)
+    }
+
     pub async fn wait_until_ready(&self) {
         drop(
             self.shared.lease.subscribe().wait_for(|lease| self.shared.is_lease_valid(lease)).await,

@@ -78,6 +78,8 @@ impl Supervisor {
             // No other node has heard of a new cluster yet, so a crash before this loses nothing.
             self.joiner.revoke_founding_permit().await;
             let Some(next) = self.run_incarnation(saved, &mut random).await else {
+                self.shared.is_removed.store(true, Ordering::SeqCst);
+                self.shared.jobs.send_replace(());
                 return tracing::warn!(
                     "this node was removed or replaced; empty its disk to add it again"
                 );

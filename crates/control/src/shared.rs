@@ -56,6 +56,8 @@ pub struct Shared {
     pub wakeup: Arc<Notify>,
     /// A peer has reported a rollback of this node's disk, and the node has had no lease since.
     pub is_rolled_back: AtomicBool,
+    /// See [`crate::Control::is_removed`].
+    pub is_removed: AtomicBool,
 }
 
 impl Shared {
@@ -83,6 +85,7 @@ impl Shared {
             is_cut_off: AtomicBool::new(false),
             wakeup,
             is_rolled_back: AtomicBool::new(false),
+            is_removed: AtomicBool::new(false),
         }
     }
 

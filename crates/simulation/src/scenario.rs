@@ -54,6 +54,8 @@ pub enum Scenario {
     FailuresAfterRepair,
     /// Clients wait for finished jobs as soon as three emptied nodes are back
     WaitAfterReplacement,
+    /// A job's coordinator is cut off and removed, and its process keeps running
+    RemovedCoordinator,
     /// One node reaches only the leader, and is never healed
     ReachesOnlyLeader,
     /// One node misses some of its peers, and is never healed
@@ -85,7 +87,7 @@ impl Scenario {
     /// The size of the cluster for which a script is written.
     pub(crate) fn find_founder_count(self) -> Option<u32> {
         match self {
-            Self::Growth => Some(7),
+            Self::Growth | Self::RemovedCoordinator => Some(7),
             Self::FullDisks => Some(6),
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),

@@ -138,7 +138,9 @@ impl Jobs {
 
     fn reconcile_jobs(&self) {
         let mut live_jobs = self.live.lock();
-        let entries = self.control.list_unfinished_jobs().into_iter();
+        // A removed node may never apply the entries that gave its jobs to others.
+        let is_member = !self.control.is_removed();
+        let entries = self.control.list_unfinished_jobs().into_iter().filter(|_| is_member);
         let entries: BTreeMap<_, _> =
             entries.filter(|entry| entry.coordinator == self.index).map(|e| (e.id, e)).collect();
         live_jobs.retain(|job, live| {

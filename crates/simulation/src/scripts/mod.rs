@@ -9,6 +9,7 @@ mod interrupted_removal;
 mod lasting_faults;
 mod literal_inputs;
 mod removals;
+mod removed_coordinator;
 mod repair_beside_full_disk;
 mod repeated_deletion;
 mod shared_entries;
@@ -73,6 +74,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::RepairBesideFullDisk => create_script().run_repair_beside_full_disk().await,
         Scenario::FailuresAfterRepair => create_script().run_failures_after_repair().await,
         Scenario::WaitAfterReplacement => create_script().run_wait_after_replacement().await,
+        Scenario::RemovedCoordinator => create_script().run_removed_coordinator().await,
         Scenario::ReachesOnlyLeader => {
             create_script().run_lasting_fault(LastingFault::ReachesOnlyLeader).await
         }

@@ -28,8 +28,7 @@ impl Script {
         self.client.propose(Command::Batch(commands.collect())).await.map(drop)
     }
 
-    /// Destroys `nodes` as soon as they have left.
-    pub(super) async fn complete_removals(&self, nodes: &[NodeIndex]) -> Result<()> {
+    pub(super) async fn wait_for_removals(&self, nodes: &[NodeIndex]) -> Result<()> {
         let have_left = || {
             self.cluster.find_most_current_node().is_some_and(|observer| {
                 let view = observer.control().subscribe_view().borrow().clone();
@@ -39,6 +38,12 @@ impl Script {
         if !wait_until(RECOVERY_TIMEOUT, have_left).await {
             return Err(format!("nodes {nodes:?} do not leave"));
         }
+        Ok(())
+    }
+
+    /// Destroys `nodes` as soon as they have left.
+    pub(super) async fn complete_removals(&self, nodes: &[NodeIndex]) -> Result<()> {
+        self.wait_for_removals(nodes).await?;
         self.cluster.destroy_machines(nodes, StopKind::Kill).await;
         Ok(())
     }

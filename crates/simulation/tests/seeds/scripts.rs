@@ -92,3 +92,9 @@ fn a_disk_that_is_reported_as_repaired_no_longer_counts_as_a_failure() {
 fn wait_recomputes_lost_outputs_as_soon_as_three_emptied_nodes_are_back() {
     check_small_seeds(Scenario::WaitAfterReplacement);
 }
+
+#[test]
+fn a_removed_node_stops_coordinating_its_jobs() {
+    let options = Options { scenario: Some(Scenario::RemovedCoordinator), ..Options::default() };
+    assert_no_violation(&collect_reports(0..12, &options));
+}
