@@ -22,7 +22,6 @@ LIBRARY_SUFFIXES = ("_library", "s3_server", "network_namespace", "workload")
 # These show their bugs every time. The others depend on timing or on the machine, and may pass.
 DETERMINISTIC_SCRIPTS = {
     "lost-zarr-chunk-reads-as-zero",
-    "other-tenants-result-ignores-limits",
     "skipped-netcdf-values-read-as-data",
 }
 

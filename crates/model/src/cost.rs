@@ -1,6 +1,6 @@
 //! What a step record says about payment: the cost of its answer, and the tenants that claim it.
 
-use crate::{Hash, Limits, TenantId, Usage, wire};
+use crate::{Hash, Kind, Limits, TenantId, Usage, wire};
 use serde::{Deserialize, Serialize};
 
 /// A step may await a million thunks, and its record must stay small.
@@ -47,7 +47,7 @@ impl Cost {
     }
 
     pub fn is_within(&self, limits: Limits) -> bool {
-        limits.combine_maximum(self.required_limits) == limits
+        self.required_limits.is_within(limits)
     }
 
     /// Replaces a long list of children with the keys of groups, and appends each group to
@@ -71,6 +71,16 @@ pub struct StatementId(#[serde(with = "postcard::fixint::le")] pub u64);
 impl StatementId {
     /// Counts as settled, and replaces the tenant's other claims in a merge.
     pub const PAID: Self = Self(0);
+
+    /// A *marker* names no statement and pays for nothing. A job leaves one among a record's claims
+    /// to recognize an answer that it has computed itself. Statements have odd identifiers.
+    pub fn create_marker(fields: &impl Serialize) -> Self {
+        Self(Kind::Blob.hash_bytes(&wire::encode(fields)).get_prefix() << 2 | 2)
+    }
+
+    pub fn is_marker(self) -> bool {
+        self.0 % 4 == 2
+    }
 }
 
 /// The tenant has paid for a key, and for all that it used, if `statement` is settled.

@@ -40,6 +40,18 @@ impl Limits {
         Self { fuel: self.fuel.min(Self::UNBOUNDED.fuel - 1), ..self }
     }
 
+    pub fn is_within(self, other: Self) -> bool {
+        other.combine_maximum(self) == other
+    }
+
+    pub fn combine_minimum(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.min(other.memory_bytes),
+            fuel: self.fuel.min(other.fuel),
+            output_bytes: self.output_bytes.min(other.output_bytes),
+        }
+    }
+
     pub fn combine_maximum(self, other: Self) -> Self {
         Self {
             memory_bytes: self.memory_bytes.max(other.memory_bytes),
@@ -125,6 +137,15 @@ pub enum Value {
     Object(Handle),
     Reference(Handle),
     Thunk(Hash),
+}
+
+impl Value {
+    pub fn get_thunk(&self) -> Option<Hash> {
+        match self {
+            Self::Thunk(hash) => Some(*hash),
+            Self::Object(_) | Self::Reference(_) => None,
+        }
+    }
 }
 
 /// An execution uses this much memory without [`Host::reserve_memory`].

@@ -9,7 +9,7 @@ use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState
 use hashfold_model::wire::{self, DecodeError};
 use hashfold_model::{
     Claim, Hash, JobId, Limits, Map, PricedExecution, REPLICA_COUNT, Set, StatementId, StepRecord,
-    TenantId,
+    TenantId, Value,
 };
 use hashfold_replication::{Effort, PREVIOUS_VIEW_RETENTION, Unavailable};
 use hashfold_scheduler::{Bill, RecordedCost, RunContext, Standing};
@@ -50,7 +50,7 @@ impl<'a> Payments<'a> {
 
     fn get_standing(&mut self, record: &StepRecord) -> Result<Standing, ControlError> {
         let (mut standing, tenant) = (Standing::default(), self.tenant);
-        for claim in record.claims.iter().filter(|claim| claim.tenant == tenant) {
+        for claim in iterate_claims(record, tenant) {
             match self.get_state(claim.statement)? {
                 Some(StatementState::Settled { .. }) => standing.is_paid = true,
                 Some(StatementState::Void) => {}
@@ -88,7 +88,7 @@ impl<'a> Payments<'a> {
         payment: &ProvisionalPayment,
     ) -> Result<bool, ControlError> {
         let tenant = self.tenant;
-        for claim in record.claims.iter().filter(|claim| claim.tenant == tenant) {
+        for claim in iterate_claims(record, tenant) {
             if let Some(StatementState::Settled { serial }) = self.get_state(claim.statement)?
                 && serial < payment.serial
             {
@@ -102,6 +102,11 @@ impl<'a> Payments<'a> {
     pub fn is_paid(&mut self, record: &StepRecord) -> bool {
         self.get_standing(record).is_ok_and(|standing| standing.is_paid)
     }
+}
+
+/// The tenant's claims, without its markers.
+fn iterate_claims(record: &StepRecord, tenant: TenantId) -> impl Iterator<Item = &Claim> {
+    record.claims.iter().filter(move |claim| claim.tenant == tenant && !claim.statement.is_marker())
 }
 
 pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> StepRecord {
@@ -204,11 +209,15 @@ impl Billing {
         &self,
         context: &RunContext,
         record: &StepRecord,
-        limits: Limits,
+        (limits, values): (Limits, &[Value]),
+        is_paid: bool,
     ) -> bool {
         record.cost.as_ref().is_some_and(|cost| {
-            (!context.requires_whole_costs || cost.children.is_empty())
-                && (cost.is_within(limits) || Payments::new(self, context.tenant).is_paid(record))
+            let has_lazy_argument = || values.iter().any(|value| value.get_thunk().is_some());
+            is_paid
+                || (!context.requires_whole_costs || cost.children.is_empty())
+                    && context.is_within_limits(cost, limits, has_lazy_argument)
+                || record.claims.contains(&context.compute_marker(limits))
         })
     }
 
@@ -337,7 +346,7 @@ impl Billing {
             let mut standing = payments.get_standing(record)?;
             standing.rivals.retain(|rival| rival != statement);
             standing.is_inconclusive = inconclusive_keys.contains(key);
-            let claim_count = record.claims.iter().filter(|claim| claim.tenant == tenant).count();
+            let claim_count = iterate_claims(record, tenant).count();
             if standing.is_paid && claim_count > MAX_PAID_CLAIM_COUNT {
                 compactions.push((*key, create_claim_record(tenant, StatementId::PAID)));
             }

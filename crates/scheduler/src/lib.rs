@@ -21,9 +21,9 @@ mod worker_losses;
 pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};
 pub use messages::{
-    AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, Loan, MissingInput,
-    Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES,
-    ValueId, WorkerStatus,
+    AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
+    MissingInput, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
+    TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{

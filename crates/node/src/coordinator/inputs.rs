@@ -7,7 +7,9 @@ use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
-use hashfold_scheduler::{Progress, RecordSummary, RunContext, Topology, mark_ancestors};
+use hashfold_scheduler::{
+    LazyLimits, Progress, RecordSummary, RunContext, Topology, mark_ancestors,
+};
 use std::{sync::Arc, time::Duration};
 
 /// A larger literal is fetched from the coordinator, not repeated in each assignment.
@@ -41,6 +43,8 @@ impl Coordinator {
     ) -> Progress {
         let seed = self.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         self.run_in_place(graph.step_count(), || {
+            let lazy_limits = self.cache_lazy_thunks(&graph, &hashes, &context);
+            let context = RunContext { lazy_limits, ..context };
             let planning = (self.index, self.options.placement, seed);
             let mut progress = Progress::with_topology(
                 graph.clone(),
@@ -60,7 +64,6 @@ impl Coordinator {
                     progress.set_literal(index, object.bytes().clone());
                 }
             }
-            self.cache_lazy_thunks(&graph, &hashes);
             progress
         })
     }
@@ -78,7 +81,13 @@ impl Coordinator {
     }
 
     /// Stores the descriptions that procedures receive unevaluated, for the nodes that await them.
-    fn cache_lazy_thunks(&self, graph: &Graph, hashes: &[Hash]) {
+    /// Returns the run's [`RunContext::lazy_limits`].
+    fn cache_lazy_thunks(
+        &self,
+        graph: &Graph,
+        hashes: &[Hash],
+        context: &RunContext,
+    ) -> Option<LazyLimits> {
         let steps = 0..graph.step_count() as StepIndex;
         let edges = steps.clone().flat_map(|step| graph.get_edges(step));
         let mut marks = Vec::new();
@@ -88,10 +97,20 @@ impl Coordinator {
         }
         if !marks.is_empty() {
             mark_ancestors(graph, &mut marks);
-            for step in steps.filter(|step| marks[*step as usize]) {
-                self.store.insert_cached(Object::from_thunk(&graph.get_thunk(step, hashes)));
-            }
         }
+        let lazy_steps = (0..marks.len() as StepIndex).filter(|step| marks[*step as usize]);
+        for step in lazy_steps.clone() {
+            self.store.insert_cached(Object::from_thunk(&graph.get_thunk(step, hashes)));
+        }
+        if !context.is_described() {
+            return context.lazy_limits;
+        }
+        let has_first_limits = |step| graph.get_limits(step) == graph.get_limits(0);
+        if marks.is_empty() || steps.into_iter().all(has_first_limits) {
+            return None;
+        }
+        let describe = |step| (hashes[step as usize], graph.get_limits(step).to_bounded());
+        Some(self.cache_limits_table(lazy_steps.map(describe).collect()))
     }
 
     /// Looks up the computation hashes of the steps that satisfy `is_needed`.
@@ -220,7 +239,7 @@ impl RunDriver {
         }
         self.spawn_event(async move {
             tokio::time::sleep(delay).await;
-            coordinator.cache_lazy_thunks(&graph, &hashes);
+            coordinator.cache_lazy_thunks(&graph, &hashes, &context);
             let holders = [coordinator.index][..].into();
             let locate_literal = |(index, object): (u32, Object)| {
                 (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })

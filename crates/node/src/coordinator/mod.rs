@@ -3,6 +3,7 @@
 mod borrowing;
 mod driver;
 mod inputs;
+mod lazy_limits;
 mod nested;
 mod persistence;
 mod records;
@@ -10,6 +11,7 @@ mod selections;
 mod settlement;
 
 pub(crate) use driver::{RunDriver, RunGoal};
+pub(crate) use lazy_limits::{LimitsTable, ThunkLimits};
 pub(crate) use nested::{Evaluated, NestedRequest};
 
 use crate::Services;
@@ -22,7 +24,7 @@ use driver::Event;
 use hashfold_model::{ClusterView, JobId, Map, TenantId};
 use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 use tokio::sync::mpsc;
 
 const THUNK_LIMIT: u64 = 1_000_000;
@@ -40,6 +42,7 @@ pub(crate) struct CoordinatorParts {
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
+    limits_table_load_count: AtomicU64,
 }
 
 deref_to_services!(CoordinatorParts);
@@ -59,6 +62,7 @@ impl Coordinator {
             senders: Mutex::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
+            limits_table_load_count: AtomicU64::new(0),
         });
         coordinator.register_handlers();
         coordinator

@@ -1,7 +1,7 @@
 //! Evaluates the thunks that a procedure awaits or demands, as a run of their own.
 
 use super::Coordinator;
-use super::{RunDriver, RunGoal};
+use super::{RunDriver, RunGoal, ThunkLimits};
 use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
 use crate::worker::{Hold, Stop, WorkerJob};
@@ -32,7 +32,7 @@ pub(crate) struct NestedRequest {
     pub parent_key: Hash,
     /// The objects that the waiting step knows.
     pub locations: Map<Hash, Location>,
-    pub limits: Limits,
+    pub limits: ThunkLimits,
     pub meter: TransferMeter,
     /// Where the first thunk should start.
     pub preferred_worker: Option<NodeIndex>,
@@ -43,6 +43,8 @@ pub(crate) struct Evaluated {
     pub outcomes: Vec<(Hash, Outcome, NodeList)>,
     /// The resolved keys of the applications that the outcomes used.
     pub answered_keys: Vec<Hash>,
+    /// An outcome may need more than the limits of the request.
+    pub exceeds_limits: bool,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
     /// Keeps the values live.
@@ -113,7 +115,12 @@ impl Coordinator {
             level.dedup();
             let hints = &request.context.thunk_holders;
             let load = |hash: &Hash| {
-                self.load_thunk(*hash, hints, &request.meter, (request.limits, &total_bytes))
+                self.load_thunk(
+                    *hash,
+                    hints,
+                    &request.meter,
+                    (request.limits.inherited, &total_bytes),
+                )
             };
             let loaded = join_all(level.iter().map(load)).await;
             let mut next_level = Vec::new();
@@ -162,7 +169,10 @@ impl Coordinator {
 
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
         let thunks = self.load_thunk_closure(&request).await?;
-        let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, request.limits);
+        let described_limits = self.load_described_limits(&request, &thunks).await?;
+        let get_limits =
+            |hash: &Hash| *described_limits.get(hash).unwrap_or(&request.limits.inherited);
+        let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, get_limits);
         drop(thunks);
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
@@ -210,7 +220,7 @@ impl Coordinator {
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-        let result = collect_outcomes(&mut driver.progress);
+        let result = collect_outcomes(&mut driver.progress, request.limits.inherited);
         if is_complete && result.is_ok() {
             request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
         }
@@ -243,7 +253,7 @@ impl Coordinator {
 fn build_graph(
     roots: &[Hash],
     thunks: &Map<Hash, Thunk>,
-    limits: Limits,
+    get_limits: impl Fn(&Hash) -> Limits,
 ) -> (Graph, Vec<Hash>, Vec<StepIndex>) {
     let mut builder = GraphBuilder::default();
     let mut steps: Map<Hash, StepIndex> = Map::default();
@@ -270,14 +280,16 @@ fn build_graph(
                 })
             })
             .collect();
-        let step = builder.add_step(operation, &edges, limits).expect("a decoded thunk is valid");
+        let step = builder
+            .add_step(operation, &edges, get_limits(&hash))
+            .expect("a decoded thunk is valid");
         steps.insert(hash, step);
     }
     let (graph, hashes) = builder.finish();
     (graph, hashes, roots.iter().map(|root| steps[root]).collect())
 }
 
-fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
+fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated, Stop> {
     match progress.find_final_abort() {
         Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
         Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
@@ -305,5 +317,13 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
     let answered_keys = progress.list_answered_keys();
-    Ok(Evaluated { outcomes, answered_keys, charges: Vec::new(), transferred_bytes, hold: None })
+    let exceeds_limits = progress.exceeds_limits(limits);
+    Ok(Evaluated {
+        outcomes,
+        answered_keys,
+        exceeds_limits,
+        charges: Vec::new(),
+        transferred_bytes,
+        hold: None,
+    })
 }

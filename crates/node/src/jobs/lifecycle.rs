@@ -150,7 +150,9 @@ impl Jobs {
         self.begin_later_run(entry, live);
         loop {
             let context = self.coordinator.create_context(entry.spec.tenant, entry.id, options);
-            let context = RunContext { is_resumed: true, requires_whole_costs, ..context };
+            let marker_seed = if requires_whole_costs { self.create_serial() } else { 0 };
+            let context =
+                RunContext { is_resumed: true, requires_whole_costs, marker_seed, ..context };
             let preparing = async {
                 let description = self.storage.load_job_description(entry).await?;
                 self.prepare_job(description, context, None, Authorization::NeededObjects).await

@@ -3,7 +3,7 @@
 use super::Task;
 use super::Worker;
 use super::execution::{Continuation, Stop};
-use super::lookups::Hit;
+use super::lookups::{Hit, Miss};
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
 use super::running::count_timeouts;
@@ -63,6 +63,7 @@ impl Continuation {
         evaluated: &Result<Evaluated, Stop>,
     ) -> Result<(), Stop> {
         let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
+        self.exceeds_limits |= evaluated.exceeds_limits;
         self.children.extend_from_slice(&evaluated.answered_keys);
         self.charges.extend_from_slice(&evaluated.charges);
         for (thunk, outcome, holders) in &evaluated.outcomes {
@@ -97,6 +98,10 @@ impl Worker {
                 thunk_holders,
                 suspects: run.context.suspects.clone(),
                 requires_bytes: run.context.requires_bytes || task.requires_bytes,
+                marker_seed: match task.requires_bytes {
+                    true => self.create_serial(),
+                    false => run.context.marker_seed,
+                },
                 payer: run.context.payer.or(Some(task.ticket)),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),
@@ -105,14 +110,14 @@ impl Worker {
             job: run.job.clone(),
             parent_key: continuation.key,
             locations: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
-            limits: task.limits,
+            limits: continuation.get_thunk_limits(task),
             meter: run.meter.clone(),
             preferred_worker: destination.map(|destination| destination.node),
             thunks,
         };
         let evaluation = self.tasks.spawn_with_result(async move {
             let (thunk_count, limit) = (request.thunks.len() as u64, run.context.thunk_limit);
-            let is_bounded = !request.limits.is_unbounded();
+            let is_bounded = !request.limits.inherited.is_unbounded();
             if is_bounded
                 && run.job.thunk_count.fetch_add(thunk_count, Ordering::Relaxed) + thunk_count
                     > limit
@@ -224,12 +229,17 @@ impl Worker {
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        let Some(Hit { evidence, cost, hold, .. }) =
-            self.find_usable_hit(task, records.pop().flatten()).await
-        else {
-            return Resumption::Execute;
-        };
-        continuation.hit_cost = cost;
+        let reduction = (continuation.limits, &continuation.values[..]);
+        let Hit { evidence, cost, is_paid, hold, .. } =
+            match self.find_usable_hit(task, reduction, records.pop().flatten()).await {
+                Ok(hit) => hit,
+                Err(Miss::NoOutcome) => return Resumption::Execute,
+                Err(Miss::PaidOutcome) => {
+                    continuation.lift_limits();
+                    return Resumption::Execute;
+                }
+            };
+        continuation.record_hit(cost, is_paid);
         continuation.holds.extend(hold.map(|hold| (continuation.key, hold)));
         Resumption::Known(evidence.outcome, [evidence.node][..].into())
     }
@@ -243,10 +253,12 @@ impl Worker {
         hash: Hash,
     ) -> Result<Resumption, Stop> {
         let (hints, meter) = (&task.run.context.thunk_holders, &task.run.meter);
-        let Thunk { operation, arguments } = self
+        let thunk = self
             .coordinator
-            .load_thunk(hash, hints, meter, (task.limits, &Default::default()))
+            .load_thunk(hash, hints, meter, (continuation.limits, &Default::default()))
             .await?;
+        self.apply_described_limits(task, continuation, (hash, &thunk)).await?;
+        let Thunk { operation, arguments } = thunk;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
             let evaluation = self.start_evaluation(task, continuation, demands, None);

@@ -9,13 +9,13 @@ use super::running::{History, Interruption};
 use super::{State, Task};
 use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
-    Abort, Argument, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle, Hash,
-    Kind, Limit, Limits, Location, Map, NodeIndex, NodeList, Operation, Outcome, PricedExecution,
-    Selector, Set, Thunk, Usage, Value, rules,
+    Abort, Argument, Claim, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle,
+    Hash, Kind, Limit, Limits, Location, Map, NodeIndex, NodeList, Operation, Outcome,
+    PricedExecution, Selector, Set, Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::{Arc, OnceLock, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -29,6 +29,7 @@ pub(super) struct TailCall {
     pub procedure: Hash,
     /// Its children lack the next reduction.
     pub cost: Cost,
+    pub marker: Option<Claim>,
 }
 
 /// Everything needed to resume a step by replay: the current reduction, and what it has awaited.
@@ -37,6 +38,14 @@ pub(crate) struct Continuation {
     pub(super) values: SmallVec<[Value; 5]>,
     /// The resolved key of `operation` on `values`.
     pub(super) key: Hash,
+    /// The step's limits, or those of the latest lazy step that it has tail-called.
+    pub(super) limits: Limits,
+    /// The step has used an answer that may need more than its own limits.
+    pub(super) exceeds_limits: bool,
+    /// The lazy arguments of the current reduction, once they are needed.
+    pub(super) received_thunks: OnceLock<Arc<Set<Hash>>>,
+    /// The thunks that the current reduction has created, if it has also received some.
+    pub(super) created_thunks: Option<Arc<Set<Hash>>>,
     pub(super) usage: Usage,
     /// The shared code of the latest application.
     pub(super) code: Option<CodeOrigin>,
@@ -57,6 +66,7 @@ pub(crate) struct Continuation {
     /// The cost in the record of the current reduction. A hit records it again, since the replica
     /// that answered may lose it.
     pub(super) hit_cost: Option<Cost>,
+    pub(super) is_hit_paid: bool,
     /// The answers of awaited thunks that the job's coordinator may not know.
     pub(super) charges: Vec<Charge>,
     pub(super) fetch_count: u32,
@@ -101,6 +111,10 @@ impl Continuation {
             key: rules::compute_resolved_key(&task.operation, &task.values, &mut buffer),
             operation: task.operation.clone(),
             values: task.values.clone(),
+            limits: task.limits,
+            exceeds_limits: false,
+            received_thunks: OnceLock::new(),
+            created_thunks: None,
             usage: Usage::default(),
             code: None,
             has_unknown_code: false,
@@ -112,6 +126,7 @@ impl Continuation {
             tail_call_price: 0,
             children: Vec::new(),
             hit_cost: None,
+            is_hit_paid: false,
             charges: Vec::new(),
             fetch_count: 0,
             compiled_module: None,
@@ -144,12 +159,13 @@ impl Continuation {
     }
 
     /// The cost of the current reduction, which has finished.
-    pub(super) fn take_cost(&mut self, limits: Limits) -> Cost {
+    pub(super) fn take_cost(&mut self) -> Cost {
         let execution = (self.find_procedure()).map(|module| PricedExecution {
             procedure_prefix: module.get_prefix(),
             usage: self.usage,
         });
         self.hit_cost = None;
+        let limits = self.get_required_limits(self.limits);
         Cost::new(execution, std::mem::take(&mut self.children), limits)
     }
 
@@ -185,6 +201,7 @@ impl Continuation {
         }
         (self.operation, self.values) = (Arc::new(operation), values);
         self.awaited.clear();
+        (self.received_thunks, self.created_thunks) = (OnceLock::new(), None);
         (self.usage, self.fetch_count, self.min_relocation_bytes) = (Usage::default(), 0, 0);
     }
 
@@ -269,12 +286,13 @@ impl Worker {
             return Some(Ending::Suspended(Suspension::Compilation(module, code)));
         }
         let is_speculative = host.continuation.is_speculative;
-        let fuel = task.limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
+        let limits = host.continuation.limits;
+        let fuel = limits.fuel.min(if is_speculative { SPECULATIVE_FUEL } else { u64::MAX });
         let affordable_fuel = host.continuation.compute_affordable_fuel(task);
         let reduction = rules::Reduction {
             operation: &operation,
             values: &values,
-            limits: Limits { fuel: fuel.min(affordable_fuel), ..task.limits },
+            limits: Limits { fuel: fuel.min(affordable_fuel), ..limits },
             cancellation_group: host.cancellation_group,
             code,
         };
@@ -299,19 +317,21 @@ impl Worker {
             }
             (Ok(Completion::TailCall { thunk, references }), _) => {
                 let procedure = continuation.find_procedure().unwrap_or_default();
-                let (key, cost) = (continuation.key, continuation.take_cost(task.limits));
-                continuation.tail_calls.push(TailCall { key, thunk, procedure, cost });
+                let (key, cost) = (continuation.key, continuation.take_cost());
+                let marker = continuation.compute_marker(task);
+                continuation.tail_calls.push(TailCall { key, thunk, procedure, cost, marker });
                 continuation.tail_call_price +=
                     std::mem::take(&mut continuation.usage).compute_price();
                 continuation.record_handles(&references);
                 let thunk_limit = task.run.context.thunk_limit;
-                if !task.limits.is_unbounded()
+                if !limits.is_unbounded()
                     && task.run.job.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit
                 {
                     let message = Limit::ThunkCount(thunk_limit).to_string();
                     return Some(Ending::Stopped(Stop::Aborted(message)));
                 }
-                let is_local = !requires_other_executor(task);
+                let is_local = !requires_other_executor(task)
+                    && !continuation.has_received_thunk(task, &thunk);
                 let reduction = is_local.then(|| self.resolve_locally(&thunk, continuation));
                 let Some((operation, values)) = reduction.flatten() else {
                     return Some(Ending::Suspended(Suspension::TailCall(thunk)));

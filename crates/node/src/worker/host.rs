@@ -315,6 +315,9 @@ impl Host for NodeHost<'_> {
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {
         let hash = *self.last_stored.insert(object.handle().hash);
+        if object.handle().kind == Kind::Thunk {
+            self.continuation.record_created_thunk(self.task, hash);
+        }
         self.continuation.holds.push((hash, self.worker.store.insert_pinned(object).into()));
         Ok(())
     }

@@ -7,7 +7,9 @@ use super::recording::CompletedStep;
 use super::running::Interruption;
 use super::{State, Task};
 use crate::billing::Payments;
-use hashfold_model::{Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord, rules};
+use hashfold_model::{
+    Cost, Evidence, Hash, Limits, Location, NodeIndex, Outcome, StepRecord, Value, rules,
+};
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
 use std::{pin::pin, time::Duration};
@@ -23,9 +25,17 @@ pub(super) struct Hit {
     pub witness: Option<NodeIndex>,
     /// The run that executed it may have stopped without sampling it.
     pub is_unchecked: bool,
+    pub is_paid: bool,
     pub cost: Option<Cost>,
     /// Set if the bytes were fetched to prove that they exist.
     pub hold: Option<Hold>,
+}
+
+/// Why a reduction must execute.
+pub(super) enum Miss {
+    NoOutcome,
+    /// The tenant has paid for its outcome, so it is known to finish and needs no limits.
+    PaidOutcome,
 }
 
 impl State {
@@ -35,7 +45,7 @@ impl State {
         mut continuation: Continuation,
         hit: Hit,
     ) {
-        continuation.hit_cost = hit.cost;
+        continuation.record_hit(hit.cost, hit.is_paid);
         let Evidence { outcome, node } = hit.evidence;
         let source = (node, [node][..].into());
         let completed = CompletedStep::from_known_outcome(origin, continuation, outcome, source);
@@ -49,27 +59,32 @@ impl Worker {
     pub(super) async fn find_usable_hit(
         &self,
         task: &Task,
+        reduction: (Limits, &[Value]),
         record: Option<StepRecord>,
-    ) -> Option<Hit> {
+    ) -> Result<Hit, Miss> {
         let context = &task.run.context;
-        let is_usable = |record: &StepRecord| {
-            context.is_check || self.billing.is_usable_hit(context, record, task.limits)
-        };
-        let record = record.filter(is_usable)?;
+        let record = record.ok_or(Miss::NoOutcome)?;
+        let evidence = record.find_hit(&context.suspects).ok_or(Miss::NoOutcome)?;
+        let is_paid = Payments::new(self, context.tenant).is_paid(&record);
+        let miss = if is_paid { Miss::PaidOutcome } else { Miss::NoOutcome };
+        if !context.is_check && !self.billing.is_usable_hit(context, &record, reduction, is_paid) {
+            return Err(miss);
+        }
         let witness = record.find_trusted_witness(&context.suspects).map(|found| found.executor);
-        let is_unchecked =
-            record.witnesses.len() < 2 && !Payments::new(self, context.tenant).is_paid(&record);
-        let (evidence, cost) = (record.find_hit(&context.suspects)?, record.cost);
+        let (is_unchecked, cost) = (record.witnesses.len() < 2 && !is_paid, record.cost);
         let Outcome::Value(handle) = evidence.outcome else {
-            return Some(Hit { evidence, witness, is_unchecked, cost, hold: None });
+            return Ok(Hit { evidence, witness, is_unchecked, is_paid, cost, hold: None });
         };
-        self.is_reachable(&self.view.borrow(), evidence.node).then_some(())?;
+        if !self.is_reachable(&self.view.borrow(), evidence.node) {
+            return Err(miss);
+        }
         let mut hold = None;
         if task.run.context.requires_bytes {
             let location = Location { handle, holders: [evidence.node][..].into() };
-            hold = Some(self.fetch_and_hold(vec![location], &task.run.meter).await.pop()?.ok()?);
+            let fetched = self.fetch_and_hold(vec![location], &task.run.meter).await.pop();
+            hold = Some(fetched.and_then(Result::ok).ok_or(miss)?);
         }
-        Some(Hit { evidence, witness, is_unchecked, cost, hold })
+        Ok(Hit { evidence, witness, is_unchecked, is_paid, cost, hold })
     }
 
     /// A step that reached a limit or its job's budget is looked up first, so that whether it has
@@ -90,12 +105,16 @@ impl Worker {
         self.tasks.spawn(async move {
             let key = continuation.get_first_key();
             let record = worker.replication.read_step_records(&[key], Effort::Fast).await.pop();
-            let hit = worker.find_usable_hit(&task, record.flatten()).await;
+            let reduction = (task.limits, &task.values[..]);
+            let hit = worker.find_usable_hit(&task, reduction, record.flatten()).await;
             worker.update_worker(|state| match hit {
-                Some(hit) => {
-                    state.complete_hit((&task, worker.index), Continuation::new(&task), hit)
+                Ok(hit) => state.complete_hit((&task, worker.index), Continuation::new(&task), hit),
+                Err(Miss::PaidOutcome) if !continuation.limits.is_unbounded() => {
+                    let mut continuation = Box::new(Continuation::new(&task));
+                    continuation.lift_limits();
+                    state.queue.resume_step(task.ticket, continuation)
                 }
-                None => state.stop_step(&task, continuation, stop),
+                Err(_) => state.stop_step(&task, continuation, stop),
             });
         });
     }
@@ -108,7 +127,7 @@ impl Worker {
         task: Task,
         continuation: Continuation,
     ) {
-        if !task.limits.is_unbounded() {
+        if !continuation.limits.is_unbounded() {
             return state.stop_step(&task, continuation, Stop::TimedOut);
         }
         state.queue.suspend_step(task.ticket);
@@ -145,7 +164,7 @@ impl Worker {
         };
         let mut hits = Vec::with_capacity(tasks.len());
         for (task, record) in tasks.iter().zip(records) {
-            hits.push(self.find_usable_hit(task, record).await);
+            hits.push(self.find_usable_hit(task, (task.limits, &task.values), record).await.ok());
         }
         self.update_worker(|state| {
             for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {

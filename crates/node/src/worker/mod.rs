@@ -15,6 +15,7 @@ mod holds;
 mod host;
 mod larger_nodes;
 mod lending;
+mod limits;
 mod lookups;
 mod memory;
 mod precompilation;
@@ -124,6 +125,8 @@ pub struct WorkerLoad {
     pub preemption_count: u64,
     /// Steps that left this node for the values that they awaited.
     pub relocation_count: u64,
+    /// The times that this node has read a job's table of the limits of lazy steps.
+    pub limits_table_load_count: u64,
 }
 
 /// Executes steps.
@@ -256,6 +259,7 @@ impl Worker {
             timeout_count: state.timeout_count,
             preemption_count: state.preemption_count,
             relocation_count: state.relocation_count,
+            limits_table_load_count: self.coordinator.count_limits_table_loads(),
         }
     }
 

@@ -44,6 +44,8 @@ pub(super) struct CompletedStep {
     /// Written with the execution, which spares the coordinator a write to three replicas. It is
     /// cleared if the coordinator must compare the key's claims after all.
     claim: Option<Claim>,
+    /// Of the last reduction.
+    marker: Option<Claim>,
     computation: Option<Hash>,
     /// The last reduction. Earlier ones are in `tail_calls`.
     key: Hash,
@@ -54,6 +56,7 @@ pub(super) struct CompletedStep {
     hit_cost: Option<Cost>,
     /// The report has `hit_cost`. Otherwise the coordinator reads it, with the hit's executor.
     reports_hit_cost: bool,
+    is_hit_paid: bool,
     tail_calls: Vec<TailCall>,
     finished: FinishedStep,
 }
@@ -77,7 +80,10 @@ impl CompletedStep {
             ..last_witness
         };
         let duration_us = duration.as_micros() as u64 + 1;
-        let cost = Cost { duration_us, ..continuation.take_cost(task.limits) };
+        let cost = Cost { duration_us, ..continuation.take_cost() };
+        // Without children the cost is exact and whole, so only lost bytes can cause a miss.
+        let may_miss = !cost.children.is_empty() || task.run.context.requires_bytes;
+        let marker = continuation.compute_marker(task).filter(|_| may_miss);
         let context = &task.run.context;
         let is_claimable = continuation.tail_calls.is_empty()
             && cost.children.is_empty()
@@ -88,7 +94,7 @@ impl CompletedStep {
             tenant: context.tenant,
             statement: blocks.select_statement(task.ticket.step),
         });
-        completed.finished.was_executed = true;
+        (completed.marker, completed.finished.was_executed) = (marker, true);
         (completed.finished.witness, completed.last_witness) = (Some(witness), Some(last_witness));
         (completed.finished.diagnostic, completed.duration_us) = (diagnostic, duration_us);
         completed
@@ -123,12 +129,14 @@ impl CompletedStep {
             recipient: task.is_returned.then_some(context.tenant),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             claim: None,
+            marker: None,
             computation: task.computation,
             key: continuation.key,
             last_witness: None,
-            limits: task.limits,
+            limits: continuation.get_required_limits(task.limits),
             hit_cost: continuation.hit_cost.take(),
             reports_hit_cost: context.requires_whole_costs,
+            is_hit_paid: continuation.is_hit_paid,
             costs: StepCosts::new(&mut continuation.tail_calls, continuation.key, cost),
             finished: FinishedStep {
                 key_prefix,
@@ -145,6 +153,7 @@ impl CompletedStep {
                 hit_witness: None,
                 is_unchecked_hit: false,
                 is_check: matches!(task.mode, ExecutionMode::Check { .. }),
+                exceeds_limits: continuation.exceeds_limits,
                 is_durable: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
@@ -179,8 +188,9 @@ impl CompletedStep {
         let has_diagnostic =
             position == 0 || position + MAX_CALLER_DIAGNOSTIC_COUNT >= self.tail_calls.len();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
+        let marker = self.tail_calls.get(position).map_or(self.marker, |call| call.marker);
         StepRecord {
-            claims: self.claim.into_iter().collect(),
+            claims: self.claim.into_iter().chain(marker).collect(),
             evidence: smallvec![Evidence { outcome, node: executor }],
             witnesses: witness.into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
@@ -232,7 +242,9 @@ impl CompletedStep {
         let first = self.tail_calls.first().map(|call| call.key).zip(self.create_cost(0));
         let StepCosts { groups, last, calls } = self.costs;
         let last = last.filter(|cost| cost.execution.is_some());
-        let last = last.or(self.hit_cost.filter(|_| self.reports_hit_cost)).map(|c| (self.key, c));
+        // Nothing is owed beneath a paid key, whose children may be unreachable.
+        let hit_cost = if self.is_hit_paid { Some(Cost::default()) } else { self.hit_cost };
+        let last = last.or(hit_cost.filter(|_| self.reports_hit_cost)).map(|c| (self.key, c));
         let call_keys = self.tail_calls.iter().map(|call| rules::compute_tail_call_key(&call.key));
         let costs = groups.into_iter().chain(last).chain(call_keys.zip(calls).rev()).chain(first);
         let charges = costs.map(|(key, cost)| Charge::Reduction { key, cost: Some(cost) });

@@ -305,7 +305,8 @@ pub(super) fn count_timeouts(task: &Task) -> u8 {
 impl Worker {
     pub(super) fn compute_timeout(&self, task: &Task) -> Duration {
         // Without a fuel limit, only the timeout stops a miscompiled loop.
-        let fuel = if task.limits.is_unbounded() { 0 } else { task.limits.fuel };
+        let limits = task.continuation.as_ref().map_or(task.limits, |known| known.limits);
+        let fuel = if limits.is_unbounded() { 0 } else { limits.fuel };
         let fuel_factor = fuel.div_ceil(Limits::default().fuel).max(1);
         (self.options.execution_timeout)
             .saturating_mul(fuel_factor.try_into().unwrap_or(u32::MAX))

@@ -2,6 +2,7 @@
 
 use super::State;
 use super::Worker;
+use crate::coordinator::LimitsTable;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
 use hashfold_model::{DiskId, Hash, Map, NodeIndex, Outcome};
 use hashfold_replication::TransferMeter;
@@ -41,6 +42,8 @@ pub(crate) struct WorkerJob {
     /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
     /// awaits that leads to it would take exponential time.
     pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
+    /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
+    pub limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
     pub(super) rereads: super::rereads::Rereads,
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Progress, StepError};
 use crate::{Charge, Ledger, Spending};
-use hashfold_model::{Cost, Hash, Operation, Set, StepIndex};
+use hashfold_model::{Cost, Edge, Hash, Operation, Set, StepIndex};
 
 impl Progress {
     /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
@@ -53,7 +53,12 @@ impl Progress {
 
     /// An answer that the tenant has not paid for is a hit only where executing the step would have
     /// given it too. Its demands are hits then, so its resolved key leads to its price.
-    pub(super) fn admits_hit(&self, step: StepIndex, cost: Option<&Cost>) -> bool {
+    pub(super) fn admits_hit(
+        &self,
+        step: StepIndex,
+        cost: Option<&Cost>,
+        (is_marked, is_record_paid): (bool, bool),
+    ) -> bool {
         let (state, limits) = (&self.steps[step], self.get_limits(step));
         state.is_paid
             || self.context.is_check
@@ -61,10 +66,14 @@ impl Progress {
                 && state.unsettled_input_count == 0
                 && cost.is_some_and(|cost| {
                     let is_whole = || {
-                        cost.children.is_empty()
+                        (cost.children.is_empty() || is_record_paid)
                             && self.graph.iterate_demands(step).next().is_none()
                     };
-                    cost.is_within(limits) && (!self.context.requires_whole_costs || is_whole())
+                    let is_lazy = |edge: &Edge| matches!(edge, Edge::Lazy(_));
+                    let has_lazy_argument = || self.graph.get_edges(step).iter().any(is_lazy);
+                    is_marked
+                        || self.context.is_within_limits(cost, limits, has_lazy_argument)
+                            && (!self.context.requires_whole_costs || is_whole())
                 })
     }
 

@@ -3,7 +3,7 @@
 use super::Progress;
 use crate::{Charge, RunContext};
 use hashfold_model::{
-    Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
+    Claim, Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
     StepIndex, StepRecord, Witness,
 };
 use smallvec::smallvec;
@@ -17,6 +17,8 @@ pub struct RecordSummary {
     hit: Option<Evidence>,
     witness: Option<Witness>,
     cost: Option<Box<Cost>>,
+    /// Only a nested run can find a record that an enclosing run has marked.
+    markers: Box<[Claim]>,
     diagnostic: Box<str>,
 }
 
@@ -29,8 +31,10 @@ impl RecordSummary {
     ) -> Self {
         let has_evidence = !record.evidence.is_empty();
         let origin = record.find_origin(context.tenant);
+        let is_marker = |claim: &Claim| context.depth > 0 && claim.statement.is_marker();
         Self {
             is_paid,
+            markers: record.claims.iter().copied().filter(is_marker).collect(),
             has_evidence,
             has_second_executor: record.witnesses.len() > 1,
             // A job pays after its writes are acknowledged. Any other origin may have one replica.
@@ -59,13 +63,17 @@ impl Progress {
         if self.context.is_check && record.has_evidence {
             self.lift_limits(step);
         }
-        let admits_hit = self.admits_hit(step, record.cost.as_deref());
+        let limits = self.graph.get_limits(step);
+        let has_marker = |limits| record.markers.contains(&self.context.compute_marker(limits));
+        let is_marked = !record.markers.is_empty()
+            && [limits, self.get_limits(step)].into_iter().any(has_marker);
+        let admits_hit = self.admits_hit(step, record.cost.as_deref(), (is_marked, record.is_paid));
         let state = &mut self.steps[step];
         state.has_origin |= record.has_origin;
         let Some(Evidence { outcome, node }) = record.hit else { return };
         if !admits_hit
             // The bytes may be lost, and the worker that looks the step up fetches them first.
-            || self.context.requires_bytes && outcome.get_value().is_some()
+            || self.context.requires_bytes && outcome.get_value().is_some() && !is_marked
             || !state.is_settled() && requires_ancestors && state.unsettled_input_count > 0
         {
             return;
@@ -75,12 +83,16 @@ impl Progress {
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
             state.witness = record.witness;
+            state.exceeds_limits = record.cost.as_ref().is_none_or(|cost| !cost.is_within(limits));
             state.is_sampling_candidate = self.context.is_resumed
                 || !(state.is_paid || record.is_paid || record.has_second_executor);
             state.is_unconfirmed = !state.is_published;
             self.steps[step].set_outcome(outcome, smallvec![node]);
             if self.context.requires_whole_costs && !self.steps[step].is_paid {
-                let (key, cost) = (self.hashes[step as usize], record.cost.as_deref().cloned());
+                // Nothing is owed beneath a paid key, whose children may be unreachable.
+                let cost = record.cost.as_deref().filter(|_| !record.is_paid).cloned();
+                let (key, cost) =
+                    (self.hashes[step as usize], cost.or(record.is_paid.then(Cost::default)));
                 self.spending.charges.push(Charge::Reduction { key, cost });
             }
             self.settle_step(step, false);

@@ -19,6 +19,20 @@ impl Progress {
         }
     }
 
+    /// Limits under which another tenant would obtain the outcome of `step`.
+    pub(super) fn get_required_limits(&self, step: StepIndex) -> Limits {
+        match self.steps[step].exceeds_limits {
+            true => Limits::UNBOUNDED,
+            false => self.graph.get_limits(step),
+        }
+    }
+
+    /// Whether any outcome of the run may need more than `limits`.
+    pub fn exceeds_limits(&self, limits: Limits) -> bool {
+        let is_exceeded = |step: &StepIndex| !self.get_required_limits(*step).is_within(limits);
+        self.topology.order().iter().any(is_exceeded)
+    }
+
     /// Notes that `step` had an outcome once, even if the run cannot use it.
     pub fn lift_limits(&mut self, step: StepIndex) {
         let (mut next, mut stack) = (Some(step), Vec::new());

@@ -3,7 +3,8 @@
 use super::Progress;
 use crate::RunContext;
 use hashfold_model::{
-    Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
+    Claim, Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord,
+    Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -16,6 +17,7 @@ pub struct ComputationRecord {
     witness: Option<Witness>,
     cost: Option<Box<Cost>>,
     diagnostic: String,
+    marker: Option<Claim>,
     is_settled: bool,
     /// It repeats a paid hit that has the tenant's origin. It brings no new origin or cache hint, so
     /// the replicas that have the hit write nothing.
@@ -33,6 +35,7 @@ impl ComputationRecord {
         let record = StepRecord {
             latest_producer: repeated
                 .map(|hit| LatestProducer { recorded_at_ms: 0, node: hit.node }),
+            claims: self.marker.into_iter().collect(),
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
             cost: self.cost.as_deref().cloned(),
@@ -51,15 +54,21 @@ impl Progress {
     pub(super) fn queue_computation_record(&mut self, step: StepIndex) {
         let state = &mut self.steps[step];
         let is_repeated = state.is_unconfirmed && state.is_paid && state.has_origin;
+        let is_new = !state.is_unconfirmed;
         (state.has_origin, state.is_unconfirmed) = (true, false);
+        let state = &self.steps[step];
         let evidence = state.get_outcome().zip(state.executor).into_iter();
         // Without demands the key has its execution's cost, and a paid step's record may have none.
         let has_cost = !state.is_paid && self.graph.iterate_demands(step).next().is_some();
+        let is_marked =
+            has_cost && is_new && self.context.depth > 0 && self.context.writes_markers();
         let record = ComputationRecord {
+            marker: is_marked.then(|| self.context.compute_marker(self.graph.get_limits(step))),
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
-            cost: has_cost.then(|| Cost::new(None, Vec::new(), self.graph.get_limits(step)).into()),
+            cost: has_cost
+                .then(|| Cost::new(None, Vec::new(), self.get_required_limits(step)).into()),
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
             is_repeated,

@@ -129,6 +129,7 @@ impl Progress {
                 let hit_witness = self.context.create_witness(evidence, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
+                state.exceeds_limits = finished.exceeds_limits || state.has_lifted_limits;
                 self.steps.set_diagnostic(step, &finished.diagnostic);
             }
         }
