@@ -371,6 +371,11 @@ impl Control {
         self.shared.state.borrow().membership.list_voters()
     }
 
+    /// The indexes whose members were removed, and that no node has taken since.
+    pub fn list_removed_members(&self) -> Vec<NodeIndex> {
+        self.shared.state.borrow().membership.removed.keys().copied().collect()
+    }
+
     pub fn has_removed_members(&self) -> bool {
         !self.shared.state.borrow().membership.removed.is_empty()
     }

@@ -20,7 +20,7 @@ use clap::{Subcommand, value_parser};
 use hashfold_client::{ClusterDirectory, CredentialsDirectory};
 use hashfold_control::FoundingPermit;
 use hashfold_model::NodeIndex;
-use launch::{Launch, lock_directory};
+use launch::{Launch, discard_node, has_store, lock_directory};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -134,10 +134,7 @@ fn get_next_index(directory: &ClusterDirectory) -> NodeIndex {
 }
 
 fn has_node_data(directory: &ClusterDirectory) -> bool {
-    directory
-        .nodes
-        .iter()
-        .any(|node| directory.get_data_directory(node.index).join("store").exists())
+    directory.nodes.iter().any(|node| has_store(directory, node.index))
 }
 
 /// Without either, the nodes would wait for a member forever.
@@ -176,7 +173,10 @@ async fn start_cluster(
         eprintln!("The cluster keeps all its nodes; `hashfold cluster remove` removes one.");
     }
     let added_count = requested_count.saturating_sub(directory.nodes.len());
-    let added: Vec<_> = (get_next_index(&directory)..).take(added_count).collect();
+    // A removed node may have left its data directory.
+    let is_unused = |index: &NodeIndex| is_new || !has_store(&directory, *index);
+    let added: Vec<_> =
+        (get_next_index(&directory)..).filter(is_unused).take(added_count).collect();
     process::assign_ports(&mut directory, &added)?;
     directory.slot_count = slot_count.or(directory.slot_count);
     if is_new && !has_node_data(&directory) {
@@ -189,12 +189,16 @@ async fn start_cluster(
     let indexes = list_indexes(&directory);
     let was_stopped = |index: &&NodeIndex| process::find_process(&directory, **index).is_none();
     let started: Vec<_> = indexes.iter().filter(was_stopped).copied().collect();
-    if let Err(error) = Launch::new(path, &indexes).wait_until_ready().await {
-        process::stop_nodes(&directory, &started)?;
-        return Err(error);
-    }
-    eprintln!("The cluster in {} is up. Nodes: {}.", path.display(), indexes.len());
-    if indexes.len() < MIN_PRODUCTION_NODE_COUNT {
+    let members = match Launch::new(path, &directory, &indexes).wait_until_ready().await {
+        Ok(members) => members,
+        Err(error) => {
+            process::stop_nodes(&directory, &started)?;
+            return Err(error);
+        }
+    };
+    indexes.into_iter().filter(|index| !members.contains(index)).for_each(report_removal);
+    eprintln!("The cluster in {} is up. Nodes: {}.", path.display(), members.len());
+    if members.len() < MIN_PRODUCTION_NODE_COUNT {
         eprintln!("note: {DEVELOPMENT_NOTICE}");
     }
     Ok(())
@@ -213,7 +217,7 @@ async fn start_node(path: &Path, index: NodeIndex) -> Result<()> {
         directory.save()?;
     }
     drop(lock);
-    let mut launch = Launch::new(path, &[index]);
+    let mut launch = Launch::new(path, &directory, &[index]);
     launch.start_stopped_nodes()?;
     // Waiting without a majority would block a script that starts the nodes one by one.
     let is_running = |index: &NodeIndex| process::find_process(&directory, *index).is_some();
@@ -222,7 +226,11 @@ async fn start_node(path: &Path, index: NodeIndex) -> Result<()> {
         eprintln!("Node {index} is running, and serves once a majority of the nodes is up.");
         return Ok(());
     }
-    launch.wait_until_ready().await?;
+    ensure!(
+        launch.wait_until_ready().await? == [index],
+        "node {index} was removed from the cluster; delete {} to add it again",
+        directory.get_data_directory(index).display()
+    );
     eprintln!("Node {index} is up.");
     Ok(())
 }
@@ -233,12 +241,12 @@ async fn remove_node(global: &GlobalOptions, index: NodeIndex) -> Result<()> {
     eprintln!("Waiting until node {index} has handed over its data...");
     removal::wait_for_removal(&client, index).await?;
     if let Some(path) = &global.cluster {
-        let _lock = lock_directory(path)?;
-        let mut directory = ClusterDirectory::open(path)?;
-        process::stop_nodes(&directory, &[index])?;
-        directory.nodes.retain(|node| node.index != index);
-        directory.save()?;
+        discard_node(path, index)?;
     }
-    eprintln!("Node {index} has left the cluster. Its data directory can be deleted.");
+    report_removal(index);
     Ok(())
+}
+
+fn report_removal(index: NodeIndex) {
+    eprintln!("Node {index} has left the cluster. Its data directory can be deleted.");
 }

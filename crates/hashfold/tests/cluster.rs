@@ -192,3 +192,21 @@ fn default_disk_cache_fits_a_small_file_system() {
     let log = std::fs::read_to_string(data_directory.with_file_name("logs/node-0.log")).unwrap();
     assert!(log.contains(&format!("disk_cache_bytes={}", 100 << 20)), "{log}");
 }
+
+#[test]
+fn restart_omits_a_node_that_has_left_after_an_interrupted_removal() {
+    let cluster = Cluster::start(4);
+    let hash = store_text(&cluster, "kept");
+    let manifest = cluster.workspace.read_file("cluster/cluster.json");
+    cluster.expect_success(&["cluster", "remove", "3"]);
+    cluster.expect_success(&["cluster", "down"]);
+    // The command changes this file last.
+    cluster.workspace.write_file("cluster/cluster.json", manifest);
+    assert!(cluster.expect_success(&["cluster", "up"]).stderr.contains("Node 3 has left"));
+    assert_eq!(list_states(&cluster), ["up"; 3]);
+
+    cluster.run_command(&["cluster", "start-node", "3"]).expect_invalid_input(&["was removed"]);
+    cluster.expect_success(&["cluster", "up", "--nodes", "4"]);
+    assert_eq!(Vec::from_iter(cluster.list_nodes().iter().map(|node| node.index)), [0, 1, 2, 4]);
+    assert_eq!(cluster.expect_success(&["get", &hash]).stdout, b"kept");
+}

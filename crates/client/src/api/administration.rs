@@ -14,6 +14,10 @@ pub struct ClusterStatus {
     pub leader: Option<NodeIndex>,
     #[schema(value_type = Vec<Object>)]
     pub members: Vec<Member>,
+    /// The indexes whose members were removed, and that no node has taken since.
+    #[serde(default)]
+    #[schema(value_type = Vec<u32>)]
+    pub removed_nodes: Vec<NodeIndex>,
     /// The answering node's counters. Empty unless the token is of the cluster's first tenant.
     pub health: BTreeMap<String, u64>,
     /// The same for each node that was asked and has answered. The others' health is unknown.

@@ -89,6 +89,7 @@ async fn get_cluster_status(
         node: node.transport().get_local_index(),
         leader: node.control().get_status().leader,
         members: node.control().subscribe_view().borrow().members().to_vec(),
+        removed_nodes: node.control().list_removed_members(),
         health: Default::default(),
         reports: Vec::new(),
     };

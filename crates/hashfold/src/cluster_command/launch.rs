@@ -1,6 +1,8 @@
 //! Starts local nodes and waits until they serve.
 
-use super::process::{POLL_INTERVAL, are_ports_free, assign_ports, find_process, spawn_node};
+use super::process::{
+    POLL_INTERVAL, are_ports_free, assign_ports, find_process, spawn_node, stop_nodes,
+};
 use crate::ExitStatus;
 use anyhow::{Context, Result, anyhow};
 use hashfold_client::{Client, ClusterDirectory};
@@ -14,6 +16,7 @@ use std::time::{Duration, Instant};
 /// The limit on the time in which no further node becomes ready.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Serializes the commands that change `cluster.json`, until the result is dropped.
 pub fn lock_directory(path: &Path) -> Result<File> {
@@ -22,19 +25,51 @@ pub fn lock_directory(path: &Path) -> Result<File> {
     Ok(directory)
 }
 
+pub fn has_store(directory: &ClusterDirectory, index: NodeIndex) -> bool {
+    directory.get_data_directory(index).join("store").exists()
+}
+
+/// Stops a node that has left the cluster, and takes it out of `cluster.json`.
+pub fn discard_node(path: &Path, index: NodeIndex) -> Result<()> {
+    let _lock = lock_directory(path)?;
+    let mut directory = ClusterDirectory::open(path)?;
+    stop_nodes(&directory, &[index])?;
+    directory.nodes.retain(|node| node.index != index);
+    Ok(directory.save()?)
+}
+
+/// False also if no other node answers in time.
+async fn is_removed(directory: &ClusterDirectory, index: NodeIndex) -> Result<bool> {
+    let mut others = directory.clone();
+    others.nodes.retain(|node| node.index != index);
+    if others.nodes.is_empty() {
+        return Ok(false);
+    }
+    let client = Client::new(others.get_client_options()?)?;
+    let status = tokio::time::timeout(REMOVAL_CHECK_INTERVAL, client.get_cluster_status()).await;
+    Ok(matches!(status, Ok(Ok(status)) if status.removed_nodes.contains(&index)))
+}
+
 pub struct Launch<'a> {
     path: &'a Path,
     /// The nodes that are not ready yet, each with its process if this command started it.
     pending: BTreeMap<NodeIndex, Option<Child>>,
+    /// The nodes that start with data. Only one without can join at the index of a removed member.
+    restarted_nodes: Vec<NodeIndex>,
 }
 
 impl<'a> Launch<'a> {
-    pub fn new(path: &'a Path, indexes: &[NodeIndex]) -> Self {
-        Self { path, pending: indexes.iter().map(|index| (*index, None)).collect() }
+    pub fn new(path: &'a Path, directory: &ClusterDirectory, indexes: &[NodeIndex]) -> Self {
+        let pending = indexes.iter().map(|index| (*index, None)).collect();
+        let restarted_nodes =
+            indexes.iter().copied().filter(|i| has_store(directory, *i)).collect();
+        Self { path, pending, restarted_nodes }
     }
 
-    pub async fn wait_until_ready(mut self) -> Result<()> {
-        let indexes: Vec<_> = self.pending.keys().copied().collect();
+    /// Returns the nodes that serve. The others have left the cluster, and now `cluster.json` too.
+    pub async fn wait_until_ready(mut self) -> Result<Vec<NodeIndex>> {
+        let mut indexes: Vec<_> = self.pending.keys().copied().collect();
+        let mut checked_at = Instant::now();
         let (mut progress_at, mut reported_at) = (Instant::now(), Instant::now());
         let client = Client::new(ClusterDirectory::open(self.path)?.get_client_options()?)?;
         while !self.pending.is_empty() {
@@ -49,6 +84,16 @@ impl<'a> Launch<'a> {
                 }
             }
             let Some(&waiting) = self.pending.keys().next() else { break };
+            if checked_at.elapsed() > REMOVAL_CHECK_INTERVAL {
+                if self.restarted_nodes.contains(&waiting)
+                    && is_removed(&directory, waiting).await?
+                {
+                    discard_node(self.path, waiting)?;
+                    indexes.retain(|index| *index != waiting);
+                    progress_at = Instant::now();
+                }
+                checked_at = Instant::now();
+            }
             if progress_at.elapsed() > PROGRESS_TIMEOUT {
                 let log = directory.get_log_path(waiting);
                 let error = anyhow!(
@@ -64,7 +109,10 @@ impl<'a> Launch<'a> {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        wait_for_votes(ClusterDirectory::open(self.path)?, &indexes).await
+        if !indexes.is_empty() {
+            wait_for_votes(ClusterDirectory::open(self.path)?, &indexes).await?;
+        }
+        Ok(indexes)
     }
 
     /// Also restarts a node that was still dying earlier, or lost its port to another program.
