@@ -20,8 +20,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - `cluster remove` of a running node waits without a message if a live voter refuses a fragment, or a pack needs a node that is down.
   With two of five nodes drained, the removal of a dead third is refused.
 - `ok-to-stop` keeps refusing beside a full holder, since its substitutes' copies count as misplaced.
-- Memory is unbounded for jobs that a node takes over, for concurrent large awaits, for `estimate` and for handovers.
-- Step records and the control log can fill a disk's reserve. A read error under a spilled result is a `SIGBUS`.
+- No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
+  the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
+- The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
+- A read error under a spilled result is a `SIGBUS`.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
 - The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`.
@@ -30,4 +32,4 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 ## Not tested
 
 The sweep, the scrub and the expiry of packs in real time; the rate limit; real systemd; S3 over HTTPS; users' functions while nodes
-fail; churn and single cut links in clusters of over 128 nodes; and graphs of 2 million steps under the new memory limits.
+fail; and churn and single cut links in clusters of over 128 nodes.

@@ -17,7 +17,7 @@ pub struct NodeOptions {
     pub prefetch_budget_bytes: u64,
     /// The memory that all running executions share.
     pub step_memory_bytes: u64,
-    /// The most that one graph, or the thunks of one await, may need on the node that coordinates it.
+    /// For the graphs and awaited thunks that the node coordinates. It includes `step_memory_bytes`.
     pub graph_memory_bytes: u64,
     /// Makes the global allocator return its free memory to the kernel.
     pub release_freed_memory: fn(),

@@ -8,8 +8,8 @@ use hashfold_model::{
 };
 use hashfold_replication::{Grant, Unavailable};
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, KnownValue, Loan, Report, RunContext, RunId, Spending, Standing,
-    StepRequest, Ticket, WorkerStatus,
+    Assignment, ComputationRecord, KnownValue, Loan, Refusal, Report, RunContext, RunId, Spending,
+    Standing, StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub struct Assign {
     pub context: RunContext,
     pub assignment: Assignment,
 }
-define_rpc!(Assign, 400, Option<WorkerStatus>);
+define_rpc!(Assign, 400, Result<WorkerStatus, Refusal>);
 
 /// If it is lost, the coordinator sends the values once the consumer is idle.
 #[derive(Serialize, Deserialize)]

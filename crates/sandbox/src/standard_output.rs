@@ -52,7 +52,10 @@ pub struct StandardOutput<'a> {
 }
 
 fn convert_error(error: io::Error) -> Abort {
-    Abort::Transient(format!("cannot keep the step's result in a file: {error}"))
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Abort::DiskFull,
+        _ => Abort::Transient(format!("cannot keep the step's result in a file: {error}")),
+    }
 }
 
 impl<'a> StandardOutput<'a> {
@@ -179,6 +182,6 @@ mod tests {
     fn a_spilled_result_does_not_use_the_reserve() {
         let directory = std::env::temp_dir();
         let options = SpillOptions { directory, threshold_bytes: 4, reserve_bytes: u64::MAX };
-        assert!(matches!(write_output(&options).take_object(), Err(Abort::Transient(_))));
+        assert!(matches!(write_output(&options).take_object(), Err(Abort::DiskFull)));
     }
 }

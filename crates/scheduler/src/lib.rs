@@ -22,7 +22,7 @@ pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
-    MissingInput, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
+    MissingInput, Refusal, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
     TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};

@@ -161,6 +161,8 @@ impl ValueId {
 
 /// A value of up to this size always travels with its bytes: asking for it would cost as much.
 pub const TINY_VALUE_BYTES: u64 = 2 << 10;
+/// An edge in a message, with its value's handle and holders.
+pub(crate) const EDGE_BYTES: u64 = 96;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownValue {
@@ -322,6 +324,16 @@ impl Assignment {
     }
 }
 
+/// Why a worker does not take an assignment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It has no slots, is suspect, or has not replied.
+    Unavailable,
+    /// Its disk refuses results. With `is_caused_by_job`, the job has more live values there than
+    /// any other, and no step that could free them.
+    DiskFull { is_caused_by_job: bool },
+}
+
 /// What an idle worker tells a busy one when it asks for steps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepRequest {
@@ -393,6 +405,8 @@ pub enum StepResult {
         larger_worker: NodeIndex,
         message: String,
     },
+    /// The node has no space for the step's result. It is aborted if no worker has for long.
+    DiskFull,
     /// The execution outlasted the node's wall-time timeout, and should be retried with a longer one.
     TimedOut,
     /// The worker received this value from the step's producer, and then another one.

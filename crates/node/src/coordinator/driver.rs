@@ -7,7 +7,9 @@ use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::worker::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, Member, MemberRole, NodeIndex, NodeList, StepIndex};
-use hashfold_scheduler::{Progress, RecordedCost, Report, RunId, Spending, Standing, WorkerStatus};
+use hashfold_scheduler::{
+    Progress, RecordedCost, Refusal, Report, RunId, Spending, Standing, WorkerStatus,
+};
 use hashfold_store::PinGuard;
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -45,7 +47,7 @@ const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
-    AssignmentReply { node: NodeIndex, status: Option<WorkerStatus>, is_provisional: bool },
+    AssignmentReply { node: NodeIndex, status: Result<WorkerStatus, Refusal>, is_provisional: bool },
     Spending(StepIndex, Spending),
     RecordsWritten(Vec<(Hash, Standing)>),
     CostsRead(Vec<RecordedCost>),
@@ -272,12 +274,13 @@ impl RunDriver {
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
             }
             Event::AssignmentReply { node, status, is_provisional } => {
-                self.progress.handle_assignment_reply(node, status);
+                self.progress.handle_assignment_reply(node, status.ok());
+                self.progress.record_refusal(node, status.err());
                 // Events are handled only after `Start`, so the next assignment confirms the run.
                 if is_provisional {
                     self.progress.request_contact(node);
                 }
-                self.has_failed_call |= status.is_none();
+                self.has_failed_call |= status.is_err();
             }
             Event::Spending(step, spending) => self.progress.add_spending(step, spending),
             Event::RecordsWritten(standings) => {
@@ -308,9 +311,12 @@ impl RunDriver {
     fn update_workers(&mut self, is_loss_likely: bool) {
         let view = self.coordinator.get_view();
         let mut workers = self.coordinator.list_workers(&view);
-        let is_dedicated = workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT
-            && self.progress.graph().step_count() >= 16 * workers.len()
-            && !self.progress.context().is_check;
+        let step_count = self.progress.graph().step_count();
+        let lacks_time =
+            workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT && step_count >= 16 * workers.len();
+        // Two other workers remain, so that one can check the other.
+        let lacks_memory = workers.len() >= 3 && self.coordinator.lacks_queue_memory(step_count);
+        let is_dedicated = (lacks_time || lacks_memory) && !self.progress.context().is_check;
         self.dedication = is_dedicated.then(|| self.coordinator.dedication.clone());
         if is_dedicated {
             workers.retain(|worker| worker.node != self.coordinator.index);
@@ -399,8 +405,8 @@ impl RunDriver {
                 Some(event) = self.receiver.recv() => event,
             };
             match event {
-                Event::AssignmentReply { node, status: status @ Some(_), .. } => {
-                    self.progress.handle_assignment_reply(node, status);
+                Event::AssignmentReply { node, status: Ok(status), .. } => {
+                    self.progress.handle_assignment_reply(node, Some(status));
                     self.unconfirmed_workers.insert(node);
                 }
                 _ => self.reports.push_back(event),
@@ -425,7 +431,7 @@ impl RunDriver {
                 let reply = transport.call(worker, request, CALL_TIMEOUT).await;
                 Event::AssignmentReply {
                     node: worker,
-                    status: reply.ok().flatten(),
+                    status: reply.unwrap_or(Err(Refusal::Unavailable)),
                     is_provisional,
                 }
             });

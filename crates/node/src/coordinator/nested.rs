@@ -4,6 +4,7 @@ use super::Coordinator;
 use super::{RunDriver, RunGoal, ThunkLimits};
 use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
+use crate::services::{GraphReservation, STEP_STATE_BYTES};
 use crate::worker::{Hold, Stop, WorkerJob};
 use futures::future::join_all;
 use hashfold_model::{
@@ -136,6 +137,24 @@ impl Coordinator {
         Ok(thunks)
     }
 
+    /// Keeps no thunk in memory while it waits for other evaluations to end.
+    async fn load_reserved_closure(
+        &self,
+        request: &NestedRequest,
+    ) -> Result<(Map<Hash, Thunk>, GraphReservation), Stop> {
+        let thunks = self.load_thunk_closure(request).await?;
+        let estimate_bytes =
+            |thunk: &Thunk| THUNK_COPY_COUNT * thunk.measure_encoding() + STEP_STATE_BYTES;
+        let account = (request.context.tenant, request.context.depth);
+        let size_bytes = thunks.values().map(estimate_bytes).sum();
+        if let Some(memory) = self.try_reserve_graph(account, size_bytes) {
+            return Ok((thunks, memory));
+        }
+        drop(thunks);
+        let memory = self.reserve_graph(account, size_bytes).await;
+        Ok((self.load_thunk_closure(request).await?, memory))
+    }
+
     async fn locate_graph_objects(
         &self,
         graph: &Graph,
@@ -168,7 +187,7 @@ impl Coordinator {
     }
 
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
-        let thunks = self.load_thunk_closure(&request).await?;
+        let (thunks, _memory) = self.load_reserved_closure(&request).await?;
         let described_limits = self.load_described_limits(&request, &thunks).await?;
         let get_limits =
             |hash: &Hash| *described_limits.get(hash).unwrap_or(&request.limits.inherited);

@@ -3,10 +3,11 @@
 use super::JobError;
 use super::Storage;
 use crate::rpc::DelegateAttachment;
+use crate::services::{GraphReservation, estimate_graph_bytes};
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
-use hashfold_model::{Graph, GraphError, Handle, Hash, Location, Object, TenantId};
+use hashfold_model::{Graph, GraphError, GraphSize, Handle, Hash, Location, Object, TenantId};
 use hashfold_replication::{Grant, TransferMeter};
 use hashfold_store::is_large_blob;
 use std::{sync::Arc, time::Duration};
@@ -102,11 +103,24 @@ impl Storage {
     }
 
     /// Decodes a graph from a client, unless this node lacks the memory for it.
-    pub(super) fn decode_description(&self, bytes: &[u8]) -> Result<Arc<Graph>, JobError> {
-        let measure = || Graph::measure_encoding(bytes);
-        let size = self.run_in_place(bytes.len() / ENCODED_BYTES_PER_STEP, measure);
-        self.check_graph_memory(size, bytes.len())?;
-        self.decode_admitted_description(bytes)
+    pub(super) fn decode_description(
+        &self,
+        tenant: TenantId,
+        bytes: &[u8],
+    ) -> Result<(Arc<Graph>, GraphReservation), JobError> {
+        let size_bytes = self.check_graph_memory(self.measure_description(bytes), bytes.len())?;
+        let reservation = self.reserve_request_memory(tenant, size_bytes)?;
+        Ok((self.decode_admitted_description(bytes)?, reservation))
+    }
+
+    fn measure_description(&self, bytes: &[u8]) -> Result<GraphSize, GraphError> {
+        self.run_in_place(bytes.len() / ENCODED_BYTES_PER_STEP, || Graph::measure_encoding(bytes))
+    }
+
+    /// The memory that a job's graph needs. It is 0 for one that only the rules of its admission
+    /// allow, which must still finish.
+    pub(super) fn estimate_description_bytes(&self, bytes: &[u8]) -> u64 {
+        self.measure_description(bytes).map_or(0, |size| estimate_graph_bytes(size, bytes.len()))
     }
 
     /// Decodes a job's graph, or a part of it. A limit that is lower than at its admission must not
@@ -175,6 +189,10 @@ impl Storage {
         &self,
         entry: &JobEntry,
     ) -> Result<Arc<Graph>, JobError> {
+        self.decode_admitted_description(&self.load_job_encoding(entry).await?)
+    }
+
+    pub(super) async fn load_job_encoding(&self, entry: &JobEntry) -> Result<Bytes, JobError> {
         let attachment = &entry.spec.description;
         let mut result = self.load_attachment(attachment).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, attachment) {
@@ -193,6 +211,6 @@ impl Storage {
             let job = entry.id;
             return Err(JobError::Lost(format!("the graph of job {job} is lost; run it again")));
         }
-        self.decode_admitted_description(&result?)
+        result
     }
 }

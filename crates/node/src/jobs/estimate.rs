@@ -10,6 +10,8 @@ use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
 use hashfold_replication::Effort;
 
 const RECENT_JOB_COUNT: usize = 20;
+/// Each record may have a log of 8 KiB.
+const RECORD_BATCH_SIZE: usize = 4096;
 
 impl Jobs {
     /// The estimate is an upper bound on the executions: it cannot foresee early cutoff.
@@ -18,16 +20,21 @@ impl Jobs {
         tenant: TenantId,
         description: Bytes,
     ) -> Result<Estimate, JobError> {
-        let Description { graph, hashes } =
-            self.storage.hash_description(self.storage.decode_description(&description)?).await;
-        let records = self.replication.read_step_records(&hashes, Effort::Fast).await;
+        let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
+        let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let prices = self.load_mean_prices(tenant).await?;
         let mut payments = Payments::new(self, tenant);
+        let mut is_paid = Vec::with_capacity(hashes.len());
+        for keys in hashes.chunks(RECORD_BATCH_SIZE) {
+            let records = self.replication.read_step_records(keys, Effort::Fast).await;
+            let is_record_paid = |record: Option<_>| record.is_some_and(|r| payments.is_paid(&r));
+            is_paid.extend(records.into_iter().map(is_record_paid));
+        }
         let mut answered = vec![true; graph.step_count()];
         list_outputs(&graph).into_iter().for_each(|step| answered[step as usize] = false);
         let (mut price, mut unpriced_step_count) = (0.0, 0);
-        for (index, record) in records.iter().enumerate().rev() {
-            answered[index] |= record.as_ref().is_some_and(|record| payments.is_paid(record));
+        for (index, is_paid) in is_paid.into_iter().enumerate().rev() {
+            answered[index] |= is_paid;
             if answered[index] {
                 continue;
             }

@@ -10,12 +10,13 @@ use super::{AnswerStatus, JobError, JobOptions};
 use crate::billing::sum_payments;
 use crate::coordinator::RunDriver;
 use crate::logging::LogError;
+use crate::services::GraphReservation;
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
 };
-use hashfold_model::{Hash, Outcome, wire};
+use hashfold_model::{Graph, Hash, Outcome, wire};
 use hashfold_scheduler::{Bill, Progress, RunContext, StepResolution};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -89,7 +90,7 @@ impl Jobs {
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
         // A cancelled job is prepared too, since only the records show which steps it must pay for.
-        let Some(Some(PreparedJob { mut driver, start_time, verified_trees })) =
+        let Some(Some(PreparedJob { memory: _memory, mut driver, start_time, verified_trees })) =
             run_with_cancellation_timeout(live, CANCELLED_CLAIM_TIMEOUT, preparing).await
         else {
             self.finish_unbilled_job(entry, live, None).await;
@@ -154,13 +155,15 @@ impl Jobs {
             let context =
                 RunContext { is_resumed: true, requires_whole_costs, marker_seed, ..context };
             let preparing = async {
-                let description = self.storage.load_job_description(entry).await?;
-                self.prepare_job(description, context, None, Authorization::NeededObjects).await
+                let (graph, memory) = self.load_resumed_graph(entry, live).await?;
+                let description = self.storage.hash_description(graph).await;
+                let authorization = Authorization::NeededObjects;
+                let (driver, _) =
+                    self.prepare_job(description, context, None, authorization).await?;
+                Ok(PreparedJob { driver, start_time, verified_trees: None, memory })
             };
             match preparing.await {
-                Ok((driver, _)) => {
-                    return Some(PreparedJob { driver, start_time, verified_trees: None });
-                }
+                Ok(prepared) => return Some(prepared),
                 // The job was never accepted, and has no output that could be reported as failed.
                 Err(JobError::Lost(_)) => {
                     tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
@@ -172,6 +175,26 @@ impl Jobs {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Waits until the graph fits beside the node's other graphs, and decodes it.
+    async fn load_resumed_graph(
+        &self,
+        entry: &JobEntry,
+        live: &LiveJob,
+    ) -> Result<(Arc<Graph>, GraphReservation), JobError> {
+        let bytes = self.storage.load_job_encoding(entry).await?;
+        let (account, size_bytes) =
+            ((entry.spec.tenant, 0), self.storage.estimate_description_bytes(&bytes));
+        if let Some(memory) = self.try_reserve_graph(account, size_bytes) {
+            return Ok((self.storage.decode_admitted_description(&bytes)?, memory));
+        }
+        drop(bytes);
+        live.status.lock().waiting_for =
+            Some(format!("other jobs on node {} to free memory for its graph", self.index));
+        let memory = self.reserve_graph(account, size_bytes).await;
+        live.status.lock().waiting_for = None;
+        Ok((self.storage.load_any_job_graph(entry).await?, memory))
     }
 
     fn knows_all_suspects(&self, progress: &Progress) -> bool {

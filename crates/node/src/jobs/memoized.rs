@@ -14,8 +14,8 @@ impl Jobs {
         tenant: TenantId,
         description: Bytes,
     ) -> Result<(u64, Vec<Answer>), JobError> {
-        let Description { graph, hashes } =
-            self.storage.hash_description(self.storage.decode_description(&description)?).await;
+        let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
+        let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let outputs = || graph.labels().iter().filter(|label| label.is_output);
         let keys: Vec<Hash> = outputs().map(|label| hashes[label.step as usize]).collect();
         let mut answers = self.lookup_results(tenant, &keys).await?;

@@ -33,7 +33,7 @@ fn list_modules(graph: &Graph) -> Vec<Hash> {
 impl Node {
     /// Gives the workers the code of the procedures of `description`, in the background.
     pub fn start_prefix(&self, tenant: TenantId, description: &[u8]) -> Result<(), JobError> {
-        let graph = self.jobs.storage.decode_description(description)?;
+        let (graph, _memory) = self.jobs.storage.decode_description(tenant, description)?;
         if self.jobs.prefix_tenants.lock().insert(tenant) {
             let (node, guard) = (self.clone(), PrefixGuard(self.jobs.clone(), tenant));
             let modules = list_modules(&graph);

@@ -152,6 +152,8 @@ fn describe_wait(progress: &Progress) -> Option<String> {
         Some(format!("a reachable copy of {} inputs, such as {hash}", unlocated.len()))
     } else if !progress.has_workers() {
         Some("a node that can execute steps".into())
+    } else if progress.is_waiting_for_disk_space() {
+        Some("free disk space on a node that can execute steps".into())
     } else if progress.is_backing_off() {
         Some("the end of a delay, since several workers have failed with one of its steps".into())
     } else if progress.has_blocked_checks() {

@@ -8,6 +8,7 @@ use super::retention::RemovalGuard;
 use super::types::JobSettings;
 use super::{JobError, JobOptions};
 use crate::coordinator::RunDriver;
+use crate::services::{GraphReservation, STEP_STATE_BYTES};
 use bytes::Bytes;
 use futures::FutureExt;
 use hashfold_control::{Attachment, Command, JobSpec, MAX_INLINE_BYTES};
@@ -31,6 +32,7 @@ pub(super) struct PreparedJob {
     pub start_time: Instant,
     /// The trees among the job's stored objects, if this node has verified all of those.
     pub verified_trees: Option<Vec<Hash>>,
+    pub memory: GraphReservation,
 }
 
 /// The objects that the steps of `graph` name, other than its literals, with their indexes. Any
@@ -100,13 +102,17 @@ impl Jobs {
     ) -> Result<(), JobError> {
         let start_time = Instant::now();
         tracing::debug!(%job, "received the description");
-        let (graph, encoding, derived) = match received {
+        let (graph, memory, encoding, derived) = match received {
             ReceivedGraph::Whole(bytes) => {
-                let graph = match options.is_evaluation {
-                    true => self.storage.decode_admitted_description(&bytes)?,
-                    false => self.storage.decode_description(&bytes)?,
+                let (graph, memory) = match options.is_evaluation {
+                    true => {
+                        let size_bytes = self.storage.estimate_description_bytes(&bytes);
+                        let memory = self.storage.reserve_request_memory(tenant, size_bytes)?;
+                        (self.storage.decode_admitted_description(&bytes)?, memory)
+                    }
+                    false => self.storage.decode_description(tenant, &bytes)?,
                 };
-                (graph, futures::future::ready(Ok(bytes)).boxed(), None)
+                (graph, memory, futures::future::ready(Ok(bytes)).boxed(), None)
             }
             ReceivedGraph::Changed {
                 description: Description { graph, hashes },
@@ -115,7 +121,10 @@ impl Jobs {
                 max_bytes,
             } => {
                 let encoding = self.storage.clone().encode_description(graph.clone(), max_bytes);
-                (graph, encoding.boxed(), Some((hashes, (base, origins))))
+                // The new graph shares most of its tables with the base.
+                let size_bytes = STEP_STATE_BYTES * graph.step_count() as u64;
+                let memory = self.storage.reserve_request_memory(tenant, size_bytes)?;
+                (graph, memory, encoding.boxed(), Some((hashes, (base, origins))))
             }
         };
         let encoding = encoding.shared();
@@ -153,9 +162,12 @@ impl Jobs {
         let (prepared, inputs) = tokio::join!(biased; preparing, listing);
         let authorizing = async {
             let ((driver, trees), mut inputs) = (prepared?, inputs?);
+            if !options.is_evaluation {
+                self.storage.check_queue_memory(&driver.progress, memory.size_bytes)?;
+            }
             inputs.extend(self.retention.list_checked_entries(tenant, &trees).await?);
             let verified_trees = (authorization == Authorization::AllObjects).then_some(trees);
-            Ok::<_, JobError>((PreparedJob { driver, start_time, verified_trees }, inputs))
+            Ok::<_, JobError>((PreparedJob { driver, start_time, verified_trees, memory }, inputs))
         };
         let mut authorized = authorizing.await;
         let attachment = match storing {

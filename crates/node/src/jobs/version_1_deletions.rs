@@ -48,7 +48,7 @@ impl Storage {
             self.restore_with_grant(entry, &[handle.hash], true).await;
             bytes = self.load_attachment(attachment).await;
         }
-        let description = self.hash_description(self.decode_description(&bytes?)?).await;
+        let description = self.hash_description(self.decode_admitted_description(&bytes?)?).await;
         let (graph, outputs) = (&description.graph, list_outputs(&description.graph));
         let keys = Vec::from_iter(outputs.iter().map(|step| description.hashes[*step as usize]));
         let publications = self.control.read_local_publications(entry.spec.tenant, &keys)?;

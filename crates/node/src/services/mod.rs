@@ -1,9 +1,13 @@
 //! What every component of a node uses: its disk, network, control log and replicas.
 
 mod connectivity;
+mod graph_memory;
 mod parts;
 mod records;
 
+pub(crate) use graph_memory::{
+    GraphReservation, STEP_STATE_BYTES, estimate_graph_bytes, estimate_queue_bytes,
+};
 pub(crate) use parts::PendingParts;
 
 use crate::component::Component;
@@ -37,6 +41,7 @@ pub struct ServiceParts {
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) view: watch::Receiver<Arc<ClusterView>>,
     pub(crate) loans: Loans,
+    graph_memory: graph_memory::GraphMemory,
     next_serial: AtomicU64,
 }
 
@@ -94,6 +99,7 @@ impl Services {
         Ok(Self::from(ServiceParts {
             index: transport.get_local_index(),
             start_time: Instant::now(),
+            graph_memory: Default::default(),
             next_serial: AtomicU64::new(options.seed),
             options,
             tasks,

@@ -158,8 +158,8 @@ impl Worker {
         // Bytes that do not match are discarded (I9).
         if let Some(object) = value.bytes.take().map(Object::from_blob)
             && object.handle() == handle
+            && let Some(pin) = self.store.try_insert_pinned(object)
         {
-            let pin = self.store.insert_pinned(object);
             // The sender keeps what is worth caching.
             if !is_stored {
                 pin.allow_discarding();

@@ -92,6 +92,7 @@ pub(crate) enum Stop {
     Unable,
     CompilerFailure(String),
     ExceedsMemory { larger_worker: NodeIndex, message: String },
+    DiskFull,
     TimedOut,
 }
 
@@ -236,6 +237,7 @@ impl State {
             Stop::ExceedsMemory { larger_worker, message } => {
                 StepResult::ExceedsMemory { larger_worker, message }
             }
+            Stop::DiskFull => StepResult::DiskFull,
             Stop::Faulted => StepResult::Faulted,
             Stop::Unable => StepResult::Unable,
             Stop::CompilerFailure(message) => StepResult::CompilerFailure(message),
@@ -358,6 +360,7 @@ impl Worker {
                 tracing::warn!(%abort, module = ?continuation.find_procedure(), "cannot execute a step");
                 Ending::Stopped(Stop::CompilerFailure(abort.to_string()))
             }
+            (Err(Abort::DiskFull), None) => Ending::Stopped(Stop::DiskFull),
             (Err(abort), None) => {
                 if abort != Abort::Cancelled {
                     tracing::warn!(%abort, "cannot execute a step");

@@ -318,7 +318,8 @@ impl Host for NodeHost<'_> {
         if object.handle().kind == Kind::Thunk {
             self.continuation.record_created_thunk(self.task, hash);
         }
-        self.continuation.holds.push((hash, self.worker.store.insert_pinned(object).into()));
+        let pin = self.worker.store.try_insert_pinned(object).ok_or(Abort::DiskFull)?;
+        self.continuation.holds.push((hash, pin.into()));
         Ok(())
     }
 

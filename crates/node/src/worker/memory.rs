@@ -181,6 +181,8 @@ impl Worker {
             .max(state.executions.get(group).history.memory_bytes);
         state.executions.set_blocked(group, true);
         let result = loop {
+            // One step can always run, or a large graph would wait for its own memory.
+            let budget_bytes = self.compute_free_step_bytes().max(demand_bytes);
             let executions = &mut state.executions;
             executions.set_phase(group, Phase::AwaitingMemory { demand_bytes, has_preempted });
             executions.get_mut(group).history.memory_bytes = demand_bytes;

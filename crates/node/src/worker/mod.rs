@@ -95,6 +95,8 @@ struct State {
     next_poll_time: Option<Instant>,
     /// Checks have their own entry, so that they count toward no limit of the job.
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
+    /// The last result of `Queue::find_stalled_occupant`, with its time.
+    occupant: Option<(Instant, Option<JobId>)>,
     executions: running::RunningExecutions,
     slot_count: u32,
     /// The most executions of all tenants that run at once.
@@ -190,6 +192,7 @@ impl Worker {
                 wakes_recorder: false,
                 next_poll_time: None,
                 jobs: Map::default(),
+                occupant: None,
                 slot_count: options.slot_count,
                 executions: Default::default(),
                 max_running_count: options.count_running_threads(),

@@ -4,20 +4,22 @@ use super::State;
 use super::Worker;
 use crate::coordinator::LimitsTable;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
-use hashfold_model::{DiskId, Hash, Map, NodeIndex, Outcome};
+use hashfold_model::{DiskId, Hash, JobId, Map, NodeIndex, Outcome, Set};
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Assignment, RunContext, RunId, WorkerStatus};
+use hashfold_scheduler::{Assignment, Refusal, RunContext, RunId, WorkerStatus};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::sync::SetOnce;
+use tokio::{sync::SetOnce, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 /// A run's values are live until it ends, so a coordinator that is silent for this long is asked.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Each of many runs may be refused, and a search for the occupant visits them all.
+const OCCUPANT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
@@ -69,19 +71,38 @@ impl State {
 }
 
 impl Worker {
-    pub(super) fn handle_assignment(&self, request: Assign) -> Option<WorkerStatus> {
+    pub(super) fn handle_assignment(&self, request: Assign) -> Result<WorkerStatus, Refusal> {
+        if self.options.slot_count == 0 {
+            return Err(Refusal::Unavailable);
+        }
         // A node with a full disk would lose its thunks and results again and again.
-        if self.options.slot_count == 0 || self.store.is_cache_failing() {
-            return None;
+        if self.store.is_cache_failing() {
+            let is_caused_by_job = self.find_stalled_occupant() == Some(request.context.job);
+            return Err(Refusal::DiskFull { is_caused_by_job });
         }
         // The coordinator of a nested run may not have applied the suspicion yet.
         let is_local = |(node, incarnation): &DiskId| {
             *node == self.index && *incarnation == self.control.get_status().incarnation
         };
         if request.context.suspects.iter().any(is_local) {
+            return Err(Refusal::Unavailable);
+        }
+        let status = self.take_assignment(request.run, &request.context, request.assignment);
+        status.ok_or(Refusal::Unavailable)
+    }
+
+    /// The job whose live values keep the cache failing until that job ends.
+    fn find_stalled_occupant(&self) -> Option<JobId> {
+        if !self.store.has_unwritable_pins() {
             return None;
         }
-        self.take_assignment(request.run, &request.context, request.assignment)
+        let mut state = self.state.lock();
+        if state.occupant.is_none_or(|(time, _)| time.elapsed() >= OCCUPANT_LIFETIME) {
+            let hashes: Set<Hash> = self.store.list_pinned_objects().into_iter().collect();
+            let job = state.queue.find_stalled_occupant(|hash| hashes.contains(hash));
+            state.occupant = Some((Instant::now(), job));
+        }
+        state.occupant?.1
     }
 
     pub(super) fn take_assignment(

@@ -1,6 +1,7 @@
 //! The wall-time timeout, and budgets of jobs whose executions are aborted or created at run time.
 
 mod full_disks;
+mod memory;
 mod sizes;
 
 use crate::harness::{Cluster, create_step, get_error, parse_graph};

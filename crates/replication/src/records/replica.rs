@@ -49,6 +49,10 @@ async fn handle_write(
 ) -> Option<PackedEntries> {
     let _write = state.begin_write().await?;
     let table = request.table;
+    // Jobs add step records without bound, and a disk without free space stops the control log.
+    if table == TableId::Steps && !request.is_repair && state.store.is_reserve_low() {
+        return None;
+    }
     let merge = match table {
         TableId::Steps => merge_records::<StepRecord>,
         TableId::Objects => merge_records::<ObjectRecord>,

@@ -10,6 +10,7 @@ mod charges;
 mod checks;
 mod demands;
 mod errors;
+mod full_disks;
 mod hits;
 mod limits;
 mod manifest;
@@ -36,6 +37,7 @@ use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId};
 use attempts::Attempts;
 pub use checks::CheckPurpose;
 use checks::Checks;
+use full_disks::FullDisks;
 use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
 pub use hits::RecordSummary;
 pub use manifest::{Inheritance, Manifest};
@@ -82,6 +84,7 @@ pub struct Progress {
     objects: StoredObjects,
     attempts: Attempts,
     checks: Checks,
+    full_disks: FullDisks,
     survey: Survey,
     dispatcher: Dispatcher,
 
@@ -128,6 +131,7 @@ impl Progress {
             objects: StoredObjects::new(graph.objects().len()),
             attempts: Attempts::default(),
             checks: Checks::default(),
+            full_disks: FullDisks::default(),
             survey: Survey::default(),
             dispatcher: Dispatcher::new(graph.step_count(), context.depth > 0),
             spending: Spending::default(),

@@ -94,6 +94,12 @@ impl Progress {
         (attempt.preferred_worker, attempt.is_immovable) = (Some(node), true);
     }
 
+    /// The steps that `node` has and has not reported.
+    pub fn iterate_assigned_steps(&self, node: NodeIndex) -> impl Iterator<Item = StepIndex> + '_ {
+        let steps = self.topology.order().iter().copied();
+        steps.filter(move |step| self.dispatcher.find_worker(*step) == Some(node))
+    }
+
     pub fn needs_replanning(&self) -> bool {
         (self.needs_replanning || self.dispatcher.has_returned_steps)
             && !self.survey.is_running()
@@ -112,8 +118,9 @@ impl Progress {
             return;
         }
         let workers = self.dispatcher.list_usable_workers();
-        let RemainingWork { unassigned_steps: steps, unsurveyed_steps } =
+        let RemainingWork { unassigned_steps: mut steps, unsurveyed_steps } =
             self.find_remaining_work();
+        self.abort_steps_without_space(&mut steps);
         self.dispatcher.has_returned_steps = false;
         self.needs_replanning = workers.is_empty() && !steps.is_empty();
         let is_restoring = self.objects.update_restoration();

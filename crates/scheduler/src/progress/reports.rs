@@ -40,6 +40,7 @@ impl Progress {
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => self.retry_on_other_node(step, node),
+            StepResult::DiskFull => self.handle_full_disk(node, step),
             StepResult::ExceedsMemory { larger_worker, message } => {
                 let attempt = self.attempts.open_attempt(step);
                 attempt.memory_failure_count = attempt.memory_failure_count.saturating_add(1);
@@ -62,7 +63,7 @@ impl Progress {
         }
     }
 
-    fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
+    pub(super) fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
         let exclusions = &mut self.attempts.open_attempt(step).excluded_nodes;
         if !exclusions.contains(&failed_node) {
             exclusions.push(failed_node);

@@ -2,6 +2,7 @@
 
 use super::{CheckPurpose, Progress};
 use crate::dispatch::Outbox;
+use crate::messages::EDGE_BYTES;
 use crate::planner::PlanningState;
 use crate::{
     AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route, ShippedOperation, ValueId,
@@ -15,8 +16,6 @@ const MAX_ASSIGNMENT_BYTES: u64 = 1000 << 20;
 const FURTHER_STEP_BYTES: u64 = 64 << 20;
 /// The worker fetches an assignment's further literals from the coordinator.
 const MAX_INLINED_BYTES: usize = 16 << 20;
-/// An edge in a message, with its value's handle and holders.
-const EDGE_BYTES: u64 = 96;
 
 impl Progress {
     /// Forwards the value of `step` to the consumers that its producer may not have told. Unless

@@ -8,6 +8,7 @@ use super::fetching::Locality;
 use super::steps::{QueuedStep, Stage};
 use super::values::{SlotIndex, ValueSlot};
 use super::{Queue, QueueData, Run, RunEditor, Shared, Ticket, Turn};
+use crate::messages::EDGE_BYTES;
 use crate::{
     AssignedStep, Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult,
     TINY_VALUE_BYTES,
@@ -26,6 +27,8 @@ const CHEAP_TRANSFER_DIVISOR: u32 = 4;
 /// Steps that are cheaper to move may become ready at any time.
 const MAX_REFUSAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_MOVED_STEP_COUNT: usize = 8192;
+/// No step joins a handover whose steps take this much to describe.
+const MAX_DESCRIPTION_BYTES: u64 = 16 << 20;
 /// A shared input that is smaller reaches a worker about as soon as a step does.
 pub(super) const MIN_LISTED_SHARED_BYTES: u64 = 64 << 10;
 
@@ -46,9 +49,21 @@ struct Receiver<'a> {
     inputs: Set<SlotIndex>,
     /// How much longer the first of the refused steps must wait to be worth its transfer.
     shortfall: Duration,
+    /// The size of the chosen steps in the message.
+    description_bytes: u64,
 }
 
 impl Receiver<'_> {
+    fn add_step<D: QueueData>(&mut self, queued: &QueuedStep<D>) {
+        self.inputs.extend(queued.iterate_readable_inputs());
+        self.description_bytes +=
+            queued.operation.measure_encoding() + EDGE_BYTES * queued.assigned.edges.len() as u64;
+    }
+
+    fn is_message_full(&self) -> bool {
+        self.description_bytes >= MAX_DESCRIPTION_BYTES
+    }
+
     fn has_value<D: QueueData>(&self, slot: &ValueSlot<D>) -> bool {
         let Some(location) = &slot.location else { return false };
         let handle = location.handle;
@@ -127,8 +142,8 @@ impl<D: QueueData> Queue<D> {
         request: &StepRequest,
         free_slot_count: u32,
     ) -> (Option<Departure<D>>, Option<Duration>) {
-        let mut receiver =
-            Receiver { node, request, inputs: Set::default(), shortfall: MAX_REFUSAL_PAUSE };
+        let (inputs, shortfall) = (Set::default(), MAX_REFUSAL_PAUSE);
+        let mut receiver = Receiver { node, request, inputs, shortfall, description_bytes: 0 };
         // Steps whose inputs the receiver holds come first.
         let chosen = [false, true]
             .into_iter()
@@ -224,10 +239,10 @@ impl<D: QueueData> Queue<D> {
             let shortfall = delay.saturating_sub(self.predict_wait(turn, index, free_slot_count));
             receiver.shortfall = receiver.shortfall.min(shortfall);
             if shortfall.is_zero() {
-                receiver.inputs.extend(queued.iterate_readable_inputs());
+                receiver.add_step(queued);
                 (chosen_run, moved_bytes) = (Some(id), total_bytes);
                 steps.push(step);
-                if steps.len() >= limit {
+                if steps.len() >= limit || receiver.is_message_full() {
                     break;
                 }
             }
@@ -264,6 +279,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let mut steps: BTreeSet<StepIndex> = steps.into_iter().collect();
         while let Some(Reverse(step)) = candidates.pop()
             && steps.len() < MAX_MOVED_STEP_COUNT
+            && !receiver.is_message_full()
         {
             let is_available = |index: &SlotIndex| {
                 run.values[*index].location.is_some() || outputs.contains(index)
@@ -277,7 +293,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                     allowance_bytes.checked_sub(receiver.count_missing_bytes(run, queued))
             {
                 allowance_bytes = remaining_bytes;
-                receiver.inputs.extend(queued.iterate_readable_inputs());
+                receiver.add_step(queued);
                 outputs.insert(queued.output);
                 candidates.extend(list_waiters(&step));
                 steps.insert(step);

@@ -10,6 +10,7 @@ mod fetching;
 mod handover;
 mod invariants;
 mod lookups;
+mod occupancy;
 mod steps;
 #[cfg(test)]
 mod tests;

@@ -417,3 +417,24 @@ fn a_waiting_step_gathers_more_intermediates_than_stored_inputs() {
         assert_eq!(fetch_count, expected_megabytes);
     }
 }
+
+#[test]
+fn a_handover_ends_at_its_size_limit() {
+    let mut assignment = create_assignment(&[&[][..]; 100], vec![]);
+    let args = vec!["x".repeat(4 << 20)];
+    let operation = Operation::Apply(hashfold_model::Application { args, ..Default::default() });
+    assignment.operations = vec![ShippedOperation::Owned(operation.into())];
+    let mut worker = Worker::new(0);
+    worker.take_assignment(assignment);
+    worker.queue.set_time(Duration::from_secs(10), 0);
+    let request = StepRequest {
+        idle_slot_count: 50,
+        max_step_count: 50,
+        bytes_per_second: 1 << 30,
+        accepts_any_transfer: true,
+        is_slow: false,
+        shared_inputs: Vec::new(),
+    };
+    let (departure, _) = worker.queue.handle_step_request(1, &request, 0);
+    assert_eq!(departure.unwrap().assignment.steps.len(), 4);
+}

@@ -2,7 +2,7 @@
 
 use super::record::HEADER_BYTES;
 use super::segments::SegmentSet;
-use super::{Retention, Shared};
+use super::{ObjectStore, Retention, Shared};
 use crate::disk::write_outside_reserve;
 use crate::{Error, Result};
 use hashfold_model::Object;
@@ -10,6 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl ObjectStore {
+    /// Whether less than half of the disk's reserve is free. A deletion needs that half.
+    pub fn is_reserve_low(&self) -> bool {
+        let space = self.shared.disk.get_space();
+        space.is_some_and(|space| space.free_bytes < space.get_reserve_bytes() / 2)
+    }
+}
 
 impl Shared {
     /// Logs, tables and other programs use space, or delete files, without calling this store, so it

@@ -12,6 +12,9 @@ use tokio::time::Instant;
 const FAILURE_RETENTION: Duration = Duration::from_secs(2);
 /// Bounds the buffer of one write, and the time for which an inserting thread waits.
 const MAX_BATCH_BYTES: u64 = 32 << 20;
+/// An object of up to this size may exceed a full memory cache by a sixteenth. The step that
+/// frees large values often has a small result.
+const SMALL_OBJECT_BYTES: u64 = 64 << 10;
 
 /// Its lock is held while unwritten objects are written or removed.
 #[derive(Default)]
@@ -36,6 +39,26 @@ impl ObjectStore {
         PinGuard::from_counted_pin(&self.shared.lifetimes, hash)
     }
 
+    /// Like [`Self::insert_pinned`], but returns `None` if the disk refuses the pinned objects, and
+    /// they exceed the memory cache with this one.
+    pub fn try_insert_pinned(&self, object: Object) -> Option<PinGuard> {
+        let (is_mapped, size_bytes) = (object.is_mapped(), object.bytes().len() as u64);
+        let pin = self.insert_pinned(object);
+        let cache_bytes = self.shared.options.memory_cache_bytes;
+        let margin_bytes = if size_bytes <= SMALL_OBJECT_BYTES { cache_bytes / 16 } else { 0 };
+        // A mapped object is in a file already.
+        if is_mapped || !self.shared.has_unwritable_bytes(cache_bytes + margin_bytes) {
+            return Some(pin);
+        }
+        pin.allow_discarding();
+        None
+    }
+
+    /// Whether the cache keeps failing until the disk has space or some pins end.
+    pub fn has_unwritable_pins(&self) -> bool {
+        self.shared.has_unwritable_bytes(self.shared.get_spill_thresholds().0)
+    }
+
     /// Whether the disk has just refused cached objects, so that new ones may be dropped too.
     pub fn is_cache_failing(&self) -> bool {
         self.shared.is_cache_failing()
@@ -45,6 +68,10 @@ impl ObjectStore {
 impl Shared {
     fn is_cache_failing(&self) -> bool {
         self.spill_failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_RETENTION)
+    }
+
+    fn has_unwritable_bytes(&self, limit_bytes: u64) -> bool {
+        self.is_cache_failing() && self.lifetimes.table.read().unwritten_bytes() > limit_bytes
     }
 
     /// Above the first size of unwritten objects, a background task writes some. Above the second,

@@ -150,6 +150,29 @@ async fn thunk_that_a_node_cannot_hold_aborts_the_step_that_awaits_or_returns_it
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn large_awaits_that_exceed_the_memory_together_are_evaluated_in_turn() {
+    let mut cluster =
+        Cluster::start_with_options(1, |options| options.graph_memory_bytes = 6_000_000).await;
+    let thunk = format_self_application("(i32.add (i32.load (i32.const 104)) (i32.const 900000))");
+    let body = format!(
+        "(drop (call $measure (i32.const 100) (i32.const 104)))
+         (if (i32.lt_u (i32.load (i32.const 104)) (i32.const 100))
+           (then (i32.store (i32.const 200) {thunk})
+                 (call $await (i32.const 200) (i32.const 1) (i32.const 200)))
+           (else (loop $spin
+             (i32.store (i32.const 104) (i32.add (i32.load (i32.const 104)) (i32.const 1)))
+             (br_if $spin (i32.lt_u (i32.load (i32.const 104)) (i32.const 100000000))))))"
+    );
+    let mut lines = vec![upload_procedure(&mut cluster, &body).await];
+    lines.extend(["a", "bb", "ccc"].map(|name| create_step(name, "module", name, &[])));
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    // Each awaited thunk runs for about a second of virtual time.
+    tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+    assert_eq!(cluster.sum_loads(|load| load.busy_slot_count.into()), 1);
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
 /// One collection of `literal_count` literals that are all the same, with `output_count` labels.
 fn create_collection_tables(literal_count: u32, output_count: usize) -> GraphTables {
     let literal = vec![1; 16 << 10];

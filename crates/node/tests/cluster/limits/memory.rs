@@ -1,0 +1,165 @@
+//! Graphs and live values that would take a node beyond its memory.
+
+use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use hashfold_model::{JobId, Kind, StepRecord};
+use hashfold_node::{JobError, JobOptions, NodeOptions};
+use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const CACHE_BYTES: u64 = 8 << 20;
+const GRAPH_BYTES: u64 = 4 << 20;
+
+fn limit_memory(options: &mut NodeOptions) {
+    (options.memory_cache_bytes, options.graph_memory_bytes) = (CACHE_BYTES, GRAPH_BYTES);
+}
+
+/// One step that reads `part_count` results of `part_bytes` each.
+async fn create_fan_in(cluster: &mut Cluster, part_count: usize, part_bytes: u64) -> Vec<Value> {
+    let names = Vec::from_iter((0..part_count).map(|index| format!("part-{index}")));
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for (index, name) in names.iter().enumerate() {
+        lines.push(create_step(name, "toolbox", &format!("generate {part_bytes} {index}"), &[]));
+    }
+    let inputs = Vec::from_iter(names.iter().map(String::as_str));
+    lines.push(create_step("checksum", "toolbox", "checksum", &inputs));
+    lines
+}
+
+async fn wait_for_status(cluster: &Cluster, job: JobId, expected: &str) {
+    for _ in 0..1200 {
+        let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await;
+        if status.is_ok_and(|status| status.waiting_for.is_some_and(|text| text.contains(expected)))
+        {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("timeout: waiting_for of job {job} never contained {expected:?}");
+}
+
+fn limit_disk(cluster: &Cluster, node: u32) {
+    let disk = cluster.get_disk(node);
+    disk.set_capacity(Some(disk.get_used_bytes() + (8 << 20)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_whose_live_values_exceed_the_disks_fails_within_the_memory_cache() {
+    for (node_count, part_count, part_bytes) in
+        [(1, 20, 2 << 20), (3, 40, 2 << 20), (1, 1, 12 << 20)]
+    {
+        let mut cluster = Cluster::start_with_options(node_count, limit_memory).await;
+        let lines = create_fan_in(&mut cluster, part_count, part_bytes).await;
+        (0..node_count).for_each(|node| limit_disk(&cluster, node));
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        sleep(Duration::from_secs(10)).await;
+        for node in cluster.nodes.values() {
+            let usage = node.store().get_usage();
+            assert!(usage.memory_cache_bytes <= CACHE_BYTES + CACHE_BYTES / 16, "{usage:?}");
+        }
+        let other_lines = [lines[0].clone(), create_step("other", "toolbox", "echo 1", &[])];
+        cluster.run_checked(&other_lines).await;
+        let report = cluster.wait_for_report(job).await;
+        assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_whose_live_values_exceed_one_disk_uses_the_other_nodes() {
+    let mut cluster = Cluster::start_with_options(3, limit_memory).await;
+    let lines = create_fan_in(&mut cluster, 40, 2 << 20).await;
+    limit_disk(&cluster, 1);
+    cluster.run_checked(&lines).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_says_that_it_waits_for_disk_space_and_finishes_once_there_is_some() {
+    let mut cluster = Cluster::start_with_options(1, limit_memory).await;
+    let lines = create_fan_in(&mut cluster, 20, 2 << 20).await;
+    limit_disk(&cluster, 0);
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    wait_for_status(&cluster, job, "free disk space").await;
+    cluster.get_disk(0).set_capacity(None);
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_records_leave_half_of_the_reserve_free() {
+    let cluster = Cluster::start(1).await;
+    let (disk, capacity_bytes) = (cluster.get_disk(0), 16 << 20);
+    disk.set_capacity(Some(capacity_bytes));
+    for index in 0u32.. {
+        let record = StepRecord { diagnostic: "x".repeat(8000), ..StepRecord::default() };
+        let records = vec![(Kind::Blob.hash_bytes(&index.to_le_bytes()), record)];
+        if cluster.get_gateway().replication().write_step_records(records).await.is_err() {
+            break;
+        }
+    }
+    let free_bytes = capacity_bytes - disk.get_used_bytes();
+    assert!((280 << 10..512 << 10).contains(&free_bytes), "{free_bytes}");
+}
+
+fn create_chain(step_count: usize) -> Vec<Value> {
+    let create_link = |index: usize| {
+        let (name, source) = (format!("s{}", index + 1), format!("s{index}"));
+        json!({"name": name, "select": source, "offset": 0, "length": 4, "salt": source})
+    };
+    [json!({"name": "s0", "text": "data"})]
+        .into_iter()
+        .chain((0..step_count).map(create_link))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn graph_that_its_coordinator_cannot_also_execute_is_refused_or_executed_elsewhere() {
+    let lines = create_chain(3700);
+    let cluster = Cluster::start_with_options(1, limit_memory).await;
+    let (description, options) = (parse_graph(&lines).encode().into(), JobOptions::default());
+    let jobs = &cluster.get_gateway().jobs;
+    let result = jobs.submit_job(TENANT, JobId([1; 16]), description, options).await;
+    assert!(matches!(result, Err(JobError::TooLarge(_))), "{result:?}");
+
+    let mut cluster = Cluster::start_with_options(3, limit_memory).await;
+    cluster.run_checked(&lines).await;
+    assert_eq!(cluster.get_gateway().worker.get_worker_load().execution_count, 0);
+}
+
+/// A job that takes more than half of `GRAPH_BYTES`.
+async fn create_padded_graph(cluster: &mut Cluster, salt: u8) -> Vec<Value> {
+    vec![
+        cluster.upload_module("toolbox").await,
+        json!({"name": "padding", "text": "x".repeat(GRAPH_BYTES as usize / 3)}),
+        create_step("step", "toolbox", &format!("echo {salt}"), &["padding"]),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_and_takeovers_wait_for_the_memory_of_other_graphs() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        limit_memory(options);
+        // No job can finish, so each keeps its memory.
+        (options.slot_count, options.control.descriptor.slot_count) = (0, 0);
+    })
+    .await;
+    for node in 0..3 {
+        let lines = create_padded_graph(&mut cluster, node).await;
+        let description = bytes::Bytes::from(parse_graph(&lines).encode());
+        let (jobs, job) = (&cluster.nodes[&node.into()].jobs, JobId([node; 16]));
+        jobs.submit_job(TENANT, job, description.clone(), JobOptions::default()).await.unwrap();
+        jobs.wait_until_accepted(TENANT, job).await.unwrap();
+        let other_job = JobId([9; 16]);
+        for result in [
+            jobs.estimate_job(TENANT, description.clone()).await.map(drop),
+            jobs.lookup_outputs(TENANT, description.clone()).await.map(drop),
+            jobs.submit_job(TENANT, other_job, description, JobOptions::default()).await,
+        ] {
+            assert!(matches!(result, Err(JobError::Overloaded { .. })), "{result:?}");
+        }
+    }
+    cluster.crash_node(2);
+    wait_for_status(&cluster, JobId([2; 16]), "free memory").await;
+    for node in 0..2 {
+        cluster.get_gateway().jobs.cancel_job(TENANT, JobId([node; 16])).await.unwrap();
+    }
+    wait_for_status(&cluster, JobId([2; 16]), "can execute steps").await;
+}

@@ -1,0 +1,79 @@
+//! Ends a run whose live values fit on no worker's disk.
+//!
+//! A live value is never evicted, so such a run would wait for itself, and other runs for it.
+
+use super::Progress;
+use crate::Refusal;
+use hashfold_model::{Map, NodeIndex, Set, StepIndex};
+use std::time::Duration;
+
+/// In this time, workers can evict their caches, and other jobs can free their values.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(15);
+/// A step is not tried on every worker of a large cluster.
+const MAX_FAILED_WORKER_COUNT: usize = 8;
+const FULL_DISK_MESSAGE: &str = "the job's live intermediate results exceed the free disk space of \
+    every node that could execute the step; split the job, or free disk space";
+
+#[derive(Default)]
+pub(super) struct FullDisks {
+    /// The workers whose last reply was `Refusal::DiskFull`, each with its `is_caused_by_job`.
+    refusals: Map<NodeIndex, bool>,
+    /// Since when every worker has refused, and one of them because of this job.
+    exhaustion_time: Option<Duration>,
+    /// Each step that has reported `DiskFull`: when it first did, and on which workers.
+    step_failures: Map<StepIndex, (Duration, Set<NodeIndex>)>,
+}
+
+impl Progress {
+    /// Takes the reason of a failed assignment, or `None` after one that succeeded.
+    pub fn record_refusal(&mut self, node: NodeIndex, refusal: Option<Refusal>) {
+        match refusal {
+            Some(Refusal::DiskFull { is_caused_by_job }) => {
+                self.full_disks.refusals.insert(node, is_caused_by_job)
+            }
+            Some(Refusal::Unavailable) | None => self.full_disks.refusals.remove(&node),
+        };
+        self.update_exhaustion_time();
+    }
+
+    /// Whether every worker refuses steps because its disk is full.
+    pub fn is_waiting_for_disk_space(&self) -> bool {
+        let (refusals, workers) = (&self.full_disks.refusals, self.dispatcher.capacities());
+        !workers.is_empty() && workers.iter().all(|worker| refusals.contains_key(&worker.node))
+    }
+
+    fn update_exhaustion_time(&mut self) {
+        let is_exhausted = self.is_waiting_for_disk_space()
+            && self.full_disks.refusals.values().any(|is_caused_by_job| *is_caused_by_job);
+        let time = self.full_disks.exhaustion_time.unwrap_or(self.dispatcher.now);
+        self.full_disks.exhaustion_time = is_exhausted.then_some(time);
+    }
+
+    /// Aborts `steps`, which have no worker, if the job's own values have long filled the disks.
+    pub(super) fn abort_steps_without_space(&mut self, steps: &mut Vec<StepIndex>) {
+        self.update_exhaustion_time();
+        let now = self.dispatcher.now;
+        if self.full_disks.exhaustion_time.is_some_and(|time| now >= time + FULL_DISK_TIMEOUT) {
+            for step in steps.drain(..) {
+                if self.steps[step].cause.is_none() {
+                    self.abort_step(step, FULL_DISK_MESSAGE);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex) {
+        let (FullDisks { refusals, step_failures, .. }, now) =
+            (&mut self.full_disks, self.dispatcher.now);
+        let (first_time, nodes) = step_failures.entry(step).or_insert((now, Set::default()));
+        nodes.insert(node);
+        let mut workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
+        let is_exhausted = nodes.len() >= MAX_FAILED_WORKER_COUNT
+            || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));
+        if is_exhausted && now >= *first_time + FULL_DISK_TIMEOUT {
+            self.abort_step(step, FULL_DISK_MESSAGE);
+        } else {
+            self.retry_on_other_node(step, node);
+        }
+    }
+}
