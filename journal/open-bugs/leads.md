@@ -23,7 +23,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
-- A read error under a spilled result is a `SIGBUS`.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
 - The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`.

@@ -12,6 +12,7 @@ mod artifact_cache;
 mod compiler;
 mod compiler_process;
 mod execution;
+mod file_mapping;
 mod file_system;
 mod float_mode;
 mod free_space;

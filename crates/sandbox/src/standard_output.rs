@@ -1,13 +1,13 @@
 //! Collects a result that is written to standard output: in memory, or in a file once it is too large
 //! for the node's memory cache, which would have to write it to the disk anyway.
 
+use crate::file_mapping::FileMapping;
 use crate::free_space::check_free_space;
 use crate::meter::reserve_buffer;
 use bytes::Bytes;
 use hashfold_model::{Abort, Hash, Object};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
@@ -109,39 +109,6 @@ impl SpilledOutput {
     }
 }
 
-/// Its pages are in the page cache, so the kernel can reclaim them.
-struct FileMapping {
-    address: usize,
-    length: usize,
-}
-
-impl FileMapping {
-    fn new(file: &File, length: usize) -> io::Result<Self> {
-        let (hint, fd) = (std::ptr::null_mut(), file.as_raw_fd());
-        // SAFETY: the kernel chooses an unused range.
-        let address = unsafe { libc::mmap(hint, length, libc::PROT_READ, libc::MAP_SHARED, fd, 0) };
-        if address == libc::MAP_FAILED {
-            return Err(io::Error::last_os_error());
-        }
-        Ok(Self { address: address.expose_provenance(), length })
-    }
-}
-
-impl AsRef<[u8]> for FileMapping {
-    fn as_ref(&self) -> &[u8] {
-        let start = std::ptr::with_exposed_provenance(self.address);
-        // SAFETY: the range is mapped, and its file has no name and no descriptor to change it by.
-        unsafe { std::slice::from_raw_parts(start, self.length) }
-    }
-}
-
-impl Drop for FileMapping {
-    fn drop(&mut self) {
-        // SAFETY: the range is this mapping's, and no slice of it outlives `self`.
-        unsafe { libc::munmap(std::ptr::with_exposed_provenance_mut(self.address), self.length) };
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -176,6 +143,19 @@ mod tests {
         let mut output = write_output(&options);
         output.append_bytes(&vec![0; 2 << 20]).unwrap();
         assert!(output.take_object().unwrap().is_mapped());
+    }
+
+    #[test]
+    fn an_unreadable_spilled_result_fails_its_verification_and_not_the_process() {
+        let directory = std::env::temp_dir();
+        let options = SpillOptions { directory, threshold_bytes: 4, reserve_bytes: 0 };
+        let mut output = write_output(&options);
+        output.append_bytes(&vec![1; 2 << 20]).unwrap();
+        let file = output.spilled.as_ref().unwrap().writer.get_ref().file.try_clone().unwrap();
+        let object = output.take_object().unwrap();
+        // A page beyond the end of its file raises the same signal as a read error.
+        file.set_len(0).unwrap();
+        assert_ne!(Object::from_blob(object.bytes().to_vec()).handle(), object.handle());
     }
 
     #[test]
