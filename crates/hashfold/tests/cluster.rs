@@ -209,4 +209,6 @@ fn restart_omits_a_node_that_has_left_after_an_interrupted_removal() {
     cluster.expect_success(&["cluster", "up", "--nodes", "4"]);
     assert_eq!(Vec::from_iter(cluster.list_nodes().iter().map(|node| node.index)), [0, 1, 2, 4]);
     assert_eq!(cluster.expect_success(&["get", &hash]).stdout, b"kept");
+    // `cluster` does not know the processes that these commands have started.
+    cluster.expect_success(&["cluster", "down"]);
 }
