@@ -1,6 +1,6 @@
 //! Identifies the caller, and checks its role.
 
-use crate::error::{ApiError, Result};
+use crate::error::{ApiError, Result, edit_error_message};
 use crate::metrics::RequestTimer;
 use crate::{Gateway, GatewayState};
 use axum::body::{Body, HttpBody};
@@ -171,7 +171,7 @@ async fn serve_caller(gateway: &Gateway, mut request: Request, next: Next) -> Re
     if returns_data {
         find_caller(gateway, &token)?;
     }
-    Ok(response)
+    Ok(edit_error_message(response, |message| gateway.translate_job_ids(caller, message)))
 }
 
 pub async fn authenticate_request(

@@ -1,9 +1,9 @@
 //! Error responses.
 
-use axum::Json;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use hashfold_client::api::{ErrorBody, ErrorCode};
 use hashfold_control::{ControlError, Rejection};
 use hashfold_model::Hash;
@@ -133,11 +133,20 @@ impl From<Missing> for ApiError {
     }
 }
 
+/// Applies `edit` to the message of `response`, if that is an [`ApiError`].
+pub fn edit_error_message(mut response: Response, edit: impl FnOnce(&str) -> String) -> Response {
+    if let Some(body) = response.extensions_mut().remove::<ErrorBody>() {
+        let body = ErrorBody { error: edit(&body.error), ..body };
+        *response.body_mut() = Json(body).into_response().into_body();
+    }
+    response
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = self.body.code;
         let status = StatusCode::from_u16(code.get_http_status()).expect("the status is valid");
-        let mut response = (status, Json(self.body)).into_response();
+        let mut response = (status, Extension(self.body.clone()), Json(self.body)).into_response();
         let headers = response.headers_mut();
         if matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable) {
             headers.insert(RETRY_AFTER, (self.retry_after.as_secs_f64().ceil() as u64).into());

@@ -12,6 +12,7 @@ mod error;
 mod extract;
 mod health_survey;
 mod isolation;
+mod job_ids;
 mod limits;
 mod metrics;
 mod routes;

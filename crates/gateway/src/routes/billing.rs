@@ -64,8 +64,13 @@ async fn estimate_job(
 }
 
 /// The totals are in the control log, so a job whose report is unreachable only lacks its items.
-async fn load_usage(gateway: &GatewayState, job: Match, has_progress: bool) -> JobUsage {
-    let ListedJob { status, ordinal } = gateway.describe_match(&job, has_progress).await;
+async fn load_usage(
+    gateway: &GatewayState,
+    caller: Caller,
+    job: Match,
+    has_progress: bool,
+) -> JobUsage {
+    let ListedJob { status, ordinal } = gateway.describe_match(caller, &job, has_progress).await;
     let (_, entry) = job;
     let (items, procedures_error) = match gateway.node.jobs.load_job_usage(&entry).await {
         _ if entry.end.is_none() => (Vec::new(), Some("the job has not ended".into())),
@@ -100,6 +105,7 @@ async fn get_usage(
 ) -> Result<Json<Vec<JobUsage>>> {
     let has_progress = query.progress == Some(true);
     let jobs = gateway.find_jobs(caller, query).await?;
-    let loads = futures::stream::iter(jobs).map(|job| load_usage(&gateway, job, has_progress));
+    let loads =
+        futures::stream::iter(jobs).map(|job| load_usage(&gateway, caller, job, has_progress));
     Ok(Json(loads.buffered(CONCURRENT_REPORT_COUNT).collect().await))
 }

@@ -96,16 +96,17 @@ async fn list_faults(
         return Ok(Json(records));
     }
     let indexes = Arc::new(index_faults(faults.entries()));
-    let search_job = |job: JobId| {
+    let search_job = |(stored_id, job): (JobId, JobId)| {
         let (gateway, indexes) = (&gateway, indexes.clone());
         async move {
             let jobs = &gateway.node.jobs;
-            if let Ok(graph) = jobs.load_description(caller.tenant, job).await {
+            if let Ok(graph) = jobs.load_description(caller.tenant, stored_id).await {
                 let search = move || find_affected_outputs(job, &graph, &indexes);
                 return (gateway.run_blocking(search).await, true);
             }
             // The graph is released or lost. The report still names the outputs that are faulted.
-            let answers = jobs.list_reported_outputs(caller.tenant, job).await.unwrap_or_default();
+            let answers =
+                jobs.list_reported_outputs(caller.tenant, stored_id).await.unwrap_or_default();
             let outputs = answers.into_iter().flat_map(|Answer { name, computation, .. }| {
                 let output = AffectedOutput { job, name: name.unwrap_or_default(), computation };
                 indexes.get(&computation).into_iter().flatten().map(move |i| (*i, output.clone()))
@@ -117,8 +118,8 @@ async fn list_faults(
     let (mut searched_jobs, mut skip_count, mut unsearched_job_count) = (Set::default(), 0, 0);
     while !entries.is_empty() {
         skip_count += entries.len() as u64;
-        let mut jobs: Vec<JobId> = entries.iter().map(|entry| entry.id).collect();
-        jobs.retain(|job| searched_jobs.insert(*job));
+        entries.retain(|entry| searched_jobs.insert(entry.id));
+        let jobs = Vec::from_iter(entries.iter().map(|job| (job.id, caller.get_visible_id(job))));
         let mut searches = stream::iter(jobs).map(search_job).buffered(CONCURRENT_JOB_COUNT);
         while let Some((outputs, is_complete)) = searches.next().await {
             unsearched_job_count += u64::from(!is_complete);

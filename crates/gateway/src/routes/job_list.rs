@@ -9,7 +9,7 @@ use futures::future::join_all;
 use hashfold_client::api::{ErrorCode, JobQuery, ListedJob, StateFilter};
 use hashfold_control::{Control, ControlError, JobEntry};
 use hashfold_model::TenantId;
-use hashfold_node::{JobState, JobStatus};
+use hashfold_node::{JobOptions, JobState, JobStatus};
 use serde::Deserialize;
 use std::cmp::Reverse;
 use utoipa::IntoParams;
@@ -39,10 +39,14 @@ pub struct PageParameters {
 /// A job with its index among its tenant's jobs, if that is known.
 pub type Match = (Option<u64>, JobEntry);
 
-/// `query.search` and `query.id_prefix` are in lower case.
-fn is_match(query: &JobQuery, entry: &JobEntry) -> bool {
-    let JobStatus { job, state, label, submitted_at_ms, .. } = JobStatus::from_entry(entry);
-    let has_prefix = |prefix: &String| job.to_string().starts_with(prefix);
+/// `query.search` and `query.id_prefix` are in lower case. The operator also finds a job by the ID
+/// that its tenant knows.
+fn is_match(caller: Caller, query: &JobQuery, entry: &JobEntry) -> bool {
+    let JobStatus { state, label, submitted_at_ms, .. } = JobStatus::from_entry(entry);
+    let has_prefix = |prefix: &String| {
+        let ids = [caller.get_visible_id(entry), JobOptions::get_requested_id(entry)];
+        ids.iter().any(|id| id.to_string().starts_with(prefix))
+    };
     let has_state = |filter| match filter {
         StateFilter::Unfinished => entry.end.is_none(),
         StateFilter::Finished => entry.end.is_some(),
@@ -64,7 +68,7 @@ fn is_match(query: &JobQuery, entry: &JobEntry) -> bool {
 /// Reads the tenant's jobs, newest first, until `limit` of them match.
 fn scan_jobs(
     control: &Control,
-    tenant: TenantId,
+    (caller, tenant): (Caller, TenantId),
     query: &JobQuery,
     limit: usize,
 ) -> Result<Vec<Match>, ControlError> {
@@ -78,7 +82,7 @@ fn scan_jobs(
     while end > 0 && matches.len() < limit {
         let start = end.saturating_sub(batch_length as u64);
         let jobs = control.read_jobs(tenant, start..end)?.into_iter();
-        for (ordinal, entry) in jobs.filter(|(_, entry)| is_match(query, entry)) {
+        for (ordinal, entry) in jobs.filter(|(_, entry)| is_match(caller, query, entry)) {
             match skip_count.checked_sub(1) {
                 Some(count) => skip_count = count,
                 None => matches.push((Some(ordinal), entry)),
@@ -100,7 +104,7 @@ fn scan_visible_tenants(
     let skip_count = query.skip.take().unwrap_or(0) as usize;
     let (end, mut matches) = (skip_count.saturating_add(limit), Vec::new());
     for tenant in control.list_tenants().iter().filter(|tenant| caller.can_see_tenant(tenant.id)) {
-        matches.extend(scan_jobs(control, tenant.id, &query, end)?);
+        matches.extend(scan_jobs(control, (caller, tenant.id), &query, end)?);
         matches.sort_by_key(|(_, entry)| Reverse(entry.spec.submitted_at_ms));
         matches.truncate(end);
     }
@@ -146,7 +150,7 @@ impl GatewayState {
         let covers_all_tenants = query.all_tenants == Some(true);
         if !covers_all_tenants && !query.state.is_some_and(StateFilter::is_unfinished) {
             return Ok(self
-                .run_blocking(move || scan_jobs(&control, tenant, &query, limit))
+                .run_blocking(move || scan_jobs(&control, (caller, tenant), &query, limit))
                 .await?);
         }
         if query.before.is_some() {
@@ -169,7 +173,7 @@ impl GatewayState {
         entries.retain(|entry| {
             let owner = entry.spec.tenant;
             (owner == tenant || covers_all_tenants && caller.can_see_tenant(owner))
-                && is_match(&query, entry)
+                && is_match(caller, &query, entry)
         });
         entries.sort_by_key(|entry| Reverse(entry.spec.submitted_at_ms));
         let page = entries.iter().skip(query.skip.unwrap_or(0) as usize).take(limit);
@@ -179,6 +183,7 @@ impl GatewayState {
     /// The status in the control log, or with `has_progress` that of the job's coordinator.
     pub(super) async fn describe_match(
         &self,
+        caller: Caller,
         (ordinal, entry): &Match,
         has_progress: bool,
     ) -> ListedJob {
@@ -187,7 +192,8 @@ impl GatewayState {
             status =
                 self.node.jobs.get_job_status(entry.spec.tenant, entry.id).await.unwrap_or(status);
         }
-        ListedJob { status: self.convert_status(status), ordinal: *ordinal }
+        let status = self.convert_status(caller.get_visible_id(entry), status);
+        ListedJob { status, ordinal: *ordinal }
     }
 }
 
@@ -201,6 +207,6 @@ async fn list_jobs(
     let progress_count = if query.progress == Some(true) { MAX_PROGRESS_COUNT } else { 0 };
     let matches = gateway.find_jobs(caller, query).await?;
     let jobs = matches.iter().enumerate();
-    let jobs = jobs.map(|(index, job)| gateway.describe_match(job, index < progress_count));
+    let jobs = jobs.map(|(index, job)| gateway.describe_match(caller, job, index < progress_count));
     Ok(Json(join_all(jobs).await))
 }

@@ -42,7 +42,8 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
 }
 
 impl GatewayState {
-    pub(super) fn convert_status(&self, status: node::JobStatus) -> JobStatus {
+    /// `job` is the ID by which the caller knows the job.
+    pub(super) fn convert_status(&self, job: JobId, status: node::JobStatus) -> JobStatus {
         let JobTotals { step_count, execution_count, memo_hit_count, transferred_bytes, price } =
             status.totals;
         let control = self.node.control();
@@ -53,7 +54,7 @@ impl GatewayState {
             _ => None,
         };
         JobStatus {
-            job: status.job,
+            job,
             state: match status.state {
                 node::JobState::Pending => JobState::Pending,
                 node::JobState::Running => JobState::Running,
@@ -76,18 +77,6 @@ impl GatewayState {
             tenant: control.get_tenant(status.tenant).map(|tenant| tenant.name).unwrap_or_default(),
             label: status.label,
         }
-    }
-
-    /// The tenant in whose name `caller` sees and cancels `job`. The operator acts for the job's own.
-    pub(super) async fn select_job_tenant(&self, caller: Caller, job: JobId) -> Result<TenantId> {
-        if !caller.is_operator() {
-            return Ok(caller.tenant);
-        }
-        let control = self.node.control();
-        if control.get_job(job)?.is_none() {
-            control.wait_for_read_barrier().await?;
-        }
-        Ok(control.get_job(job)?.map_or(caller.tenant, |entry| entry.spec.tenant))
     }
 }
 
@@ -187,8 +176,9 @@ impl GatewayState {
         }
         let is_success = outputs.iter().all(|answer| answer.get_result().is_some());
         let now_ms = self.node.read_clock_ms();
-        let status = self.convert_status(node::JobStatus {
-            job: JobId([0; 16]),
+        let job = JobId([0; 16]);
+        let status = node::JobStatus {
+            job,
             tenant,
             label: None,
             state: if is_success { node::JobState::Succeeded } else { node::JobState::Failed },
@@ -203,9 +193,9 @@ impl GatewayState {
             coordinator: self.node.transport().get_local_index(),
             submitted_at_ms: now_ms,
             finished_at_ms: Some(now_ms),
-        });
+        };
         Ok(JobReport {
-            status,
+            status: self.convert_status(job, status),
             small_results: self.node.jobs.find_small_results(&outputs),
             outputs,
         })
@@ -215,14 +205,14 @@ impl GatewayState {
     async fn poll_job(
         &self,
         tenant: TenantId,
-        job: JobId,
+        (visible_id, job): (JobId, JobId),
         milestone: Milestone,
         timeout_ms: Option<u64>,
     ) -> Result<JobReport, JobError> {
         let duration =
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
         let convert_report = |report: node::JobReport| JobReport {
-            status: self.convert_status(report.status),
+            status: self.convert_status(visible_id, report.status),
             small_results: self.node.jobs.find_small_results(&report.outputs),
             outputs: report.outputs,
         };
@@ -235,7 +225,8 @@ impl GatewayState {
         {
             return report.map(convert_report);
         }
-        let status = self.convert_status(self.node.jobs.get_job_status(tenant, job).await?);
+        let status = self.node.jobs.get_job_status(tenant, job).await?;
+        let status = self.convert_status(visible_id, status);
         if milestone == Milestone::Finished && status.state.is_finished() {
             return self.node.jobs.wait_for_report(tenant, job).await.map(convert_report);
         }
@@ -332,19 +323,31 @@ async fn submit_job(
         return Ok(create_report_response(formats, &report));
     }
     let (jobs, max_description_bytes) = (&gateway.node.jobs, gateway.options.max_graph_bytes);
-    let result = match base {
-        None => jobs.submit_job(caller.tenant, job, description, options).await,
-        Some(base) => {
+    let stored_base = match base {
+        Some(base) => Some(gateway.resolve_job(caller, base).await?.1),
+        None => None,
+    };
+    let submit = |stored_id| {
+        let requested_id = (stored_id != job).then_some(job);
+        let options = JobOptions { requested_id, ..options.clone() };
+        let description = description.clone();
+        async move {
+            let Some(base) = stored_base else {
+                return jobs.submit_job(caller.tenant, stored_id, description, options).await;
+            };
             let changes = GraphChanges { base, delta: description, max_description_bytes };
-            jobs.submit_changes(caller.tenant, job, changes, options).await
+            jobs.submit_changes(caller.tenant, stored_id, changes, options).await
         }
     };
-    if let Err(error) = result {
-        let job = base.filter(|_| matches!(error, JobError::NotFound)).unwrap_or(job);
-        return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
-    }
-    drop(submission);
-    let report = gateway.poll_job(caller.tenant, job, milestone, timeout_ms);
+    let stored_id = match gateway.submit_under_stored_id(caller, job, submit).await? {
+        Ok(stored_id) => stored_id,
+        Err(error) => {
+            let job = base.filter(|_| matches!(error, JobError::NotFound)).unwrap_or(job);
+            return Err(submission.explain_error(&gateway, error, &format!("job {job}")).await);
+        }
+    };
+    drop((submission, description));
+    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms);
     let response = create_report_response(formats, &report.await.map_err(convert_error(job))?);
     Ok(if execute_twice { mark_single_node_check(&gateway, response) } else { response })
 }
@@ -392,8 +395,9 @@ async fn get_job_report(
     Path(job): Path<JobId>,
     Query(WaitParameters { wait, timeout_ms }): Query<WaitParameters>,
 ) -> Result<Response> {
-    let report =
-        gateway.poll_job(caller.tenant, job, wait.unwrap_or(Milestone::Finished), timeout_ms);
+    let (_, stored_id) = gateway.resolve_job(caller, job).await?;
+    let milestone = wait.unwrap_or(Milestone::Finished);
+    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms);
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
 }
 
@@ -407,9 +411,9 @@ async fn get_job_status(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
-    let tenant = gateway.select_job_tenant(caller, job).await?;
-    let status = gateway.node.jobs.get_job_status(tenant, job).await;
-    Ok(Json(gateway.convert_status(status.map_err(convert_error(job))?)))
+    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let status = gateway.node.jobs.get_job_status(tenant, stored_id).await;
+    Ok(Json(gateway.convert_status(job, status.map_err(convert_error(job))?)))
 }
 
 /// Stop a job, and get its final status
@@ -423,8 +427,8 @@ async fn cancel_job(
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
     caller.require_submitter()?;
-    let tenant = gateway.select_job_tenant(caller, job).await?;
-    gateway.node.jobs.cancel_job(tenant, job).await.map_err(convert_error(job))?;
+    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    gateway.node.jobs.cancel_job(tenant, stored_id).await.map_err(convert_error(job))?;
     get_job_status(State(gateway), caller, Path(job)).await
 }
 
@@ -457,15 +461,16 @@ async fn get_job_summary(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Response> {
-    let tenant = gateway.select_job_tenant(caller, job).await?;
-    let status = gateway.node.jobs.get_job_status(tenant, job).await.map_err(convert_error(job))?;
+    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let status =
+        gateway.node.jobs.get_job_status(tenant, stored_id).await.map_err(convert_error(job))?;
     let (mut outputs, mut usage) = (Vec::new(), Vec::new());
     if status.finished_at_ms.is_some() {
-        let report = gateway.node.jobs.wait_for_report(tenant, job).await;
+        let report = gateway.node.jobs.wait_for_report(tenant, stored_id).await;
         node::JobReport { outputs, usage, .. } = report.map_err(convert_error(job))?;
     }
     let summary = JobSummary {
-        status: gateway.convert_status(status),
+        status: gateway.convert_status(job, status),
         procedures: convert_usage(usage),
         failed_output_count: outputs.iter().filter(|answer| answer.get_result().is_none()).count()
             as u64,

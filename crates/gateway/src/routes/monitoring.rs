@@ -90,8 +90,8 @@ async fn get_job_timeline(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<Timeline>> {
-    let tenant = gateway.select_job_tenant(caller, job).await?;
-    let timeline = gateway.node.jobs.get_job_timeline(tenant, job).await;
+    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let timeline = gateway.node.jobs.get_job_timeline(tenant, stored_id).await;
     Ok(Json(convert_timeline(timeline.map_err(convert_error(job))?)))
 }
 

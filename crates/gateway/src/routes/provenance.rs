@@ -108,12 +108,13 @@ async fn list_uses(
     let entries = gateway.list_entries(caller, page).await?;
     let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
     let mut released_jobs = Vec::new();
-    for job in entries.iter().map(|entry| entry.id) {
-        if gateway.node.control().is_job_released(caller.tenant, job)? {
+    for entry in &entries {
+        let job = caller.get_visible_id(entry);
+        if gateway.node.control().is_job_released(caller.tenant, entry.id)? {
             released_jobs.push(job);
             continue;
         }
-        let graph = gateway.load_job_graph(caller.tenant, job).await?;
+        let graph = gateway.load_job_graph(caller.tenant, entry.id).await?;
         gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
         let search_graph = move || {
             let outputs = Provenance::new(&graph, &objects)
@@ -142,7 +143,9 @@ async fn list_differences(
     caller: Caller,
     Path((job, other_job)): Path<(JobId, JobId)>,
 ) -> Result<Json<Vec<DifferenceRecord>>> {
+    let (_, job) = gateway.resolve_job(caller, job).await?;
     let first = gateway.load_job_graph(caller.tenant, job).await?;
+    let (_, other_job) = gateway.resolve_job(caller, other_job).await?;
     let second = gateway.load_job_graph(caller.tenant, other_job).await?;
     let differences = gateway.run_blocking(move || find_first_differences(&first, &second)).await;
     let records = differences.into_iter().map(|difference| {

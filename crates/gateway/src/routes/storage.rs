@@ -71,9 +71,9 @@ async fn release_job(
     Path(job): Path<JobId>,
 ) -> Result<Json<ReleaseRecord>> {
     caller.require_submitter()?;
-    let removed_bytes =
-        gateway.node.retention.release_job(caller.tenant, job).await.map_err(convert_error(job))?;
-    Ok(Json(ReleaseRecord { job, removed_bytes }))
+    let (_, stored_id) = gateway.resolve_job(caller, job).await?;
+    let result = gateway.node.retention.release_job(caller.tenant, stored_id).await;
+    Ok(Json(ReleaseRecord { job, removed_bytes: result.map_err(convert_error(job))? }))
 }
 
 fn create_record((hash, status): (Hash, DeletionStatus)) -> DeletionRecord {
@@ -106,7 +106,11 @@ impl GatewayState {
         let statuses =
             self.node.retention.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
         let statuses = statuses.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
-        Ok(statuses.into_iter().map(create_record).collect())
+        let records = statuses.into_iter().map(create_record).map(|record| {
+            let reason = record.reason.map(|reason| self.translate_job_ids(caller, &reason));
+            DeletionRecord { reason, ..record }
+        });
+        Ok(records.collect())
     }
 }
 

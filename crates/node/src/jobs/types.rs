@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(super) const REPORT_FORMAT_VERSION: u8 = 1;
-const SETTINGS_FORMAT_VERSION: u8 = 3;
+const SETTINGS_FORMAT_VERSION: u8 = 4;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum JobError {
@@ -85,15 +85,23 @@ pub struct JobOptions {
     pub label: Option<String>,
     /// Set only by the node. The job's inputs were granted after the removals through this epoch.
     pub removal_epoch: u64,
+    /// The ID that the submitter chose, if another job had it and this one got a derived ID.
+    pub requested_id: Option<JobId>,
 }
 
 impl JobOptions {
+    /// The ID by which the job's tenant knows it.
+    pub fn get_requested_id(entry: &JobEntry) -> JobId {
+        JobSettings::from_entry(entry).options.requested_id.unwrap_or(entry.id)
+    }
+
     /// Whether a job with these options does what a repeated submission with `requested` asks for.
     pub(super) fn satisfies_request(&self, requested: &Self) -> bool {
         let get_lifetime_ms = |options: &Self| options.expire_after_ms.unwrap_or(u64::MAX);
         (self.execute_twice || !requested.execute_twice)
             && (requested.budget.is_none() || requested.budget == self.budget)
             && get_lifetime_ms(self) >= get_lifetime_ms(requested)
+            && self.requested_id == requested.requested_id
     }
 }
 
@@ -127,8 +135,19 @@ impl JobSettings {
                 };
                 Self { options, step_count }
             };
+        let convert_version_3 = |(
+            (execute_twice, budget, is_evaluation, requires_acceptance),
+            (expire_after_ms, parent, label, removal_epoch),
+            step_count,
+        )| {
+            let flags = (execute_twice, budget, is_evaluation, requires_acceptance, step_count);
+            let Self { options, .. } = convert_version_2(flags);
+            let options = JobOptions { expire_after_ms, parent, label, removal_epoch, ..options };
+            Self { options, step_count }
+        };
         let (_, bytes) = entry.spec.decode_options();
         wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
+            .or_else(|_| wire::decode_versioned(3, bytes).map(convert_version_3))
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
             // Defaults would drop the job's budget and its checks.
             .unwrap_or_else(|error| panic!("the settings of job {} are invalid: {error}", entry.id))
