@@ -20,6 +20,9 @@ impl Progress {
     /// Keeps a settlement from including a worker's claim that the ledger has not charged. The
     /// ledger must have every result of `take_spending`.
     pub fn withdraw_incomplete_blocks(&mut self) {
+        // An unreported execution may have sent a wrong value. Another that read it, or a value
+        // derived from it, has claimed a key that no later execution of its step has.
+        let mut may_have_wrong_value = vec![false; self.steps.len()];
         for step in self.topology.order() {
             let state = &self.steps[*step];
             let has_failed_input = || {
@@ -27,7 +30,13 @@ impl Progress {
                     matches!(self.steps.errors[&cause], StepError::Failure { .. })
                 })
             };
-            if !state.is_settled() && !state.is_paid && !has_failed_input() {
+            let is_unreported = state.is_report_due || state.was_reassigned;
+            let may_have_wrong_input =
+                self.graph.iterate_demands(*step).any(|input| may_have_wrong_value[input as usize]);
+            may_have_wrong_value[*step as usize] = is_unreported || may_have_wrong_input;
+            if is_unreported && may_have_wrong_input
+                || !state.is_settled() && !state.is_paid && !has_failed_input()
+            {
                 self.ledger.withdraw_block(*step);
             }
         }

@@ -79,6 +79,7 @@ impl Progress {
         finished: FinishedStep,
     ) {
         let FinishedStep { key_prefix, outcome, holders, executor, .. } = finished;
+        self.steps[step].is_report_due = false;
         if !self.steps[step].is_paid {
             self.spending.charges.extend(finished.charges);
         }

@@ -119,6 +119,10 @@ impl Progress {
             });
             builder.add_inputs(self, step);
             let (assigned, limits) = (self.describe_step(step), self.get_limits(step));
+            if assigned.mode == ExecutionMode::First {
+                let state = &mut self.steps[step];
+                state.was_reassigned |= std::mem::replace(&mut state.is_report_due, true);
+            }
             builder.assignment.add_step(assigned, operation, limits);
         }
         Some((node, builder.assignment))

@@ -61,6 +61,10 @@ pub(super) struct StepState {
     /// The tenant has paid for it, or for a step that demands it.
     pub is_paid: bool,
     pub has_origin: bool,
+    /// A worker has received the step for its first execution, and no outcome was reported since.
+    pub is_report_due: bool,
+    /// The step was sent to a worker again while a report was due.
+    pub was_reassigned: bool,
     /// It, or a step that demands it, had an outcome in an earlier run.
     pub has_lifted_limits: bool,
     /// The outcome came from one replica, whose record may never have been acknowledged.

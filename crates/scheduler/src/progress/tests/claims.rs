@@ -40,3 +40,55 @@ fn block_with_an_unreported_step_is_claimed_under_another_statement() {
     assert_ne!(statement, block_statement);
     assert_eq!(progress.ledger.seal_statements().0, [statement]);
 }
+
+/// Runs a chain of three steps, each of which is first sent to a worker that fails if it is in
+/// `unreported_steps`. Returns whether the job settles the statement of their block.
+fn is_block_settled(unreported_steps: &[StepIndex]) -> bool {
+    let mut scenario = Scenario::default();
+    let first = scenario.add_step("sum", &[]);
+    let second = scenario.add_step("sum", &[Edge::Strict(first)]);
+    scenario.add_step("sum", &[Edge::Strict(second)]);
+    let mut progress = scenario.start_run(1);
+    progress.open_ledger(Some(Hash::default()), false);
+    let send_assignments = |progress: &mut Progress| {
+        while let Some((node, _)) = progress.poll_assignment() {
+            progress.handle_assignment_reply(node, Some(WorkerStatus::default()));
+        }
+    };
+    send_assignments(&mut progress);
+    for step in unreported_steps {
+        progress.dispatcher.unassign_step(*step, Some(0));
+    }
+    progress.needs_replanning = true;
+    progress.update_plan();
+    send_assignments(&mut progress);
+    let mut keys = Vec::new();
+    for step in 0..3 {
+        let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
+        let key = progress.compute_resolved_key(step).unwrap();
+        keys.push(key);
+        let charges = vec![Charge::ClaimedReduction { key, execution, step }];
+        progress.add_spending(step, Spending { charges, aborted_price: 0 });
+        progress.report_execution(0, step);
+    }
+    let spending = progress.take_spending();
+    progress.ledger.add_spending(spending);
+    progress.withdraw_incomplete_blocks();
+    assert_eq!(progress.ledger.execution_count(), 3);
+    let block_statement = progress.context.block_statements.unwrap().select_statement(0);
+    let claims = progress.ledger.take_claims();
+    let claim_count = claims.iter().filter(|(key, _)| keys.contains(key)).count();
+    let is_settled = progress.ledger.seal_statements().0.contains(&block_statement);
+    assert_eq!(claim_count, if is_settled { 0 } else { 3 });
+    is_settled
+}
+
+#[test]
+fn block_is_withdrawn_if_an_unreported_execution_may_have_read_an_unreported_value() {
+    for unreported_steps in [&[0, 1][..], &[0, 2], &[1, 2]] {
+        assert!(!is_block_settled(unreported_steps), "{unreported_steps:?}");
+    }
+    for unreported_steps in [&[][..], &[0], &[1], &[2]] {
+        assert!(is_block_settled(unreported_steps), "{unreported_steps:?}");
+    }
+}
