@@ -41,6 +41,12 @@ impl Cost {
         Self { required_limits, execution, children, duration_us: 0 }
     }
 
+    /// Keeps a cost that may lack children from answering another tenant. A merge of records keeps
+    /// the lower cost, so any complete one replaces it.
+    pub fn mark_partial(&mut self) {
+        self.required_limits = Limits::UNBOUNDED;
+    }
+
     /// The price of the key itself, without its children.
     pub fn compute_price(&self) -> u64 {
         self.execution.map_or(0, |execution| execution.usage.compute_price())

@@ -46,6 +46,8 @@ pub(crate) struct Evaluated {
     pub answered_keys: Vec<Hash>,
     /// An outcome may need more than the limits of the request.
     pub exceeds_limits: bool,
+    /// See [`Progress::has_partial_cost`].
+    pub has_partial_cost: bool,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
     /// Keeps the values live.
@@ -341,6 +343,7 @@ fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated
         outcomes,
         answered_keys,
         exceeds_limits,
+        has_partial_cost: progress.has_partial_cost(),
         charges: Vec::new(),
         transferred_bytes,
         hold: None,

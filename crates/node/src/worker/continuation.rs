@@ -63,7 +63,8 @@ impl Continuation {
         evaluated: &Result<Evaluated, Stop>,
     ) -> Result<(), Stop> {
         let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
-        self.exceeds_limits |= evaluated.exceeds_limits;
+        self.exceeds_limits |= evaluated.exceeds_limits || evaluated.has_partial_cost;
+        self.has_partial_children |= evaluated.has_partial_cost;
         self.children.extend_from_slice(&evaluated.answered_keys);
         self.charges.extend_from_slice(&evaluated.charges);
         for (thunk, outcome, holders) in &evaluated.outcomes {
@@ -265,6 +266,9 @@ impl Worker {
             continuation.add_evaluation(&*evaluation.await)?;
             let call = continuation.tail_calls.last_mut().expect("a tail call returned the thunk");
             call.cost.children.append(&mut continuation.children);
+            if std::mem::take(&mut continuation.has_partial_children) {
+                call.cost.mark_partial();
+            }
         }
         let mut values = SmallVec::new();
         for argument in arguments {

@@ -63,6 +63,8 @@ pub(crate) struct Continuation {
     pub(super) tail_call_price: u64,
     /// The resolved keys of the applications that the current reduction has awaited.
     pub(super) children: Vec<Hash>,
+    /// Higher limits could add to `children`.
+    pub(super) has_partial_children: bool,
     /// The cost in the record of the current reduction. A hit records it again, since the replica
     /// that answered may lose it.
     pub(super) hit_cost: Option<Cost>,
@@ -126,6 +128,7 @@ impl Continuation {
             tail_calls: Vec::new(),
             tail_call_price: 0,
             children: Vec::new(),
+            has_partial_children: false,
             hit_cost: None,
             is_hit_paid: false,
             charges: Vec::new(),
@@ -167,7 +170,11 @@ impl Continuation {
         });
         self.hit_cost = None;
         let limits = self.get_required_limits(self.limits);
-        Cost::new(execution, std::mem::take(&mut self.children), limits)
+        let mut cost = Cost::new(execution, std::mem::take(&mut self.children), limits);
+        if std::mem::take(&mut self.has_partial_children) {
+            cost.mark_partial();
+        }
+        cost
     }
 
     pub(super) fn record_handles(&mut self, handles: &[Handle]) {

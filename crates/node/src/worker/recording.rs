@@ -81,8 +81,10 @@ impl CompletedStep {
         };
         let duration_us = duration.as_micros() as u64 + 1;
         let cost = Cost { duration_us, ..continuation.take_cost() };
-        // Without children the cost is exact and whole, so only lost bytes can cause a miss.
-        let may_miss = !cost.children.is_empty() || task.run.context.requires_bytes;
+        // Only lost bytes can cause a miss of a cost that is exact and whole.
+        let may_miss = !cost.children.is_empty()
+            || cost.required_limits.is_unbounded()
+            || task.run.context.requires_bytes;
         let marker = continuation.compute_marker(task).filter(|_| may_miss);
         let context = &task.run.context;
         let is_claimable = continuation.tail_calls.is_empty()

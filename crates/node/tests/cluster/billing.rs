@@ -387,3 +387,33 @@ async fn steps_that_settle_while_a_failed_job_ends_are_charged() {
     lines.push(create_step("total", "toolbox", "sum", &names));
     assert_eq!(run_as(&cluster, TENANT, &lines, None).await.status.totals.memo_hit_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn aborted_input_of_a_failed_thunk_does_not_change_another_tenants_price() {
+    let failing_step = create_step("failing", "toolbox", "exit 1", &[]);
+    let failing_selection =
+        json!({"name": "failing", "select": "toolbox", "offset": 1 << 30, "length": 1});
+    for (failing, (fuel, budget)) in [
+        (&failing_step, (1_000_000, None)),
+        (&failing_step, (1 << 40, Some(5))),
+        (&failing_selection, (1_000_000, None)),
+    ] {
+        let (cluster, modules) = start_cluster(5).await;
+        let create_lines = |fuel: u64| {
+            let mut lines = vec![
+                failing.clone(),
+                create_step("expensive", "toolbox", "spin 3000000 echo", &[]),
+                create_step("consumer", "toolbox", "length", &["expensive", "failing"]),
+                json!({"name": "output", "procedure": "recursion", "args": ["try"],
+                    "thunks": ["consumer"]}),
+            ];
+            lines[1..].iter_mut().for_each(|line| line["limits"] = json!({"fuel": fuel}));
+            [&modules[..], &lines].concat()
+        };
+        run_as(&cluster, OTHER_TENANT, &create_lines(fuel), budget).await;
+        let lines = create_lines(1 << 40);
+        let status = run_as(&cluster, TENANT, &lines, None).await.status;
+        let expected = (JobState::Succeeded, cluster.compute_price(&lines));
+        assert_eq!((status.state, status.totals.price), expected, "{failing}, {budget:?}");
+    }
+}

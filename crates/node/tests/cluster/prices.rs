@@ -55,6 +55,33 @@ async fn failed_input_of_an_awaited_thunk_overrides_an_aborted_one_in_either_ord
 }
 
 #[tokio::test(start_paused = true)]
+async fn third_aborted_input_ends_an_await_whether_or_not_another_input_fails() {
+    for (endless_count, other_command, expected_state) in [
+        (2, "exit 1", JobState::Succeeded),
+        (3, "exit 1", JobState::Failed),
+        (1000, "echo", JobState::Failed),
+    ] {
+        let mut cluster = Cluster::start(1).await;
+        let names = Vec::from_iter((0..=endless_count).map(|index| format!("input-{index}")));
+        let mut lines = vec![create_step(&names[0], "toolbox", other_command, &[])];
+        let create_endless_step =
+            |name: &String| create_step(name, "toolbox", &format!("spin forever {name}"), &[]);
+        lines.extend(names[1..].iter().map(create_endless_step));
+        let inputs = Vec::from_iter(names.iter().map(String::as_str));
+        lines.push(create_step("consumer", "toolbox", "length", &inputs));
+        lines.push(json!({"name": "output", "procedure": "recursion", "args": ["try"],
+            "thunks": ["consumer"]}));
+        lines.iter_mut().for_each(|line| line["limits"] = json!({"fuel": 1_000_000}));
+        for name in ["toolbox", "recursion"] {
+            lines.push(cluster.upload_module(name).await);
+        }
+        assert_eq!(cluster.run_lines(&lines).await.status.state, expected_state, "{endless_count}");
+        let execution_count = cluster.sum_loads(|load| load.execution_count);
+        assert!(execution_count < 100, "execution_count = {execution_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn outputs_are_granted_and_returned_exactly_if_the_budget_pays_for_them() {
     let mut cluster = Cluster::start(5).await;
     let mut lines = vec![cluster.upload_module("toolbox").await];

@@ -7,6 +7,10 @@
 use super::{Progress, StepError};
 use hashfold_model::StepIndex;
 
+/// Each aborted step may have used all its fuel without a charge, so one more ends the run. Whether
+/// a run has that many does not depend on the order of its steps.
+const MAX_OVERRIDABLE_ABORT_COUNT: usize = 2;
+
 impl Progress {
     /// A run without limits repeats a step that has an outcome, and its other demands may never end.
     pub(super) fn evaluates_all_demands(&self) -> bool {
@@ -44,9 +48,22 @@ impl Progress {
         self.closed_demand_count < self.topology.order().len()
     }
 
+    /// Whether a failure has hidden a demand that was aborted or is unfinished. Other limits could
+    /// then answer more steps, so the run's price is not that of its thunks for every tenant.
+    pub fn has_partial_cost(&self) -> bool {
+        !self.steps.errors.is_empty()
+            && (self.count_aborts() > 0
+                || self.topology.order().iter().any(|step| !self.steps[*step].is_closed()))
+    }
+
+    fn count_aborts(&self) -> usize {
+        self.steps.errors.values().filter(|error| matches!(error, StepError::Aborted(_))).count()
+    }
+
     /// Like [`Self::find_abort`], without the aborts that the failure of another demand may override.
     pub fn find_final_abort(&self) -> Option<&StepError> {
-        let is_overridable = self.evaluates_all_demands();
+        let is_overridable =
+            self.evaluates_all_demands() && self.count_aborts() <= MAX_OVERRIDABLE_ABORT_COUNT;
         self.steps.errors.iter().find_map(|(step, error)| match error {
             StepError::Failure { .. } => None,
             StepError::Aborted(_) if is_overridable && !self.steps[*step].is_output => None,
