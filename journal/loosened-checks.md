@@ -10,7 +10,7 @@ remaining exceptions hide no promise.
 | Reads after three failures | While the nodes are down, a kept object is never "not found". A deleted object is never found. | Nothing |
 | `eval` after three failures | While the nodes are down, a retained step never fails and is never "not found". | Nothing |
 | Deletion after three failures | A new upload succeeds. Its deletion and a read may be unavailable, but not wrong. | Nothing |
-| Finished jobs after three failures | A job with packs returns its outputs, also after disks were damaged, added or removed. | Nothing |
+| Finished jobs after three failures | A job with packs returns its outputs after a minority's loss, also if disks were damaged, added or removed before. | Nothing |
 | Prices after three failures | A job pays at least for the steps that no other job of its tenant has. | Nothing |
 | Bills with faulty hardware | Budgets and items always hold. Only a job or tenant with a corrupted execution has no expected sum. | Nothing |
 | Quotas after a fault | No upload is admitted beyond those that were confirmed before it began. | [Two bugs](bugs/quota-exceeded-after-node-failure.md) |
@@ -27,6 +27,7 @@ The simulation also keeps the lost nodes running while it checks reclamation.
 | After three disks are emptied, the simulation accepts "not found" for a kept object. | The gateway turns that miss into `lost`, and is not simulated. The history check rejects "not found" there. |
 | A deletion may stay unavailable while three nodes are down. | It is [a stated limit](../docs/retention.md#limits). Without the exception, a fifth of the seeds failed, all with `unavailable`. |
 | Without packs, a finished job's outputs are not required after a disk change and a minority's loss. | The two together can take all three replicas. Seed 23001192 lost three of five disks that way. |
+| With packs, they are not required if the lost and the unrepaired disks are half of the voters or more. | Packs survive a minority. Seed 25001723 lost three of seven nodes 1 s after a fourth disk was emptied. |
 | A cluster with fewer than five founders gets no fault until the ledger lists every node. | It starts as a development cluster, whose records may have one copy. Without the wait, 2 of 1,500 seeds lost the founder, and a deleted object stayed `unavailable`. |
 | A finished job's outputs are required only once the lost nodes are marked down or admitted again. | Recovery starts then. In seed 23005085, `wait` preceded that by 17 ms and recomputed nothing. A later `wait` does. |
 | Reclamation waits for abandoned requests. | An upload without a reply may take effect at any time. |

@@ -143,7 +143,9 @@ impl Audit {
         let is_failure_recoverable =
             !job.options.execute_twice && self.cluster.settings.corruption.is_none();
         // Without packs, a replaced disk and a lost minority can take all three replicas of an input.
-        let has_original_disks = self.injector.has_original_disks();
+        // Packs survive only a minority of the disks, including any that are not refilled yet.
+        let (has_original_disks, is_minority) =
+            (self.injector.has_original_disks(), self.loss.is_minority);
         let (finished_at_ms, is_covered) = self
             .client
             .call(|node| async move {
@@ -156,7 +158,7 @@ impl Audit {
                 let entry = node.control().get_job(id).map_err(|error| error.to_string())?;
                 let coverage = entry.and_then(|entry| entry.coverage);
                 let is_covered = coverage.is_some_and(|coverage| {
-                    has_original_disks || matches!(coverage, Coverage::Packs { .. })
+                    has_original_disks || is_minority && matches!(coverage, Coverage::Packs { .. })
                 }) && (state != JobState::Failed || is_failure_recoverable);
                 (status.finished_at_ms.map(|time| (time, is_covered)))
                     .ok_or(format!("{state:?} on node {coordinator}, waiting for {waiting_for:?}"))

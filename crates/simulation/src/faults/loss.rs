@@ -24,6 +24,8 @@ enum FailureMode {
 pub struct Loss {
     /// The nodes whose data is lost and not yet replaced.
     pub failure_count: usize,
+    /// Whether those are fewer than half of the voters. A replaced disk may vote before it is refilled.
+    pub is_minority: bool,
     /// The nodes that never return.
     pub lost_nodes: Vec<NodeIndex>,
     /// Whether the lost nodes restarted with empty disks instead, and can reach the others.
@@ -133,6 +135,7 @@ impl FaultInjector {
         let detection_time = Duration::from_secs(if is_destroyed { 2 } else { 12 });
         Loss {
             failure_count: failed.len(),
+            is_minority: failed.len() <= minority_size,
             lost_nodes: lost,
             is_replaced,
             unresponsive_nodes,
