@@ -407,7 +407,9 @@ async fn aborted_input_of_a_failed_thunk_does_not_change_another_tenants_price()
                 json!({"name": "output", "procedure": "recursion", "args": ["try"],
                     "thunks": ["consumer"]}),
             ];
-            lines[1..].iter_mut().for_each(|line| line["limits"] = json!({"fuel": fuel}));
+            for line in lines.iter_mut().filter(|line| line.get("procedure").is_some()) {
+                line["limits"] = json!({"fuel": fuel});
+            }
             [&modules[..], &lines].concat()
         };
         run_as(&cluster, OTHER_TENANT, &create_lines(fuel), budget).await;
