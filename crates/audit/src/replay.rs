@@ -39,7 +39,9 @@ pub enum ReplayError {
     /// An exceeded limit or a failure of this machine, which says nothing about the receipt.
     #[error("the replay did not finish: {0}")]
     Aborted(Box<EvaluationError>),
-    #[error("the replay did not finish within its limits: {0}")]
+    #[error(
+        "the replay stopped at its own limit, and has neither confirmed nor refuted the receipt: {0}"
+    )]
     LimitReached(Box<EvaluationError>),
     #[error("the receipt states result {expected}, but the replay gave {found}")]
     Mismatch { expected: Hash, found: String },

@@ -176,6 +176,31 @@ fn receipt_shows_only_published_results_and_every_node_has_the_key() {
 }
 
 #[test]
+fn receipt_states_the_fuel_of_an_execution_that_its_job_took_from_another() {
+    const ITERATION_COUNT: u64 = 10_000_000;
+    let audit = Audit::start();
+    let create_graph = |limits: Value| {
+        let mut graph = GraphText::new();
+        graph.add_step("text", "echo 42", &[]).set_key("limits", limits.clone());
+        graph
+            .add_step("slow", &format!("spin {ITERATION_COUNT} sum"), &["text"])
+            .set_key("limits", limits.clone());
+        graph.add_step("total", "increment", &["slow"]).set_key("limits", limits);
+        graph
+    };
+    let first = audit.run_graph(&create_graph(json!({}))).expect_status(0).get_last_record();
+    audit.run_graph(&create_graph(json!({"fuel": ITERATION_COUNT / 10}))).expect_status(0);
+    let arguments = ["release", get_text(&first, "job")];
+    audit.cluster.run_with_token(&audit.submitter_token, &arguments).expect_status(0);
+    for name in ["slow", "total"] {
+        let output = audit.run_command(&["receipt", &audit.get_computation(name)]);
+        let envelope = serde_json::from_value(output.expect_status(0).get_last_record()).unwrap();
+        let (receipt, _) = hashfold_audit::Receipt::from_envelope(&envelope).unwrap();
+        assert!(receipt.limits.fuel > ITERATION_COUNT, "{name}: {:?}", receipt.limits);
+    }
+}
+
+#[test]
 fn provenance_finds_sources_uses_and_first_differences() {
     let audit = Audit::start();
     let first_job =

@@ -88,6 +88,9 @@ async fn create_receipt(
         let message = format!("step {} has no result: {reason}", answer.computation);
         return Err(ApiError::new(code, message));
     }
+    // A replay raises the other limits without a bound.
+    let fuel = limits.fuel.max(gateway.node.jobs.read_required_fuel(&hashes).await);
+    let limits = Limits { fuel, ..limits };
     let receipt = Receipt::new(&thunk, |hash| values[hash], limits, gateway.node.read_clock_ms());
     Ok(Json(receipt.sign(&gateway.signer)))
 }
