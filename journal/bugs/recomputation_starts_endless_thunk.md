@@ -20,8 +20,8 @@ to stop them.
 
 ## Test
 
-`crates/node/tests/cluster/check_placement.rs`: `recomputation_does_not_start_the_other_arguments_of_a_failed_thunk`.
-`crates/hashfold/tests/execution_guards.rs`: `endless_arguments_of_a_failed_thunk_are_stopped`.
+`crates/node/tests/cluster/check_placement.rs`: `recomputation_does_not_start_the_other_arguments_of_a_failed_thunk` and
+`endless_arguments_of_a_failed_thunk_are_stopped`.
 
 ## Cost
 

@@ -24,6 +24,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
 - Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
+- A review lifts the limits of an awaited thunk's arguments. If endless ones take every slot before the one that fails, the review
+  waits for their execution timeout.
 - The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.

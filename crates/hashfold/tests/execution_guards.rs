@@ -147,25 +147,6 @@ fn python_with_numpy_compiles_within_the_default_limits() {
 }
 
 #[test]
-fn endless_arguments_of_a_failed_thunk_are_stopped() {
-    let cluster = Cluster::start_with(1, &["--slots", "2"], &[]);
-    let mut graph = GraphText::new();
-    graph.add_line(json!({"name": "recursion", "file": get_module_path("recursion")}));
-    // The second endless step takes the slot of the failing one, which the waiter needs.
-    graph.add_step("first", "spin forever 1", &[]);
-    graph.add_step("failing", "exit 3", &[]);
-    graph.add_step("second", "spin forever 2", &[]);
-    graph.add_step("consumer", "sum", &["first", "failing", "second"]);
-    graph.add_line(json!({"name": "waiter", "procedure": "recursion", "args": ["try"],
-        "thunks": {"0": "consumer"}}));
-    graph.write_file(&cluster.workspace, "graph.jsonl");
-    let job = cluster.submit_job("graph.jsonl");
-    wait_until("the job's end", || cluster.get_job_status(&job)["state"] == "succeeded");
-    let record = cluster.expect_success(&["wait", &job]).find_record("waiter");
-    assert_eq!(cluster.get_result(&record), b"failed");
-}
-
-#[test]
 fn a_cluster_of_one_node_says_that_it_checks_its_own_executions() {
     for node_count in [1, 2] {
         let cluster = Cluster::start(node_count);

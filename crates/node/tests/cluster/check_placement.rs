@@ -1,10 +1,11 @@
 //! A check never runs on the node that executed any part of its step, or with that node's code.
 
+use crate::doubts::{disable_checks, look_up_again, wait_for_faults, wait_until};
 use crate::faulty_engine::{set_corruption, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use crate::recording_engine::RecordingEngine;
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{CodeVariant, NodeIndex};
+use hashfold_model::{CodeVariant, NodeIndex, Object};
 use hashfold_node::{AnswerStatus, JobOptions};
 use hashfold_sandbox::NanCanonicalization;
 use serde_json::json;
@@ -213,4 +214,38 @@ async fn recomputation_does_not_start_the_other_arguments_of_a_failed_thunk() {
     let executors = take_executors(&engines);
     assert!(executors.contains_key("generate 2000000 1"), "{executors:?}");
     assert!(!executors.contains_key("sum 7"), "{executors:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn endless_arguments_of_a_failed_thunk_are_stopped() {
+    let engine = RecordingEngine::new(NanCanonicalization::Deferred);
+    let mut cluster = Cluster::start_nodes(vec![engine.clone()], disable_checks).await;
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    lines.extend([
+        create_step("source", "toolbox", "echo source", &[]),
+        create_step("first", "toolbox", "spin forever 1", &["source"]),
+        create_step("failing", "toolbox", "exit 3", &[]),
+        create_step("second", "toolbox", "spin forever 2", &["source"]),
+        create_step("consumer", "toolbox", "sum", &["first", "failing", "second"]),
+        json!({"name": "waiter", "procedure": "recursion", "args": ["try"],
+            "thunks": {"0": "consumer"}}),
+    ]);
+    for line in lines.iter_mut().filter(|line| line["procedure"].is_string()) {
+        line["limits"] = json!({"fuel": 10_000_000});
+    }
+    let answers = cluster.run_lines(&lines).await.outputs;
+    assert_eq!(answers[0].get_result(), Some(Object::from_blob("failed").handle()), "{answers:?}");
+
+    // The review executes every step again, without a fuel limit. One endless step takes the slot
+    // of `source`, and the other takes that of `failing`, which the waiter needs.
+    engine.commands.lock().unwrap().clear();
+    *engine.prerequisites.lock().unwrap() =
+        vec![("echo source", "exit 3"), ("exit 3", "spin forever")];
+    let command = Command::Review(ReviewCommand::DoubtResults { node: 0, suspect_count: 0 });
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    wait_for_faults(&cluster, |faults| faults.count() > 0 && !faults.needs_review()).await;
+    assert_eq!(look_up_again(&cluster, TENANT, &answers).await, answers);
+    assert!(engine.commands.lock().unwrap().iter().any(|c| c.starts_with("spin forever")));
+    wait_until(|| cluster.sum_loads(|load| load.busy_slot_count.into()) == 0).await;
 }

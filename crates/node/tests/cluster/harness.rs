@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
+use tokio::runtime::RuntimeFlavor;
 
 pub const TENANT: TenantId = TenantId(0);
 const JOB_TIMEOUT: Duration = Duration::from_secs(600);
@@ -132,7 +133,11 @@ impl Cluster {
             self.serial << 32,
             self.founding_permit.clone(),
         );
-        let tasks = Tasks::simulated();
+        // Only on a multi-threaded runtime do executions run on their slots' threads.
+        let tasks = match tokio::runtime::Handle::current().runtime_flavor() {
+            RuntimeFlavor::MultiThread => Tasks::new(),
+            _ => Tasks::simulated(),
+        };
         let transport = self.network.attach(node, &tasks);
         let disk = Arc::new(self.disks[node as usize].clone());
         let mut options = NodeOptions::new(control);

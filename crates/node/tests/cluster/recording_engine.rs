@@ -5,7 +5,7 @@ use hashfold_model::{
 };
 use hashfold_sandbox::{NanCanonicalization, Sandbox, SandboxOptions};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use tempfile::TempDir;
 
 /// A sandbox with its own cache directory, which records what it compiles and executes.
@@ -17,6 +17,10 @@ pub struct RecordingEngine {
     pub alternate_backend_count: AtomicUsize,
     /// The `args` of every execution, joined by spaces.
     pub commands: Mutex<Vec<String>>,
+    /// An execution of the first command of a pair waits until `commands` has one that starts with
+    /// the second.
+    pub prerequisites: Mutex<Vec<(&'static str, &'static str)>>,
+    command_started: Condvar,
     _directory: TempDir,
 }
 
@@ -34,6 +38,8 @@ impl RecordingEngine {
             is_refusing: AtomicBool::new(false),
             alternate_backend_count,
             commands,
+            prerequisites: Mutex::default(),
+            command_started: Condvar::new(),
             _directory: directory,
         })
     }
@@ -57,7 +63,15 @@ impl Engine for RecordingEngine {
         }
         let module = request.arguments[0].to_argument().get_target();
         assert!(self.sandbox.is_variant_prepared(&module, request.code));
-        self.commands.lock().unwrap().push(request.application.args.join(" "));
+        let command = request.application.args.join(" ");
+        self.commands.lock().unwrap().push(command.clone());
+        self.command_started.notify_all();
+        let prerequisites = self.prerequisites.lock().unwrap().clone();
+        for (_, prefix) in prerequisites.iter().filter(|(waiting, _)| *waiting == command) {
+            let is_missing =
+                |commands: &mut Vec<String>| !commands.iter().any(|c| c.starts_with(prefix));
+            drop(self.command_started.wait_while(self.commands.lock().unwrap(), is_missing));
+        }
         self.alternate_backend_count
             .fetch_add((request.code == CodeVariant::Alternate).into(), Relaxed);
         self.sandbox.execute(request, host)
