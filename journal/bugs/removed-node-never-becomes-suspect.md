@@ -16,7 +16,7 @@ machine had that index.
 
 ## Fix
 
-The results of a node that is no member are doubted and reviewed. A member that is not the first at its index becomes
+The results of a node that is no member are doubted and reviewed. A member that reuses an index becomes
 suspect only if it repeats the error, and the index's earlier results are doubted otherwise. An incarnation in each
 witness would be exact, but needs a new record format and does not cover stored records.
 
@@ -27,4 +27,4 @@ witness would be exact, but needs a new record format and does not cover stored 
 
 ## Cost
 
-A machine with a replaced disk that errs only now and then is doubted each time, but keeps executing.
+A machine with a reused index that errs only now and then is doubted first, and becomes suspect at its next error.

@@ -271,6 +271,12 @@ impl Control {
         self.shared.state.borrow().sampled_jobs.contains(&job)
     }
 
+    /// Whether no machine but the member at `node`, if there is one, can have had that index in a run
+    /// that knew `suspect_count` suspects.
+    pub fn is_current_machine(&self, node: NodeIndex, suspect_count: u32) -> bool {
+        self.shared.state.borrow().is_current_machine(node, suspect_count)
+    }
+
     /// The jobs whose sampled checks have not ended.
     pub fn list_sampled_jobs(&self) -> Vec<JobId> {
         self.shared.state.borrow().sampled_jobs.iter().copied().collect()

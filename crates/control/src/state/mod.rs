@@ -73,6 +73,9 @@ pub struct State {
     pub drains: Arc<BTreeMap<NodeIndex, DrainState>>,
     pub protection_counts: Arc<BTreeMap<TenantId, u64>>,
     pub history: Arc<history::History>,
+    /// For an index with several incarnations: a run that knew at least this many suspects began
+    /// after its current machine joined. Entries before format 5 add no index.
+    pub machine_suspect_counts: Arc<BTreeMap<NodeIndex, u32>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -163,7 +166,13 @@ impl State {
                 }
             }
             Payload::Liveness { down, up } => self.edit_membership().set_liveness(&down, &up),
-            Payload::Admit(applicants) => self.edit_membership().admit_learners(applicants),
+            Payload::Admit(applicants) => {
+                let previous = self.membership.clone();
+                self.edit_membership().admit_learners(applicants);
+                if entry.get_format_version() >= 5 {
+                    self.record_machines(&previous);
+                }
+            }
             Payload::BeginTransition(transition) => {
                 let has_evidence = entry.get_format_version() < 4
                     || transition.removed.iter().all(|node| self.is_removable(*node));

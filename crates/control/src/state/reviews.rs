@@ -1,6 +1,6 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
-use super::{CommandError, Faults, State, Transaction};
+use super::{CommandError, Faults, Membership, State, Transaction};
 use crate::record::{Record, Records, Value, derive_confirmation_key};
 use crate::{Fault, Rejection};
 use hashfold_model::{DiskId, Hash, JobId, NodeIndex, TenantId};
@@ -77,6 +77,24 @@ impl State {
         faults.log_index = self.position.index;
     }
 
+    /// Tells the members that `previous` lacks, which may be other machines, from new disks.
+    pub(super) fn record_machines(&mut self, previous: &Membership) {
+        let next_suspect_count = self.faults.suspects.len() as u32 + 1;
+        for (index, _) in self.membership.members.iter().filter(|(_, m)| m.incarnation > 0) {
+            let suspect_count = match previous.members.get(index) {
+                None => next_suspect_count,
+                Some(old) if old.incarnation == 0 => 0,
+                Some(_) => continue,
+            };
+            Arc::make_mut(&mut self.machine_suspect_counts).insert(*index, suspect_count);
+        }
+    }
+
+    pub(crate) fn is_current_machine(&self, node: NodeIndex, suspect_count: u32) -> bool {
+        self.membership.members.get(&node).is_none_or(|member| member.incarnation == 0)
+            || self.machine_suspect_counts.get(&node).is_some_and(|count| *count <= suspect_count)
+    }
+
     /// A majority without an executing node would finish no accepted job.
     fn permits_suspect(&self, node: NodeIndex) -> bool {
         let members = &self.membership.members;
@@ -118,6 +136,11 @@ impl<R: Records> Transaction<'_, R> {
                 let mut later_suspects = state.faults.suspects.iter().skip(suspect_count as usize);
                 if !later_suspects.any(|(index, _)| *index == node) {
                     state.doubt_results(node);
+                    // A member that joined under an earlier format has no count yet.
+                    if self.format_version >= 5 && state.membership.members.contains_key(&node) {
+                        let counts = Arc::make_mut(&mut state.machine_suspect_counts);
+                        counts.entry(node).or_insert(state.faults.suspects.len() as u32);
+                    }
                 }
             }
             ReviewCommand::DoubtDependants(keys) => {

@@ -36,12 +36,25 @@ impl Dispute {
     }
 }
 
+/// What an arbitration has proven about an execution that the third node contradicts.
+enum Finding {
+    Culprit(NodeIndex),
+    /// The executor did not repeat the error, and no other node's code caused it.
+    CorrectCode,
+    Inconclusive,
+}
+
 impl Coordinator {
     /// Makes the run's faults visible to its tenant on every node, and starts third executions.
-    pub(crate) async fn announce_faults(&self, progress: &mut Progress) {
+    ///
+    /// The returned channel closes when those have ended.
+    pub(crate) async fn announce_faults(
+        &self,
+        progress: &mut Progress,
+    ) -> Option<oneshot::Receiver<()>> {
         let steps = progress.list_faulted_steps();
         if steps.is_empty() {
-            return;
+            return None;
         }
         while self.control.wait_for_read_barrier().await.is_err() {
             tokio::time::sleep(RETRY_DELAY).await;
@@ -84,7 +97,7 @@ impl Coordinator {
         self.control.wait_for_fault_propagation().await;
 
         if disputes.is_empty() {
-            return;
+            return None;
         }
         let steps = disputes.iter().map(|dispute| dispute.step).collect();
         let (coordinator, inputs) = (self.clone(), progress.fork_for_checks(steps));
@@ -100,7 +113,9 @@ impl Coordinator {
         // The job's note in the control log ends with the outermost arbitration.
         if is_arbitration {
             receiver.await.ok();
+            return None;
         }
+        Some(receiver)
     }
 
     /// Only a step's record tells who executed and compiled it, and only a running node can repeat
@@ -232,9 +247,34 @@ impl Coordinator {
             }
             _ => return None,
         };
-        let mut culprits = BTreeSet::new();
+        // The third execution met no faulted thunk, so a sole mismatch had the same awaited values,
+        // unless a suspect supplied one that was never recorded.
+        let is_sole_mismatch = candidates.len() == 1;
+        let has_trusted_inputs = |witness: &Witness| {
+            let faults = self.get_faults();
+            let mut suspects =
+                faults.iterate_proven_suspects().skip(witness.suspect_count as usize);
+            dispute.is_resolved_key
+                && (witness.is_self_contained || is_sole_mismatch && suspects.all(|s| s.is_none()))
+        };
+        let (mut culprits, mut cleared_compilers) = (BTreeSet::new(), Vec::new());
         for (Evidence { node, .. }, witness) in &candidates {
-            culprits.extend(self.find_culprit(inputs, dispute, expected, *node, *witness).await);
+            // An awaited value is less certain than an argument, so it takes a second error: one in
+            // a run that began after the node was doubted.
+            let has_equal_inputs = witness.filter(has_trusted_inputs).is_some_and(|witness| {
+                let mut suspects = faults.suspects().iter().take(witness.suspect_count as usize);
+                witness.is_self_contained || suspects.any(|(index, _)| index == node)
+            });
+            match self
+                .find_culprit(inputs, dispute, expected, *node, *witness, has_equal_inputs)
+                .await
+            {
+                Finding::Culprit(node) => drop(culprits.insert(node)),
+                Finding::CorrectCode => {
+                    cleared_compilers.extend(witness.and_then(|w| w.find_remote_compiler()))
+                }
+                Finding::Inconclusive => {}
+            }
         }
         // If both candidates contradict the third node, that one may be faulty.
         let culprit = culprits.first().copied().filter(|_| culprits.len() == 1);
@@ -251,11 +291,12 @@ impl Coordinator {
             let checksum = mismatch.outcome.compute_checksum();
             let is_format_1 = faults.suspects().is_empty()
                 && record.witnesses.iter().all(|witness| witness.outcome_checksum != checksum);
-            let has_equal_inputs = dispute.is_resolved_key
-                && witness.map_or(is_format_1, |witness| witness.is_self_contained);
+            let has_equal_inputs =
+                witness.as_ref().map_or(dispute.is_resolved_key && is_format_1, has_trusted_inputs);
             if culprit.is_none() && (has_equal_inputs || dispute.has_thunks()) {
                 doubted_nodes.push(mismatch.node);
-                doubted_nodes.extend(witness.and_then(|witness| witness.find_remote_compiler()));
+                let compiler = witness.and_then(|witness| witness.find_remote_compiler());
+                doubted_nodes.extend(compiler.filter(|node| !cleared_compilers.contains(node)));
             }
             suspect_count = suspect_count.min(witness.map_or(0, |witness| witness.suspect_count));
         }
@@ -291,7 +332,8 @@ impl Coordinator {
     }
 
     /// Tells whether `executor`, which did not give `expected`, or the compiler of its code is at
-    /// fault. Returns `None` if neither is proven.
+    /// fault. A healthy node gives a wrong outcome for a wrong argument or awaited value, so without
+    /// `has_equal_inputs` the executor must repeat the error.
     async fn find_culprit(
         &self,
         inputs: &Progress,
@@ -299,7 +341,8 @@ impl Coordinator {
         expected: Outcome,
         executor: NodeIndex,
         witness: Option<Witness>,
-    ) -> Option<NodeIndex> {
+        has_equal_inputs: bool,
+    ) -> Finding {
         let execute_on_node = async |node: NodeIndex, purpose| {
             let view = self.get_view();
             view.find_member(node).filter(|member| member.can_execute())?;
@@ -309,30 +352,31 @@ impl Coordinator {
             let result = self.control.run_while_up(node, executing).await?;
             result.filter(|(witness, _)| witness.executor == node)
         };
+        let mut has_right_code = false;
         // Any other witness does not name all the code that the step executed.
         if let Some(witness) = witness.filter(|w| w.is_self_contained || w.code.is_some()) {
-            // A healthy node gives a wrong outcome for a wrong argument or awaited value.
-            let has_equal_inputs = witness.is_self_contained && dispute.is_resolved_key;
             let get_checksum = |witness: Witness| witness.code.map(|code| code.checksum);
-            let has_right_code = match witness.find_remote_compiler() {
+            has_right_code = match witness.find_remote_compiler() {
                 None => true,
                 Some(compiler) => match execute_on_node(compiler, CheckPurpose::Reproduction).await
                 {
                     Some((own, _)) if own.find_remote_compiler().is_some() => false,
-                    Some((_, outcome)) if outcome != expected => return Some(compiler),
+                    Some((_, outcome)) if outcome != expected => return Finding::Culprit(compiler),
                     own => own.is_some_and(|(own, _)| get_checksum(own) == get_checksum(witness)),
                 },
             };
-            // A witness names only an index. A member that is not the first at its index may be
-            // another machine, so it must repeat the error.
-            let is_same_machine =
-                self.get_view().find_member(executor).is_none_or(|member| member.incarnation == 0);
+            // A witness names only an index. If another machine may have had it then, the member
+            // must repeat the error.
+            let is_same_machine = self.control.is_current_machine(executor, witness.suspect_count);
             if has_right_code && has_equal_inputs && is_same_machine {
-                return Some(executor);
+                return Finding::Culprit(executor);
             }
         }
-        let (_, outcome) = execute_on_node(executor, CheckPurpose::Requested).await?;
-        (outcome != expected).then_some(executor)
+        match execute_on_node(executor, CheckPurpose::Requested).await {
+            Some((_, outcome)) if outcome != expected => Finding::Culprit(executor),
+            _ if has_right_code => Finding::CorrectCode,
+            _ => Finding::Inconclusive,
+        }
     }
 
     async fn execute_dispute(

@@ -9,7 +9,7 @@ use super::RETRY_DELAY;
 use super::Reviewer;
 use crate::jobs::{Answer, AnswerStatus, FAULT_MESSAGE, JobError};
 use futures::{StreamExt, stream};
-use hashfold_control::{Command, ControlError, Doubts, Lookup, ReviewCommand};
+use hashfold_control::{Command, ControlError, Doubts, Faults, Lookup, NO_NODE, ReviewCommand};
 use hashfold_model::{Hash, JobId, Outcome, Set, TenantId};
 use hashfold_replication::Effort;
 use parking_lot::Mutex;
@@ -30,10 +30,16 @@ fn is_outcome(answer: &Answer) -> bool {
 }
 
 impl FaultLog {
-    /// Returns once the cluster has more than `suspect_count` suspects.
+    /// Returns once a node follows the first `suspect_count` suspects.
+    ///
+    /// [`NO_NODE`] does not count. Each fault may add it, and a run that restarted at every fault
+    /// would never reach the arbitration that stops them.
     pub(crate) async fn wait_for_new_suspect(&self, suspect_count: usize) {
         let mut faults = self.control.subscribe_faults();
-        if faults.wait_for(|faults| faults.suspects().len() > suspect_count).await.is_err() {
+        let has_new_suspect = |faults: &Faults| {
+            faults.suspects().iter().skip(suspect_count).any(|(node, _)| *node != NO_NODE)
+        };
+        if faults.wait_for(|faults| has_new_suspect(faults)).await.is_err() {
             std::future::pending().await
         }
     }

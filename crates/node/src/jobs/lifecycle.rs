@@ -25,9 +25,16 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a job continues to publish after its cancellation.
 const CANCELLED_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a job's next run waits for an arbitration, so that it can avoid the faulty node.
+const ARBITRATION_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A run used a memo hit whose cost is unreachable, so it cannot be billed.
-struct MissingCost;
+/// Why a job needs another run.
+enum Restart {
+    /// The run used a memo hit whose cost is unreachable, so it cannot be billed.
+    MissingCost,
+    /// Outcomes that the run may have used were doubted after it began.
+    NewDoubt,
+}
 
 /// Runs `future` until `timeout` after the job's cancellation.
 async fn run_with_cancellation_timeout<T>(
@@ -61,10 +68,13 @@ impl Jobs {
                 tokio::select! {
                     biased;
                     () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
-                    result = self.run_job(&entry, live, requires_whole_costs) => {
-                        let Err(MissingCost) = result else { return };
-                        tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
-                        requires_whole_costs = true;
+                    result = self.run_job(&entry, live, requires_whole_costs) => match result {
+                        Ok(()) => return,
+                        Err(Restart::NewDoubt) => {}
+                        Err(Restart::MissingCost) => {
+                            tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
+                            requires_whole_costs = true;
+                        }
                     }
                 }
             }
@@ -85,7 +95,7 @@ impl Jobs {
         entry: &JobEntry,
         live: &LiveJob,
         requires_whole_costs: bool,
-    ) -> Result<(), MissingCost> {
+    ) -> Result<(), Restart> {
         let JobSettings { options, step_count } = JobSettings::from_entry(entry);
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
@@ -220,11 +230,14 @@ impl Jobs {
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
         verified_trees: Option<&[Hash]>,
-    ) -> Result<(), MissingCost> {
+    ) -> Result<(), Restart> {
         while let Err(error) = self.finish_job(entry, live, driver, observer, verified_trees).await
         {
             if driver.progress.ledger().lacks_cost() {
-                return Err(MissingCost);
+                return Err(Restart::MissingCost);
+            }
+            if !self.knows_all_suspects(&driver.progress) {
+                return Err(Restart::NewDoubt);
             }
             tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
             live.status.lock().waiting_for = Some(format!("publication: {error}"));
@@ -251,10 +264,13 @@ impl Jobs {
                 return Err(JobError::Unavailable("the cost of a step is unreachable".into()));
             }
             let last_fault_count = driver.apply_faults();
+            let arbitration = self.coordinator.announce_faults(&mut driver.progress).await;
             if !self.knows_all_suspects(&driver.progress) {
-                return Err(JobError::Unavailable("a node has become suspect".into()));
+                if let Some(arbitration) = arbitration {
+                    tokio::time::timeout(ARBITRATION_WAIT_TIMEOUT, arbitration).await.ok();
+                }
+                return Err(JobError::Unavailable("earlier outcomes are doubted".into()));
             }
-            self.coordinator.announce_faults(&mut driver.progress).await;
             if driver.apply_faults() != last_fault_count {
                 continue;
             }

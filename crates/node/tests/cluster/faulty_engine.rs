@@ -22,6 +22,8 @@ pub struct FaultyEngine {
     is_refused: Mutex<fn(&Request<'_>) -> bool>,
     /// The `args` of every check, joined by spaces.
     pub checked_commands: Mutex<Vec<String>>,
+    /// The first argument of every execution that gave an outcome.
+    completed_commands: Mutex<Vec<String>>,
     /// The module leaves the caches during each execution, and returns before the next.
     pub evicts_code: AtomicBool,
     has_executed: AtomicBool,
@@ -37,6 +39,7 @@ pub async fn start_faulty_cluster(
             is_corrupted: Mutex::new(|_| false),
             is_refused: Mutex::new(|_| false),
             checked_commands: Mutex::default(),
+            completed_commands: Mutex::default(),
             evicts_code: AtomicBool::new(false),
             has_executed: AtomicBool::new(false),
         })
@@ -52,6 +55,12 @@ pub fn set_corruption(engines: &[Arc<FaultyEngine>], is_corrupted: fn(&Request<'
 
 pub fn set_refusal(engines: &[Arc<FaultyEngine>], is_refused: fn(&Request<'_>) -> bool) {
     engines.iter().for_each(|engine| *engine.is_refused.lock().unwrap() = is_refused);
+}
+
+impl FaultyEngine {
+    pub fn count_completions(&self, command: &str) -> usize {
+        self.completed_commands.lock().unwrap().iter().filter(|name| *name == command).count()
+    }
 }
 
 impl Engine for FaultyEngine {
@@ -89,6 +98,10 @@ impl Engine for FaultyEngine {
                 _ => None,
             });
             *thunk = other_thunk.unwrap_or(*thunk);
+        }
+        if let Ok(Completion::Outcome(_)) = execution.result {
+            let command = request.application.args.first().map(ToString::to_string);
+            self.completed_commands.lock().unwrap().extend(command);
         }
         self.has_executed.store(true, Relaxed);
         execution

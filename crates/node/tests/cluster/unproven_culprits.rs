@@ -6,12 +6,13 @@ use crate::doubts::{
 };
 use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_control::{Command, ReviewCommand};
+use hashfold_control::{Command, NO_NODE, ReviewCommand};
 use hashfold_model::{Answer, CodeVariant, Evidence, NodeIndex, StepRecord};
 use hashfold_node::AnswerStatus;
 use hashfold_replication::Effort;
 use serde_json::{Value, json};
-use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
+use tokio::time::sleep;
 
 const WRONG_BYTES: &str = "999999999";
 
@@ -159,14 +160,98 @@ async fn healthy_machine_that_reuses_the_index_of_a_faulty_one_is_not_suspect() 
     set_corruption(&engines[4..], |_| true);
     let lines = create_leaves(&mut cluster, 0..200).await;
     let answers = cluster.run_lines(&lines).await.outputs;
+    set_corruption(&engines, |_| false);
+    replace_machine(&mut cluster).await;
+    // A new disk does not make it the machine that executed the steps.
+    replace_disk(&mut cluster, 2).await;
+    check_review(&cluster, &answers).await;
+}
+
+/// Removes node 4, and has another machine join with its index.
+async fn replace_machine(cluster: &mut Cluster) {
     let control = cluster.get_gateway().control().clone();
     control.propose(Command::Remove { node: 4 }).await.unwrap();
     wait_until(|| control.get_voters().len() == 4).await;
+    replace_disk(cluster, 1).await;
+}
+
+async fn replace_disk(cluster: &mut Cluster, incarnation: u32) {
     cluster.destroy_node(4);
-    set_corruption(&engines, |_| false);
     cluster.start_node(4).await;
-    wait_until(|| control.get_voters().len() == 5).await;
-    check_review(&cluster, &answers).await;
+    wait_until(|| cluster.get_gateway().control().get_voters().contains(&(4, incarnation))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn machine_with_a_new_disk_is_suspect_without_repeating_its_error() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    replace_disk(&mut cluster, 1).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    set_corruption(&engines, |_| false);
+    verify_and_review(&cluster, &answers).await;
+    assert_eq!(list_suspect_members(&cluster), [4]);
+}
+
+/// Steps that await a thunk, and return its value.
+async fn create_waiters(cluster: &mut Cluster, numbers: Range<u32>) -> Vec<Value> {
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.push(cluster.upload_module("recursion").await);
+    for number in numbers {
+        let thunk = format!("thunk-{number}");
+        lines.push(create_step(&thunk, "toolbox", &format!("sum {number}"), &[]));
+        lines.push(json!({"name": number.to_string(), "procedure": "recursion", "args": ["try"],
+            "thunks": {"0": thunk}}));
+    }
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn unproven_error_doubts_its_executor_and_a_later_one_makes_it_suspect() {
+    for is_awaiting in [true, false] {
+        let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+        if !is_awaiting {
+            replace_machine(&mut cluster).await;
+        }
+        for (numbers, expected_suspects) in [(0..200, &[][..]), (200..400, &[4])] {
+            let lines = if is_awaiting {
+                set_corruption(&engines[4..], |request| request.application.args[0] == "try");
+                create_waiters(&mut cluster, numbers).await
+            } else {
+                set_corruption(&engines[4..], |_| true);
+                create_leaves(&mut cluster, numbers).await
+            };
+            let answers = cluster.run_lines(&lines).await.outputs;
+            set_corruption(&engines, |_| false);
+            verify_and_review(&cluster, &answers).await;
+            assert_eq!(list_suspect_members(&cluster), expected_suspects, "{is_awaiting}");
+            let faults = cluster.get_gateway().control().subscribe_faults().borrow().clone();
+            assert!(faults.suspects().iter().all(|(node, _)| *node == 4), "{faults:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubt_without_a_node_repeats_a_run_only_after_its_end() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    let mut lines = create_waiters(&mut cluster, 0..20).await;
+    lines.push(create_step("1000", "toolbox", "echo 1000", &[]));
+    set_refusal(&engines, |request| request.application.args[0] == "echo");
+    let job = cluster.submit_graph(&parse_graph(&lines), <_>::default()).await;
+    let count_waiters = || engines.iter().map(|e| e.count_completions("try")).sum::<usize>();
+    wait_until(|| count_waiters() >= 20).await;
+    let first_count = count_waiters();
+    for suspect_count in 0..3 {
+        sleep(Duration::from_millis(200)).await;
+        let command = ReviewCommand::DoubtResults { node: NO_NODE, suspect_count };
+        cluster.get_gateway().control().propose(Command::Review(command)).await.unwrap();
+    }
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(count_waiters(), first_count, "a doubt restarted the run");
+    set_refusal(&engines, |_| false);
+    let answers = cluster.wait_for_report(job).await.outputs;
+    assert!(answers.iter().all(|answer| answer.get_result().is_some()), "{answers:?}");
+    assert_eq!(count_waiters(), first_count + 20);
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,10 +260,7 @@ async fn doubted_node_that_was_down_is_tested_when_it_returns() {
     set_corruption(&engines[4..], |_| true);
     let lines = create_leaves(&mut cluster, 0..200).await;
     let answers = cluster.run_lines(&lines).await.outputs;
-    cluster.destroy_node(4);
-    cluster.start_node(4).await;
-    let control = cluster.get_gateway().control().clone();
-    wait_until(|| control.get_voters().contains(&(4, 1))).await;
+    replace_machine(&mut cluster).await;
     cluster.crash_node(4);
     check_review(&cluster, &answers).await;
     cluster.start_node(4).await;
@@ -270,7 +352,7 @@ async fn arbitration_that_a_restart_ends_is_resumed() {
         let verifying = node.jobs.verify_step(TENANT, wrong.unwrap().computation, false);
         assert!(is_faulted(&tokio::join!(biased; refuse_third_execution, verifying).1.unwrap()));
         wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
-        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        sleep(Duration::from_secs(10)).await;
         assert_eq!(list_suspect_members(&cluster), [0; 0]);
         restart_nodes(&mut cluster).await;
         set_refusal(&engines, |_| false);
