@@ -15,11 +15,11 @@ Only the link to the leader decided whether a node was up, and jobs leave only a
 ## Fix
 
 Each node watches up to eight peers. If most of those that are up stay unreachable for 10 s, or if it cannot reach three
-replicas, it reports itself as not current, and the leader marks it down. That moves every role at once.
+replicas, it reports itself as cut off, and the leader marks it down. That moves every role at once.
 
 A timer on each failing loop, with a command that moves the job, was rejected. It would leave the accountant and the
-maintainer, and full disks or overload would move every job back and forth. If all followers reach only the leader, all are
-marked down, and the leader runs the jobs alone.
+maintainer, and full disks or overload would move every job back and forth. The leader
+[keeps a majority up](majority-marks-itself-down.md).
 
 ## Test
 
@@ -28,4 +28,4 @@ marked down, and the leader runs the jobs alone.
 
 ## Cost
 
-Each node exchanges a ping of 10 kB every 5 s. Jobs wait for 13 to 20 s before they move.
+Each node exchanges a ping of 10 kB every 5 s. Jobs wait for 10 to 20 s before they move.

@@ -223,7 +223,7 @@ impl Control {
         Ok(result.ok_or(ControlError::Unavailable)??)
     }
 
-    /// While it is set, the leader marks this node down, or this node stops leading.
+    /// While it is set, this node stops leading, and is marked down if enough others are up.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.shared.is_cut_off.store(is_cut_off, std::sync::atomic::Ordering::Relaxed);
     }

@@ -7,8 +7,8 @@ use super::message::HeartbeatReply;
 use super::router::Route;
 use crate::entry::Payload;
 use crate::options::Timeouts;
-use crate::state::Membership;
-use hashfold_model::{DiskId, NodeIndex, Set};
+use crate::state::{MemberState, Membership};
+use hashfold_model::{DiskId, NodeIndex, REPLICA_COUNT, Set};
 use std::collections::BTreeMap;
 
 /// A peer that refused or reset a connection is down after two periods without a reply.
@@ -47,6 +47,7 @@ struct Peer {
     unanswered_period_count: u32,
     stale_period_count: u32,
     is_current: bool,
+    is_cut_off: bool,
     applied_index: u64,
     durable_commit_index: u64,
     last_reply: ReplyContext,
@@ -64,6 +65,30 @@ pub struct ReplyContext {
     pub round: u64,
     /// The end of the leader's log when the reply arrived.
     pub last_index: u64,
+}
+
+/// The members that must still be marked up for a majority and for three replicas. Writes count only
+/// on members that are up, so cut-off members stay up while the nodes that reach them need them.
+struct Shortage {
+    voter_count: usize,
+    holder_count: usize,
+}
+
+impl Shortage {
+    fn new(membership: &Membership) -> Self {
+        let voters = membership.members.values().filter(|m| m.voting_incarnation.is_some());
+        Self { voter_count: voters.count() / 2 + 1, holder_count: REPLICA_COUNT }
+    }
+
+    /// Counts `member` as up, and returns whether that reduced the shortage.
+    fn count_member(&mut self, member: &MemberState) -> bool {
+        let is_needed_voter = self.voter_count > 0 && !member.is_learner();
+        // A learner is promoted only while it is up.
+        let is_needed_holder = self.holder_count > 0 && !member.is_draining;
+        self.voter_count -= usize::from(is_needed_voter);
+        self.holder_count -= usize::from(is_needed_holder);
+        is_needed_voter || is_needed_holder
+    }
 }
 
 fn get_base_period_limit(timeouts: &Timeouts) -> u32 {
@@ -134,6 +159,7 @@ impl FailureDetector {
         self.has_new_contact |= std::mem::take(&mut peer.is_awaited);
         peer.unanswered_period_count = 0;
         peer.is_current = reply.is_current;
+        peer.is_cut_off = reply.is_cut_off;
         peer.applied_index = reply.applied_index;
         peer.durable_commit_index = reply.durable_commit_index;
         let round = reply.round.max(peer.last_reply.round);
@@ -182,19 +208,29 @@ impl FailureDetector {
         timeouts: &Timeouts,
     ) -> Option<Payload> {
         let stale_limit = STALE_TIMEOUT_COUNT * get_base_period_limit(timeouts);
-        let (mut down, mut up) = (Vec::new(), Vec::new());
-        for (&node, member) in &membership.members {
+        let is_working = |node: NodeIndex, member: &MemberState| {
             let Some(peer) = self.peers.get(&node) else {
-                up.extend((!member.is_up && self.local_stale_period_count == 0).then_some(node));
-                continue;
+                return member.is_up || self.local_stale_period_count == 0;
             };
             let is_disconnected = disconnected_peers.contains(&node);
             let limit = if is_disconnected { DISCONNECTED_PERIOD_COUNT } else { self.period_limit };
             if member.is_up {
-                let is_stale = peer.stale_period_count > stale_limit;
-                down.extend((peer.silent_period_count >= limit || is_stale).then_some(node));
-            } else if peer.is_current && peer.silent_period_count <= 1 {
-                up.push(node);
+                peer.silent_period_count < limit && peer.stale_period_count <= stale_limit
+            } else {
+                peer.is_current && peer.silent_period_count <= 1
+            }
+        };
+        let is_cut_off = |node| self.peers.get(&node).is_some_and(|peer| peer.is_cut_off);
+        let mut members = Vec::from_iter(membership.members.iter().map(|(node, m)| (*node, m)));
+        // Cut-off members come last, and those that are down last of all, so that none alternate.
+        members.sort_by_key(|(node, member)| is_cut_off(*node).then_some(!member.is_up));
+        let mut shortage = Shortage::new(membership);
+        let (mut down, mut up) = (Vec::new(), Vec::new());
+        for (node, member) in members {
+            let is_up =
+                is_working(node, member) && (shortage.count_member(member) || !is_cut_off(node));
+            if is_up != member.is_up {
+                if is_up { &mut up } else { &mut down }.push(node);
             }
         }
         (!down.is_empty() || !up.is_empty()).then_some(Payload::Liveness { down, up })

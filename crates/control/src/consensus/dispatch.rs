@@ -162,6 +162,7 @@ impl Consensus {
             applied_index: self.state.position.index,
             history_point: self.state.get_history_point(),
             is_current: self.is_current(),
+            is_cut_off: self.is_cut_off,
         };
         self.send_message(from.0, Body::HeartbeatReply(reply));
     }

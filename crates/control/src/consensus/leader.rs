@@ -271,7 +271,7 @@ impl Consensus {
 
     /// Steps down without a majority or a working disk, and otherwise commits changes of liveness.
     fn end_period(&mut self) {
-        let is_current = self.is_current();
+        let is_current = self.is_current() && !self.is_cut_off;
         let Some(leadership) = &mut self.leadership else { return };
         let timeouts = &self.timeouts;
         let has_quorum = leadership.unconfirmed_period_count == 0;

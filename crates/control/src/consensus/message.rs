@@ -145,8 +145,10 @@ pub struct HeartbeatReply {
     pub durable_commit_index: u64,
     pub applied_index: u64,
     pub history_point: HistoryPoint,
-    /// The sender holds a lease, its disk works, and it reaches enough members.
+    /// The sender holds a lease and its disk works.
     pub is_current: bool,
+    /// The sender reaches too few members, and asks to be marked down.
+    pub is_cut_off: bool,
 }
 
 /// The fields of a raft-rs message that this crate uses. Its protobuf encoding is never parsed.

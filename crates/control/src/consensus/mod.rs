@@ -210,7 +210,7 @@ impl Consensus {
         self.is_table_complete = is_complete;
     }
 
-    /// A node that exchanges data with too few members votes, but is not current.
+    /// A node that exchanges data with too few members votes, but asks to be marked down.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
     }
@@ -318,7 +318,6 @@ impl Consensus {
     fn is_current(&self) -> bool {
         self.get_lease_expiry().is_some_and(|expiry| self.now < expiry)
             && self.is_table_complete
-            && !self.is_cut_off
             && !self.persistence.is_stalled(self.now)
     }
 

@@ -142,3 +142,37 @@ async fn node_that_receives_nothing_stops_repeating_its_writes() {
     sleep(DETECTION_TIME).await;
     assert!(count_requests() - second_count < 30, "{}", count_requests() - second_count);
 }
+
+/// The view must stay the same, and have `expected_up_count` members that are up.
+async fn assert_uploads_succeed(cluster: &mut Cluster, expected_up_count: usize) {
+    sleep(2 * DETECTION_TIME).await;
+    assert_eq!(get_leader(cluster), 0);
+    let views = cluster.get_gateway().control().subscribe_view();
+    let view = views.borrow().clone();
+    assert_eq!(view.members().iter().filter(|member| member.is_up).count(), expected_up_count);
+    for number in 0..30 {
+        cluster.upload_scattered_blob("blob", vec![number; 50]).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(views.borrow().version(), view.version());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_off_nodes_stay_up_while_a_majority_needs_them() {
+    for (node_count, live_count, expected_up_count) in [(5, 3, 3), (5, 5, 3), (7, 4, 4), (7, 7, 4)]
+    {
+        let mut cluster = start_cluster(node_count).await;
+        (live_count..node_count).for_each(|node| cluster.crash_node(node));
+        (1..live_count).for_each(|node| cut_off_follower(&cluster, node));
+        assert_uploads_succeed(&mut cluster, expected_up_count).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_off_node_is_marked_up_when_others_fail() {
+    let mut cluster = start_cluster(5).await;
+    cut_off_follower(&cluster, 3);
+    assert_uploads_succeed(&mut cluster, 4).await;
+    [1, 2].into_iter().for_each(|node| cluster.crash_node(node));
+    assert_uploads_succeed(&mut cluster, 3).await;
+}
