@@ -8,7 +8,7 @@ use crate::consensus::{Consensus, ConsensusOptions, LogWrite, Packet, SavedState
 use crate::entry::Applicant;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
-use crate::rollback::{report_lost_entries, wait_for_rolled_back_majority};
+use crate::rollback::{Survey, report_lost_entries};
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
 use crate::snapshot::fetch_diverged_state;
 use crate::state::{Membership, State};
@@ -193,25 +193,27 @@ impl Supervisor {
                     }
                     driver.consensus.cancel_termination();
                 }
-                Termination::RolledBack { sync_count } => {
+                Termination::RolledBack { reporter, sync_count } => {
                     tracing::warn!("the control log is stale; joining with a new ID");
+                    *shared.surveyed_membership.lock() = state.membership.clone();
                     shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    let voters = state.membership.list_voters();
-                    tokio::select! {
+                    let seeds = options.peers.iter().map(|(node, _)| *node).collect();
+                    let survey = Survey::new(shared, disk, reporter, seeds);
+                    let membership = tokio::select! {
                         biased;
                         admission = self.wait_for_admission(random.random(), random) => {
                             driver.finish_work().await;
                             let saved = self.save_admission(admission, true).await;
                             return Some(LogContents::Intact(saved));
                         }
-                        () = wait_for_rolled_back_majority(shared, &voters) => {}
-                    }
+                        membership = survey.wait_for_rolled_back_majority() => membership,
+                    };
                     tracing::error!(
                         "most voters were restored from old copies; continuing with the newest \
                          copy of the control log, without what was acknowledged after the copies"
                     );
                     driver.consensus.set_time(Instant::now());
-                    driver.consensus.accept_rollback(sync_count);
+                    driver.consensus.accept_rollback(sync_count, membership);
                 }
             }
         }

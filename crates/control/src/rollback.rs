@@ -7,10 +7,11 @@ use crate::Command;
 use crate::consensus::Consensus;
 use crate::entry::{Payload, flatten_command};
 use crate::shared::Shared;
-use crate::state::State;
-use hashfold_model::{DiskId, wire};
+use crate::state::{Membership, State};
+use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -19,12 +20,18 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-struct GetRollbackStatus;
+struct GetRollbackStatus {
+    membership_version: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 struct RollbackStatus {
     is_rolled_back: bool,
     has_lease: bool,
+    /// False while the node replays its log, or has none.
+    has_membership: bool,
+    /// `Some` if its version exceeds the request's.
+    newer_membership: Option<Arc<Membership>>,
 }
 
 impl Rpc for GetRollbackStatus {
@@ -35,25 +42,72 @@ impl Rpc for GetRollbackStatus {
 
 pub fn register_handlers(shared: &Arc<Shared>) {
     let node = shared.clone();
-    shared.transport.register(move |_, GetRollbackStatus| {
+    shared.transport.register(move |_, request: GetRollbackStatus| {
+        let is_rolled_back = node.is_rolled_back.load(Ordering::SeqCst);
+        let membership = match is_rolled_back {
+            true => node.surveyed_membership.lock().clone(),
+            false => node.state.borrow().membership.clone(),
+        };
         std::future::ready(RollbackStatus {
-            is_rolled_back: node.is_rolled_back.load(Ordering::SeqCst),
+            is_rolled_back,
             has_lease: node.has_lease(),
+            has_membership: !membership.members.is_empty(),
+            newer_membership: Some(membership).filter(|m| m.version > request.membership_version),
         })
     });
 }
 
-/// Returns once every voter answers, none serves, and those with current disks are no majority. A
-/// silent voter may have the only copy of an entry.
-pub async fn wait_for_rolled_back_majority(shared: &Shared, voters: &[DiskId]) {
-    let local_index = shared.transport.get_local_index();
-    'survey: loop {
-        tokio::time::sleep(SURVEY_INTERVAL).await;
-        let mut current_count = 0;
-        for &(node, _) in voters.iter().filter(|(node, _)| *node != local_index) {
-            match shared.transport.call(node, GetRollbackStatus, CALL_TIMEOUT).await {
-                Ok(RollbackStatus { has_lease: true, .. }) => continue 'survey,
-                Ok(status) => current_count += usize::from(!status.is_rolled_back),
+/// Asks the peers of a rolled-back node whether it may continue from its old copy. The copy's own
+/// membership proves nothing, since the cluster may have grown after it.
+pub struct Survey<'a> {
+    shared: &'a Shared,
+    disk: DiskId,
+    /// The peer that reported the rollback, until it has answered with a membership.
+    reporter: Option<NodeIndex>,
+    seeds: Vec<NodeIndex>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(
+        shared: &'a Shared,
+        disk: DiskId,
+        reporter: NodeIndex,
+        seeds: Vec<NodeIndex>,
+    ) -> Self {
+        Self { shared, disk, reporter: Some(reporter), seeds }
+    }
+
+    /// Returns the newest membership once two successive rounds have found a rolled-back majority in
+    /// it. In the first, a rolled-back peer may not have learned the newest membership itself.
+    pub async fn wait_for_rolled_back_majority(mut self) -> Arc<Membership> {
+        let mut confirmed_version = None;
+        loop {
+            let membership = self.shared.surveyed_membership.lock().clone();
+            let Some(is_confirmed) = self.run_round(&membership).await else { continue };
+            if is_confirmed && confirmed_version == Some(membership.version) {
+                return membership;
+            }
+            confirmed_version = is_confirmed.then_some(membership.version);
+            tokio::time::sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// Whether every voter answers, no node serves, and the voters with current disks are no majority.
+    /// A silent voter may have the only copy of an entry. `None` if a peer had a newer membership.
+    async fn run_round(&mut self, membership: &Membership) -> Option<bool> {
+        let configuration = membership.get_configuration();
+        let voter_sets = [&configuration.voters, &configuration.outgoing_voters];
+        let voters = voter_sets.into_iter().flatten().map(|(node, _)| *node);
+        let required_nodes = Vec::from_iter(self.reporter.into_iter().chain(voters));
+        let other_nodes = membership.members.keys().chain(&self.seeds);
+        let nodes = Vec::from_iter(required_nodes.iter().chain(other_nodes).copied());
+        let mut asked_nodes = BTreeSet::from([self.disk.0]);
+        let mut current_nodes = BTreeSet::new();
+        for node in nodes.into_iter().filter(|node| asked_nodes.insert(*node)) {
+            let request = GetRollbackStatus { membership_version: membership.version };
+            let status = match self.shared.transport.call(node, request, CALL_TIMEOUT).await {
+                Ok(status) => status,
+                Err(_) if !required_nodes.contains(&node) => continue,
                 Err(error) => {
                     tracing::warn!(
                         node,
@@ -61,13 +115,35 @@ pub async fn wait_for_rolled_back_majority(shared: &Shared, voters: &[DiskId]) {
                         "not serving: the data directory is an old copy, and a voter does not \
                          answer; if most nodes were restored, all of them must run"
                     );
-                    continue 'survey;
+                    return Some(false);
                 }
+            };
+            self.reporter.take_if(|reporter| *reporter == node && status.has_membership);
+            if status.has_lease {
+                return Some(false);
+            } else if let Some(newer) = status.newer_membership {
+                self.adopt_membership(newer);
+                return None;
             }
+            current_nodes.extend((!status.is_rolled_back).then_some(node));
         }
-        if current_count <= voters.len() / 2 {
-            return;
+        let lacks_majority = |voters: &Vec<DiskId>| {
+            let current_voters = voters.iter().filter(|(node, _)| current_nodes.contains(node));
+            !voters.is_empty() && current_voters.count() <= voters.len() / 2
+        };
+        Some(
+            self.reporter.is_none()
+                && !membership.is_retired(self.disk)
+                && voter_sets.into_iter().any(lacks_majority),
+        )
+    }
+
+    fn adopt_membership(&self, membership: Arc<Membership>) {
+        for (&node, member) in membership.members.iter().filter(|(n, _)| **n != self.disk.0) {
+            let address = member.descriptor.address.clone();
+            self.shared.transport.set_member((node, member.incarnation), address);
         }
+        *self.shared.surveyed_membership.lock() = membership;
     }
 }
 

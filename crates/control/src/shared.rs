@@ -1,7 +1,7 @@
 //! What the driver publishes to the rest of the node. No reader waits for the driver.
 
 use crate::consensus::BarrierProgress;
-use crate::state::{Faults, State};
+use crate::state::{Faults, Membership, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use hashfold_model::{ClusterView, NodeIndex};
@@ -56,6 +56,8 @@ pub struct Shared {
     pub wakeup: Arc<Notify>,
     /// A peer has reported a rollback of this node's disk, and the node has had no lease since.
     pub is_rolled_back: AtomicBool,
+    /// The newest that this node has heard of after a rollback. `state` may be older or empty.
+    pub surveyed_membership: Mutex<Arc<Membership>>,
     /// See [`crate::Control::is_removed`].
     pub is_removed: AtomicBool,
 }
@@ -85,6 +87,7 @@ impl Shared {
             is_cut_off: AtomicBool::new(false),
             wakeup,
             is_rolled_back: AtomicBool::new(false),
+            surveyed_membership: Mutex::default(),
             is_removed: AtomicBool::new(false),
         }
     }

@@ -48,8 +48,8 @@ impl Consensus {
             Body::PollReply(reply) => self.handle_poll_reply(from, reply),
             Body::CounterRegression { disk, stamp } => {
                 if disk == self.disk && stamps::indicates_rollback(stamp, self.stamp) {
-                    self.termination =
-                        Some(Termination::RolledBack { sync_count: stamp.sync_count });
+                    let (reporter, sync_count) = (from.0, stamp.sync_count);
+                    self.termination = Some(Termination::RolledBack { reporter, sync_count });
                 }
             }
             Body::Retired { disk, successor_address } if disk == self.disk => {

@@ -31,7 +31,7 @@ pub use persistence::{LogUpdate, LogWrite};
 
 use crate::entry::{Applicant, Position};
 use crate::options::{Timeouts, Tuning};
-use crate::state::{Configuration, State};
+use crate::state::{Configuration, Membership, State};
 use hashfold_model::{DiskId, NodeIndex, Set};
 use message::{Body, Envelope, Stamp};
 use raft::StateRole;
@@ -40,6 +40,7 @@ use raft_adapter::{LogTail, Raft, decode_id};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use router::Route;
+use std::sync::Arc;
 use tokio::time::Instant;
 
 /// A message with its receivers.
@@ -74,9 +75,10 @@ pub struct ConsensusOptions {
 pub enum Termination {
     /// The disk has been replaced, or its log is inconsistent. The node joins again.
     StaleDisk,
-    /// A peer has seen `sync_count` of this disk, which has less. The node joins again, unless too
-    /// few voters are left to admit it.
+    /// `reporter` has seen `sync_count` of this disk, which has less. The node joins again, unless
+    /// too few voters are left to admit it.
     RolledBack {
+        reporter: NodeIndex,
         sync_count: u64,
     },
     /// `leader` says that this node has applied entries that the cluster has lost.
@@ -129,6 +131,8 @@ pub struct Consensus {
     lease: lease::Lease,
     persistence: persistence::Persistence,
     poll: Option<poll::Poll>,
+    /// The newest that a poll or a survey has found. A later poll must not ask fewer voters.
+    polled_membership: Arc<Membership>,
     /// `None` until the first poll completes.
     vote_requirement: Option<poll::VoteRequirement>,
     proposer: proposer::Proposer,
@@ -192,6 +196,7 @@ impl Consensus {
             lease: lease::Lease::default(),
             persistence: persistence::Persistence::new(now, ballot, commit_index),
             poll: None,
+            polled_membership: Default::default(),
             vote_requirement: None,
             proposer: proposer::Proposer::default(),
             router: router::Router::new(disk.0),

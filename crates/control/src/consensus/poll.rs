@@ -56,6 +56,12 @@ impl Consensus {
     }
 
     pub(super) fn start_poll(&mut self, start_at: Instant) {
+        let (membership, voters) = if self.polled_membership.version > self.state.membership.version
+        {
+            (self.polled_membership.clone(), self.polled_membership.get_configuration().voters)
+        } else {
+            (self.state.membership.clone(), self.configuration.voters.clone())
+        };
         let query_id = self.allocate_id();
         self.poll = Some(Poll {
             id: query_id,
@@ -63,8 +69,8 @@ impl Consensus {
             attempt_count: 0,
             replied: BTreeSet::new(),
             requirement: VoteRequirement::default(),
-            membership: self.state.membership.clone(),
-            voters: self.configuration.voters.clone(),
+            membership,
+            voters,
             newer_peer: None,
             ends_at: None,
         });
@@ -123,7 +129,15 @@ impl Consensus {
             poll.voters = membership.get_configuration().voters;
             poll.membership = membership;
         }
-        if poll.replied.len() >= poll.membership.members.len() {
+        // A seed that was never a member may have joined after this disk was copied.
+        let is_awaited_seed = |node: &NodeIndex| {
+            !poll.membership.members.contains_key(node)
+                && !poll.membership.removed.contains_key(node)
+                && poll.replied.iter().all(|(replier, _)| replier != node)
+        };
+        if poll.replied.len() >= poll.membership.members.len()
+            && !self.seed_peers.iter().any(is_awaited_seed)
+        {
             poll.ends_at = Some(self.now);
         } else if poll.ends_at.is_none() && poll.has_quorum() {
             poll.ends_at = Some(self.now + self.timeouts.election);
@@ -160,7 +174,8 @@ impl Consensus {
     }
 
     fn complete_poll(&mut self) {
-        let requirement = self.poll.take().expect("a poll is running").requirement;
+        let Poll { requirement, membership, .. } = self.poll.take().expect("a poll is running");
+        self.polled_membership = membership;
         self.vote_requirement = Some(requirement);
         if requirement.term > self.raft.term {
             self.step_down(requirement.term);

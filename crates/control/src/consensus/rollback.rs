@@ -2,8 +2,9 @@
 
 use super::{Consensus, LogUpdate};
 use crate::entry::Entry;
-use crate::state::State;
+use crate::state::{Membership, State};
 use rand::RngExt;
+use std::sync::Arc;
 
 /// Exceeds what any other peer has seen of the disk.
 const SYNC_COUNT_MARGIN: u64 = 1 << 32;
@@ -13,13 +14,15 @@ impl Consensus {
         self.termination = None;
     }
 
-    /// Continues from the old copy of the disk. The new poll lets only the longest log win.
-    pub fn accept_rollback(&mut self, known_sync_count: u64) {
+    /// Continues from the old copy of the disk. The new poll lets only the longest log win. It
+    /// asks the voters of `membership`, since those of the copy may be few of them.
+    pub fn accept_rollback(&mut self, known_sync_count: u64, membership: Arc<Membership>) {
         let sync_count = known_sync_count.max(self.stamp.sync_count) + SYNC_COUNT_MARGIN;
         self.stamp.process_nonce = self.random.random();
         (self.stamp.initial_sync_count, self.stamp.sync_count) = (sync_count, sync_count);
         self.step_down(self.raft.term + 1);
         (self.termination, self.vote_requirement) = (None, None);
+        self.polled_membership = membership;
         self.start_poll(self.now);
     }
 

@@ -130,3 +130,55 @@ async fn restored_majority_waits_for_the_voter_with_the_newest_log() {
     cluster.wait_until_settled().await;
     cluster.assert_published(0..5).await;
 }
+
+/// Copies the disks of `copied_count` founders, grows the cluster, stops it, and restores the copies.
+async fn restore_founders_after_growth(copied_count: u32, node_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_tuned(copied_count, seed, Tuning::default()).await;
+    cluster.publish_range(0, 0..10).await;
+    (0..copied_count).for_each(|node| cluster.crash_node(node));
+    let snapshots = Vec::from_iter(cluster.disks.values().map(|disk| disk.take_snapshot()));
+    start_nodes(&mut cluster, 0..node_count).await;
+    cluster.wait_until_settled().await;
+    cluster.publish_range(0, 10..20).await;
+    for _ in 0..2 {
+        cluster.restart_all_nodes().await;
+        cluster.wait_until_settled().await;
+    }
+    (0..node_count).for_each(|node| cluster.crash_node(node));
+    for (node, snapshot) in (0..).zip(&snapshots) {
+        cluster.disks[&node].roll_back(snapshot);
+    }
+    cluster.founder_count = node_count;
+    cluster
+}
+
+/// The nodes from `early_count` on start late. In the last two cases the current disks are no majority.
+#[tokio::test(start_paused = true)]
+async fn old_copies_of_a_smaller_cluster_wait_for_the_later_voters() {
+    for (copied_count, early_count, node_count) in [(1, 3, 5), (2, 3, 5), (3, 4, 5), (2, 3, 4)] {
+        for seed in 0..4 {
+            let mut cluster = restore_founders_after_growth(copied_count, node_count, seed).await;
+            start_nodes(&mut cluster, copied_count..early_count).await;
+            sleep(Duration::from_secs(2)).await;
+            start_nodes(&mut cluster, 0..copied_count).await;
+            for _ in 0..3000 {
+                let is_ready = cluster.processes.values().any(|process| process.control.is_ready());
+                assert!(!is_ready, "copied_count {copied_count} of {node_count}, seed {seed}");
+                sleep(Duration::from_millis(10)).await;
+            }
+            start_nodes(&mut cluster, early_count..node_count).await;
+            cluster.wait_until_settled().await;
+            cluster.assert_published(0..20).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_the_only_voter_follows_the_second_voter() {
+    for seed in 0..4 {
+        let mut cluster = restore_founders_after_growth(1, 2, seed).await;
+        start_nodes(&mut cluster, 0..2).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..20).await;
+    }
+}
