@@ -101,11 +101,18 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "underflow": lambda x: catch_error(lambda: np.exp(x * -1e3)),
     "cast": lambda x: catch_error(lambda: (x * np.nan).astype(int)),
     "warning": catch_warning,
+    "deviation": lambda x: catch_error(lambda: np.nanstd(x) + np.nanvar(x.astype(int))),
+    "deviation in xarray": lambda x: xr.DataArray(x, {"time": TIMES}).std().item(),
+    "output that fits": lambda x: np.maximum(0, x.astype("int64"), out=np.zeros(len(x), int)).sum(),
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "in place": multiply_in_place,
     "assignment": assign_times,
     "fill value": lambda x: np.full(2, x[1] * 1e12, int)[0],
     "at": add_at_index,
+    "wide operand": lambda x: np.zeros(len(x), int).__iadd__((x * 1e12).astype(int)).max(),
+    "narrow sums": lambda x: np.cumsum((x * 1e12).astype(int), out=np.zeros(len(x), int))[-1],
+    "narrow maxima": lambda x: np.maximum(0, (x * 1e12).astype(int), np.zeros(len(x), int)).max(),
+    "insertion": lambda x: np.insert(np.zeros(3, int), 0, (x * 1e12).astype(int)[1])[0],
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
 }

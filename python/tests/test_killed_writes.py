@@ -183,6 +183,61 @@ def test_write_of_whole_arrays_keeps_a_concurrent_append(
     assert load_store(store).pr[:, 0].values.tolist() == [0, 0, 0, 0, 108, 110]
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_region_keeps_a_concurrent_append_to_its_last_chunk(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, zarr_format: int
+) -> None:
+    SERIES.isel(time=slice(3)).to_zarr(store, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    write_before_commit(
+        monkeypatch, lambda: lazy.isel(time=[3, 4, 5]).to_zarr(store, append_dim="time")
+    )
+    (lazy.isel(time=slice(3)) * 0).drop_vars("x").to_zarr(store, region={"time": slice(3)})
+    assert load_store(store).pr[:, 0].values.tolist() == [0, 0, 0, 106, 108, 110]
+
+
+def test_new_variable_is_refused_after_a_concurrent_append(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    SERIES.isel(time=slice(4)).to_zarr(store, encoding=CHUNK_ENCODING)
+    write_before_commit(
+        monkeypatch, lambda: lazy.isel(time=[4, 5]).to_zarr(store, append_dim="time")
+    )
+    with pytest.raises(ValueError, match="time"):
+        lazy.isel(time=slice(4))[["pr"]].rename(pr="other").to_zarr(store, mode="a")
+    xr.testing.assert_equal(load_store(store), SERIES)
+
+
+def test_pattern_omits_a_file_that_a_killed_write_did_not_add(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    (directory := tmp_path / "output").mkdir()
+    SERIES.isel(time=[0]).to_netcdf(directory / "0.nc")
+    with copy_after_each_rename(directory, tmp_path / "copies"):
+        parts = [lazy.isel(time=[index]) for index in (1, 2)]
+        xr.save_mfdataset(parts, [directory / "1.nc", directory / "2.nc"])
+    copies = (tmp_path / "copies").iterdir()
+    assert {hashfold.open_dataset(copy / "*.nc").sizes["time"] for copy in copies} == {1, 3}
+
+
+def test_placeholders_keep_the_earlier_chunks_through_repeated_failures(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse_link(*_: Any) -> None:
+        raise OSError(errno.EPERM, "the file system has no symbolic links")
+
+    monkeypatch.setattr(Path, "symlink_to", refuse_link)
+    SERIES.to_zarr(store, encoding=CHUNK_ENCODING)
+    earlier_files, placeholder_count = read_files(store), 0
+    for index in (2, 3):
+        with fail_changes(index, is_permanent=True), pytest.raises(hashfold.HashfoldError):
+            (lazy + 1).to_zarr(store, mode="a")
+        for name, contents in read_files(store).items():
+            if name in earlier_files and contents.startswith(b"<hashfold:"):
+                assert earlier_files[name] in contents
+                placeholder_count += 1
+    assert placeholder_count > 0
+
+
 def test_second_of_two_concurrent_local_appends_is_refused(
     lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

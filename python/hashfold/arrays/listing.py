@@ -159,8 +159,8 @@ def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.ELOOP):
                 raise
-            # A broken link stands for a file that is lost.
-            if is_last and os.path.islink(path):
+            # A broken link stands for a file that is lost, unless a killed write left it.
+            if is_last and os.path.islink(path) and not find_transaction(Path(path)):
                 raise
     return matches
 

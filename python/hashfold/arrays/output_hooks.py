@@ -336,6 +336,9 @@ def write_zarr_variables(
             writer.store.overwritten_paths.update(
                 existing[name].path for name in variables if name in existing
             )
+            # A new variable must have the lengths of the others.
+            if not variables.keys() <= existing.keys():
+                writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
         if existing:
             appending.check_time_units(store, variables)
         choose_encodings(writer, store, variables)

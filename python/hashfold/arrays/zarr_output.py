@@ -259,6 +259,12 @@ class ZarrWriter:
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
         self.store.prepare_array(target.path)
+        axes = zip(start, source.shape, target.shape, target.shards or target.chunks, strict=True)
+        # Zarr pads a last chunk without reading it, which would erase a concurrent append.
+        if target.path in self.store.overwritten_paths and any(
+            index + length > end - end % step for index, length, end, step in axes
+        ):
+            self.store.fixed_arrays[target.path] = target
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
@@ -289,6 +295,7 @@ class ZarrWriter:
         if isinstance(self.store, StagedDirectory) or self.store.has_shared_changes():
             self.store.lock_target()
         self.store.merge_metadata()
+        self.store.check_fixed_arrays()
         self.store.check_updated_chunks()
         for path, zarr_format, _ in self.attribute_changes:
             set_computation(self.store.target, path, zarr_format, "", self._backups)

@@ -98,9 +98,13 @@ def hash_buffer(value: Buffer | None) -> bytes | None:
     return None if value is None else hashlib.sha256(value.to_bytes()).digest()
 
 
+def is_placeholder(value: Buffer) -> bool:
+    return value[: len(PLACEHOLDER_MARK)].to_bytes() == PLACEHOLDER_MARK
+
+
 def unwrap_placeholder(key: str, value: Buffer | None) -> Buffer | None:
     """The earlier chunk that a placeholder holds, or else `value`."""
-    if value is None or value[: len(PLACEHOLDER_MARK)].to_bytes() != PLACEHOLDER_MARK:
+    if value is None or not is_placeholder(value):
         return value
     kind, _, contents = value.to_bytes()[len(PLACEHOLDER_MARK) :].partition(b":")
     if kind == b"replaced":
@@ -145,6 +149,8 @@ class StagedStore(Store):
         self._target_lock: contextlib.ExitStack | None = None
         # The existing arrays whose values this write replaces, not those that it appends to.
         self.overwritten_paths: set[str] = set()
+        # The existing arrays, as this write read them, that must not grow before its commit.
+        self.fixed_arrays: dict[str, Any] = {}
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -247,7 +253,20 @@ class StagedStore(Store):
     def has_shared_changes(self) -> bool:
         """Whether another writer, even of another region or group, may change the same keys."""
         names = (key.rpartition("/")[2] for key in self._staged_keys)
-        return bool(self._list_updated_chunks()) or any(name in METADATA_NAMES for name in names)
+        return bool(self._list_updated_chunks() or self.fixed_arrays) or any(
+            name in METADATA_NAMES for name in names
+        )
+
+    def check_fixed_arrays(self) -> None:
+        for path, array in self.fixed_arrays.items():
+            current = zarr.open_array(
+                self.target, path=path, mode="r", zarr_format=array.metadata.zarr_format
+            )
+            if current.shape != array.shape:
+                raise ConcurrentWriteError(
+                    f"another writer changed the shape of {self}/{path} from {array.shape} to "
+                    f"{current.shape} during this write; repeat the write"
+                )
 
     def check_updated_chunks(self) -> None:
         """Another region may share a chunk with this one."""
@@ -297,14 +316,14 @@ class StagedStore(Store):
         return chunk_keys if len(chunk_keys) > 1 else set()
 
     def _create_placeholder(self, key: str, earlier: Buffer | None) -> Buffer:
-        """It holds the `earlier` chunk if repeating the write needs that."""
-        contents = b"replaced:"
+        """It holds the `earlier` chunk, which may be the only copy of the write's own input."""
         if key in self._read_hashes:
             earlier = unwrap_placeholder(key, earlier)
             contents = b"absent:" if earlier is None else b"earlier:" + earlier.to_bytes()
-        elif earlier is not None and len(earlier) == len(contents) + 2 * len(PLACEHOLDER_MARK):
-            # Only its size keeps an uncompressed chunk from being decoded.
-            contents += b" "
+        elif earlier is not None and is_placeholder(earlier):
+            return earlier
+        else:
+            contents = b"replaced:" + (b"" if earlier is None else earlier.to_bytes())
         return create_buffer(PLACEHOLDER_MARK + contents + PLACEHOLDER_MARK)
 
     def publish_manifests(self) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from hashfold.functions.integers import rebind_reductions, wrap_attribute
+from hashfold.functions.integers import get_selection, rebind_reductions, wrap_attribute
 
 # By the keys of `numpy.errstate`: NumPy's description and status flag.
 ERROR_KINDS = {
@@ -114,7 +114,7 @@ def wrap_call(original: Any) -> Any:
         name = ufunc.__name__
         if id(vars(np).get(name)) != id(ufunc) or (ufunc.signature and name != "matmul"):
             return function()
-        is_selected = np.asarray(options.get("where", True))
+        is_selected = np.asarray(get_selection(options))
         return call_and_report(function, name, arguments[: ufunc.nin], is_selected)
 
     return call_ufunc

@@ -61,6 +61,17 @@ def raise_overflow(operation: str) -> None:
     raise state.errors[-1]
 
 
+def get_selection(options: Any) -> Any:
+    """A ufunc's `where`, for which NumPy's own functions may pass their marker of no value."""
+    selection = options.get("where", True)
+    return True if selection is vars(np)["_NoValue"] else selection
+
+
+def has_int32_output(options: Any) -> bool:
+    output = options.get("out")
+    return is_int32(output[0] if isinstance(output, tuple) else output)
+
+
 def call_widened(function: Callable[..., Any], operands: Sequence[Any], options: Any) -> Any:
     operands = [
         item if isinstance(item, str) else np.asanyarray(item).astype(np.int64) for item in operands
@@ -90,19 +101,37 @@ def call_arithmetic(
         if is_int32(narrow):
             is_changed = narrow != call_widened(function, plain, operands_options)
             is_reduced = np.shape(narrow) != np.shape(options.get("where"))
-            if np.any(is_changed if is_reduced else is_changed & options.get("where", True)):
+            if np.any(is_changed if is_reduced else is_changed & get_selection(options)):
                 raise_overflow("an operation in place or with `out`")
+    return call_with_output(function, operands, options)
+
+
+def call_with_output(function: Callable[..., Any], operands: Sequence[Any], options: Any) -> Any:
+    """Fails if an `out` of 32 bits would truncate the result of wider operands."""
+    if has_int32_output(options) and any(map(is_wide, operands)):
+        wide = function(
+            *operands, **{key: options[key] for key in options.keys() - {"out", "where"}}
+        )
+        is_reduced = np.shape(wide) != np.shape(get_selection(options))
+        if is_truncated(wide if is_reduced else np.where(get_selection(options), wide, 0)):
+            raise_overflow("an operation in place or with `out`")
     return function(*operands, **options)
+
+
+def is_wide(value: Any) -> bool:
+    return isinstance(value, (np.ndarray, np.generic)) and not np.can_cast(value.dtype, np.int32)
 
 
 def wrap_call(original: Any) -> Any:
     ufuncs = {getattr(np, name) for name in UFUNC_NAMES.split()}
 
     def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
-        if ufunc not in ufuncs or (arguments and is_float(arguments[0])):
-            return original(ufunc, *arguments, **options)
-        if len(arguments) == ufunc.nin + 1:
+        if len(arguments) == ufunc.nin + 1 and ufunc.nout == 1:
             arguments, options = arguments[:-1], options | {"out": arguments[-1]}
+        if ufunc not in ufuncs or (arguments and is_float(arguments[0])):
+            if "out" in options and ufunc.nout == 1:
+                return call_with_output(functools.partial(original, ufunc), arguments, options)
+            return original(ufunc, *arguments, **options)
         return call_arithmetic(functools.partial(original, ufunc), arguments, options)
 
     return call_ufunc
@@ -253,6 +282,8 @@ def install_checks() -> None:
         wrap_attribute(owner, "astype", wrap_conversion)
     for name in ("array", "asarray", "asanyarray", "ascontiguousarray"):
         wrap_attribute(np, name, wrap_conversion)
+    # `numpy.insert` converts its values by this.
+    wrap_attribute(sys.modules["numpy.lib._function_base_impl"], "array", wrap_conversion)
 
 
 def run_function(function: Callable[[], None], names_int32: bool) -> None:
