@@ -17,9 +17,13 @@ The checks took NumPy's marker for an omitted `where` as a mask.
 
 `get_selection` reads it as `True`.
 
+The same test found four more calls that the integer checks broke, and they work again: `np.int_` dropped a mask, and `np.einsum`
+with an ellipsis in a list, `np.dot` with a positional `out`, and `np.copyto` with an unselected large element failed.
+
 ## Test
 
-The cases "deviation" and "deviation in xarray" in `python/tests/numeric_cases.py`.
+The cases "deviation", "masked constructor", "einsum with lists", "dot with output" and "selected copy" in
+`python/tests/numeric_cases.py`.
 
 ## Cost
 

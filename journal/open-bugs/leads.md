@@ -10,9 +10,16 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
+- In a user's function, `array.flat[:] = values` and `astype(np.uint)` still truncate to 32 bits without an error.
+- A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
+  `TMPDIR`s share no lock, and the second of two writers that create one store may replace the root's attributes.
 
 ## Hangs, refusals and costs
 
+- In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error.
+- `put` of a directory fails on the links that a killed `save_mfdataset` left, until the next write removes them.
+- A larger worker that a step has excluded once stays excluded, so the step may be aborted. `verify` of a step fails if only its
+  executor has the memory.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.

@@ -51,6 +51,17 @@ def assign_times(values: Any) -> Any:
     return result[1]
 
 
+def multiply_with_sublists(values: Any) -> Any:
+    arguments: list[Any] = [np.arange(9), [..., 0]] * 2
+    return np.einsum(*arguments)
+
+
+def copy_selected(values: Any) -> Any:
+    result = np.zeros(2, int)
+    np.copyto(result, np.array([7, 10**12], "int64"), where=np.array([True, False]))
+    return result.sum()
+
+
 def add_at_index(values: Any) -> Any:
     totals = np.zeros(1, int)
     np.add.at(totals, np.zeros(len(values), int), 10**7)
@@ -101,6 +112,10 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "underflow": lambda x: catch_error(lambda: np.exp(x * -1e3)),
     "cast": lambda x: catch_error(lambda: (x * np.nan).astype(int)),
     "warning": catch_warning,
+    "masked constructor": lambda x: np.int_(np.ma.masked_greater(x + 1, 1)).sum(),
+    "einsum with lists": multiply_with_sublists,
+    "dot with output": lambda x: np.dot(np.eye(2, dtype=int), [3, 4], np.zeros(2, int)).sum(),
+    "selected copy": copy_selected,
     "deviation": lambda x: catch_error(lambda: np.nanstd(x) + np.nanvar(x.astype(int))),
     "deviation in xarray": lambda x: xr.DataArray(x, {"time": TIMES}).std().item(),
     "output that fits": lambda x: np.maximum(0, x.astype("int64"), out=np.zeros(len(x), int)).sum(),

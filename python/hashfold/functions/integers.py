@@ -72,9 +72,15 @@ def has_int32_output(options: Any) -> bool:
     return is_int32(output[0] if isinstance(output, tuple) else output)
 
 
+def is_subscript(value: Any) -> bool:
+    """Whether `value` can only be a description of axes for `numpy.einsum`."""
+    is_list = isinstance(value, (list, tuple))
+    return isinstance(value, str) or (is_list and any(item is ... for item in value))
+
+
 def call_widened(function: Callable[..., Any], operands: Sequence[Any], options: Any) -> Any:
     operands = [
-        item if isinstance(item, str) else np.asanyarray(item).astype(np.int64) for item in operands
+        item if is_subscript(item) else np.asanyarray(item).astype(np.int64) for item in operands
     ]
     return function(*operands, **options | ({"dtype": np.int64} if "dtype" in options else {}))
 
@@ -162,6 +168,8 @@ def wrap_reduction(names: Sequence[str], original: Any) -> Any:
 
 def wrap_product(operand_count: int | None, original: Any) -> Any:
     def multiply_arrays(*arguments: Any, **options: Any) -> Any:
+        if original.__name__ == "dot" and len(arguments) == 3:
+            arguments, options = arguments[:-1], options | {"out": arguments[-1]}
         operands = arguments[:operand_count]
         rest = arguments[len(operands) :]
         return call_arithmetic(
@@ -247,7 +255,8 @@ def wrap_assignment(original: Any) -> Any:
 
 def wrap_copy(original: Any) -> Any:
     def copy_elements(dst: Any, src: Any, *arguments: Any, **options: Any) -> None:
-        if is_int32(dst) and is_truncated(src):
+        selection = arguments[1] if len(arguments) > 1 else get_selection(options)
+        if is_int32(dst) and is_truncated(src) and is_truncated(np.where(selection, src, 0)):
             raise_overflow("a fill value or a copy")
         original(dst, src, *arguments, **options)
 
@@ -256,7 +265,7 @@ def wrap_copy(original: Any) -> Any:
 
 def wrap_constructor(_: Any) -> Any:
     """The original would call this again."""
-    return lambda _type, value=0, /: np.array(value, np.int32)[()]
+    return lambda _type, value=0, /: np.array(value, np.int32, subok=True)[()]
 
 
 def install_checks() -> None:

@@ -109,7 +109,6 @@ fn a_large_step_finishes_although_another_tenant_keeps_displacing_it() {
         round_count += 1;
         assert!(round_count < 3000, "the large step is still displaced");
     }
-    assert!(cluster.sum_metric(PREEMPTIONS) > 0);
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# An endless step above its share delays another tenant's steps
+
+An endless step holds 500 of a node's 671 MB, and another tenant runs steps of 250 MB. Some of those wait for 2, 4, 8 and then 16 s,
+although a step within its tenant's share should start at once. This is the cost of [the reserved periods](../bugs/large-step-starves.md),
+without which a finite large step never finishes.
+
+On one node both cannot hold: the two steps do not fit together, an execution cannot be paused, and nothing shows whether the large one
+is finite. A delay is the smaller harm. In a cluster, a worker could instead return the waiting step to its coordinator, so that it runs
+on another node. That is not built.
