@@ -100,15 +100,22 @@ fn repeated_preemptions_earn_an_endless_step_no_protection_from_steps_within_the
 #[test]
 fn a_large_step_finishes_although_another_tenant_keeps_displacing_it() {
     let cluster = start_cluster("2", &MEMORY);
-    let command = "allocate 500000000 spin 3000000000";
-    let status = submit_steps(&cluster, ("large", "submit"), command, 1).get_last_record();
-    let mut round_count = 0;
-    // No small step fits beside the large one.
-    while cluster.get_job_status(get_text(&status, "job"))["state"] != "succeeded" {
-        expect_echo(&cluster, &format!("small-{round_count}"), "allocate 250000000", 1);
-        round_count += 1;
-        assert!(round_count < 3000, "the large step is still displaced");
+    let (command, mut round_count) = ("allocate 500000000 spin 3000000000", 0);
+    // A large step that ends before it is displaced shows nothing, so another follows it.
+    for attempt in 0..10 {
+        let tenant = format!("large-{attempt}");
+        let status = submit_steps(&cluster, (&tenant, "submit"), command, 1).get_last_record();
+        while cluster.get_job_status(get_text(&status, "job"))["state"] != "succeeded" {
+            // No small step fits beside the large one.
+            expect_echo(&cluster, &format!("small-{round_count}"), "allocate 250000000", 1);
+            round_count += 1;
+            assert!(round_count < 3000, "the large step is still displaced");
+        }
+        if cluster.sum_metric(PREEMPTIONS) > 0 {
+            return;
+        }
     }
+    panic!("no large step was displaced");
 }
 
 #[test]
