@@ -124,12 +124,24 @@ fn a_new_coordinator_does_not_count_the_earlier_steps_again() {
     // The coordinator copies its timeline to other nodes once a second.
     let end_us = get_count(&fetch_timeline(), "duration_us") + 3_000_000;
     wait_until("a copy of the timeline", || get_count(&fetch_timeline(), "duration_us") > end_us);
+    let read_execution_count = |index| {
+        let endpoint = cluster.get_node(index).endpoint;
+        let body = send_request(&endpoint, Some(&token), "GET /metrics", b"").body;
+        let text = String::from_utf8(body).unwrap();
+        let count = text.lines().find_map(|line| line.strip_prefix("hashfold_executions_total "));
+        count.unwrap().parse::<f64>().unwrap() as u64
+    };
+    let killed_count = read_execution_count(1);
     cluster.kill_nodes(&[1]);
     wait_until("another coordinator", || cluster.get_job_status(job)["coordinator"] != 1);
     wait_until("the chain to be found", has_finished_chain);
+    let end_us = get_count(&fetch_timeline(), "duration_us") + 1_000_000;
+    wait_until("the workers' reports", || get_count(&fetch_timeline(), "duration_us") > end_us);
     cluster.expect_success(&["cancel", job]);
     let timeline = fetch_timeline();
     let nodes = timeline["nodes"].as_array().unwrap().iter();
     let execution_count: u64 = nodes.map(|node| get_count(node, "execution_count")).sum();
-    assert!((40..60).contains(&execution_count), "{timeline}");
+    // The chain really runs again if its values were on the killed node.
+    let real_count = killed_count + [0, 2, 3, 4].map(read_execution_count).iter().sum::<u64>();
+    assert!((40..=real_count).contains(&execution_count), "{real_count} executions: {timeline}");
 }
