@@ -1,11 +1,12 @@
 # What the fixes cost
 
-This compares the release 437c4ec with 954c010, which adds the correctness fixes. A one-step job takes about 0.7 ms longer, and
-the next night's upload about 15 ms longer. In the other cases the medians are 2 to 12% higher, but the ranges overlap.
+This compares the release 437c4ec with c19ca60, which adds the correctness fixes. A one-step job takes about 0.9 ms (19%) longer, and
+every timed run of it was slower than every run of the release. The medians of `audit` are 4% higher for the first run, 9% for the upload,
+15% for the next night and 20% for the unchanged graph. Their ranges overlap, but the last three medians lie above the release's range.
 
 ## Method
 
-The machine was an otherwise idle virtual machine on a shared host, with 32 AMD EPYC vCPUs, 126 GiB, ext4 and Linux 6.18.44.
+The machine was an otherwise idle virtual machine on a shared host, with 32 AMD EPYC vCPUs, 125 GiB, ext4 and Linux 6.18.44.
 The compiler was Rust 1.95.0. Each command starts a fresh cluster of 8 nodes with 2 slots, on 16 of the vCPUs. In each commit's checkout:
 
 ```sh
@@ -14,27 +15,45 @@ taskset --cpu-list 0-15 target/release/hashfold-bench audit --data-size 1GB --se
 taskset --cpu-list 0-15 target/release/hashfold-bench latency --seed 41 --hashfold target/release/hashfold
 ```
 
-The commits alternated, 437c4ec first, for one warm-up round and three timed rounds. Every output was correct.
+The commits alternated, 437c4ec first, for one warm-up round and five timed rounds. Every output was correct.
 
 ## Results
 
-Each figure is the median of the three timed runs, with the minimum and maximum, so the table shows every timed run.
-`audit` has 200,000 steps, and a run of `latency` has 300 jobs.
+Each figure is the median of the five timed runs, with the minimum and maximum. `audit` has 200,000 steps, and a run of `latency` has 300 jobs.
+
+| case | 437c4ec | c19ca60 | change | ranges overlap |
+| --- | --- | --- | --- | --- |
+| `audit`, first run, s | 1.394 (1.379 to 1.481) | 1.447 (1.368 to 1.532) | +4% | yes |
+| The same, rooflines | 5.00 (4.81 to 5.52) | 5.32 (5.23 to 5.45) | +6% | yes |
+| The same, CPU µs a step | 77 (77 to 84) | 80 (76 to 83) | +4% | yes |
+| `audit`, unchanged, s | 0.090 (0.083 to 0.095) | 0.108 (0.089 to 0.124) | +20% | yes |
+| `audit`, next night, s | 0.188 (0.182 to 0.212) | 0.217 (0.173 to 0.232) | +15% | yes |
+| `audit`, upload of 1.1 GB, s | 3.118 (2.985 to 3.294) | 3.395 (3.208 to 3.421) | +9% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.124 (0.110 to 0.229) | 0.124 (0.119 to 0.135) | 0% | yes |
+| `latency`, p50, ms | 4.59 (4.27 to 4.86) | 5.47 (4.92 to 6.32) | +19% | no |
+| `latency`, p99, ms | 8.12 (6.42 to 10.45) | 8.51 (7.92 to 12.98) | +5% | yes |
+
+In the warm-up round, 437c4ec and c19ca60 took 1.422 and 1.513 s for the first run, 0.187 and 0.195 s for the next night,
+3.976 and 3.242 s for the upload, and 4.32 and 5.17 ms for the one-step job at p50.
+
+During the unchanged run, whose price is 0, the nodes counted 476 executions (167 to 627) on 437c4ec and 960 (795 to 1,979) on c19ca60.
+That counter includes sampled checks. The cause of the difference was not investigated.
+
+Five runs cannot separate a difference of a few percent from noise. No cost was attributed to a particular fix, and no other
+workload was timed.
+
+## The earlier measurement
+
+954c010 has only the earlier fixes. It was timed by the same method, with three timed rounds. These are the medians:
 
 | case | 437c4ec | 954c010 | change | ranges overlap |
 | --- | --- | --- | --- | --- |
-| `audit`, first run, s | 1.315 (1.243 to 1.416) | 1.395 (1.353 to 1.462) | +6% | yes |
-| The same, rooflines | 4.91 (4.55 to 5.89) | 5.48 (5.00 to 5.56) | +12% | yes |
-| The same, CPU µs a step | 74 (70 to 82) | 80 (77 to 83) | +8% | yes |
-| `audit`, unchanged, s | 0.078 (0.074 to 0.094) | 0.085 (0.081 to 0.092) | +9% | yes |
-| `audit`, next night, s | 0.185 (0.170 to 0.191) | 0.203 (0.177 to 0.213) | +10% | yes |
-| `audit`, upload of 1.1 GB, s | 3.153 (3.122 to 3.172) | 3.202 (3.168 to 3.232) | +2% | yes |
-| `audit`, next night's upload of 21 MB, s | 0.106 (0.106 to 0.114) | 0.121 (0.116 to 0.124) | +14% | no |
-| `latency`, p50, ms | 4.49 (4.15 to 4.64) | 5.19 (5.12 to 5.22) | +16% | no |
-| `latency`, p99, ms | 7.70 (6.83 to 9.25) | 8.27 (7.11 to 8.60) | +7% | yes |
+| `audit`, first run, s | 1.315 | 1.395 | +6% | yes |
+| `audit`, unchanged, s | 0.078 | 0.085 | +9% | yes |
+| `audit`, next night, s | 0.185 | 0.203 | +10% | yes |
+| `audit`, upload of 1.1 GB, s | 3.153 | 3.202 | +2% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.106 | 0.121 | +14% | no |
+| `latency`, p50, ms | 4.49 | 5.19 | +16% | no |
 
-In the warm-up round, 437c4ec and 954c010 took 1.430 and 1.389 s for the first run, 0.186 and 0.180 s for the next night,
-4.150 and 3.208 s for the upload, and 5.02 and 5.34 ms for the one-step job at p50.
-
-Three runs cannot separate a difference of a few percent from noise. No cost was attributed to a particular fix, and no other
-workload was timed.
+The one-step job was thus already 0.7 ms slower there. The extra 15 ms of the next night's upload did not recur. The release's own medians
+in this table differ from those above by up to 17%, so the two measurements do not show what the fixes after 954c010 cost by themselves.
