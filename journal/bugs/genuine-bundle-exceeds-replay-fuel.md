@@ -24,6 +24,5 @@ limit would run for minutes.
 
 ## Cost
 
-A receipt reads the record of every ancestor. Such a bundle from an earlier release still needs `--unlimited`, as does
-one above 3.2 x 10^13 fuel or 4 million thunks.
-`tests/known_bugs/clients/earlier-bundle-exceeds-replay-fuel.py` shows the former.
+A receipt reads the record of every ancestor. A bundle above 3.2 x 10^13 fuel or 4 million thunks needs `--unlimited`.
+Bundles from earlier releases needed [another fix](earlier-bundle-exceeds-replay-fuel.md).

@@ -23,4 +23,5 @@ end no longer need unlimited fuel. `--unlimited` gives the earlier behaviour.
 
 ## Cost
 
-A true receipt of an earlier release that needs more fuel than both its limit and 10^10 needs `--unlimited`. Compilation still has no limit.
+A true receipt of an earlier release that needs more fuel than both its limit and 10^10 needed `--unlimited`, until
+[a later fix](earlier-bundle-exceeds-replay-fuel.md). Compilation still has no limit.

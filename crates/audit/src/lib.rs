@@ -15,4 +15,4 @@ pub use differences::{Difference, find_first_differences};
 pub use envelope::{Envelope, PublicKey, SignatureError, Signer};
 pub use provenance::{Provenance, Source, StoredObjects};
 pub use receipt::{Receipt, ReceiptArgument};
-pub use replay::{Replay, ReplayError, replay_bundle};
+pub use replay::{Ceilings, Replay, ReplayError, replay_bundle};

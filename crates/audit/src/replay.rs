@@ -11,17 +11,20 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 const LIMIT_GROWTH_FACTOR: u64 = 16;
-/// An execution gets the fuel that the receipt states, within these bounds: from a few seconds to
-/// 16 times the default limit.
-const MIN_FUEL_CEILING: u64 = 10_000_000_000;
-const MAX_FUEL_CEILING: u64 = 32_000_000_000_000;
-const THUNK_COUNT_CEILING: u64 = 4_000_000;
 
 /// How far a replay raises its limits. An untrusted receipt may claim a result for an endless step.
 #[derive(Clone, Copy)]
-struct Ceilings {
-    fuel: u64,
-    thunk_count: u64,
+pub struct Ceilings {
+    pub fuel: u64,
+    pub thunk_count: u64,
+}
+
+impl Ceilings {
+    /// 16 times a step's default fuel. The receipt's limit is no ceiling, since that of an earlier
+    /// release may be too low.
+    pub const DEFAULT: Self = Self { fuel: 32_000_000_000_000, thunk_count: 4_000_000 };
+    /// The replay of a false receipt may never end.
+    pub const UNLIMITED: Self = Self { fuel: u64::MAX, thunk_count: u64::MAX };
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -82,15 +85,14 @@ impl Replay {
 }
 
 /// Without `expected_key`, the signature shows only that the receipt is intact, not who issued it.
-/// With `is_unlimited`, the replay of a false receipt may never end.
 pub fn replay_bundle(
     Bundle { manifest, objects }: Bundle,
     expected_key: Option<PublicKey>,
     engine: Arc<dyn Engine>,
-    is_unlimited: bool,
+    ceilings: Ceilings,
 ) -> Result<Replay, ReplayError> {
     let files = ObjectFiles::new(objects);
-    let result = replay_manifest(&manifest, files.clone(), expected_key, engine, is_unlimited);
+    let result = replay_manifest(&manifest, files.clone(), expected_key, engine, ceilings);
     result.map_err(|error| files.take_read_error().map_or(error, ReplayError::Read))
 }
 
@@ -99,7 +101,7 @@ fn replay_manifest(
     files: ObjectFiles,
     expected_key: Option<PublicKey>,
     engine: Arc<dyn Engine>,
-    is_unlimited: bool,
+    ceilings: Ceilings,
 ) -> Result<Replay, ReplayError> {
     let (receipt, signing_key) = Receipt::from_envelope(&manifest.receipt)?;
     if let Some(expected) = expected_key.filter(|expected| *expected != signing_key) {
@@ -108,13 +110,6 @@ fn replay_manifest(
     let mut store = Objects::with_source(files.clone());
     let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
     store.insert_object(resolved_thunk);
-    let ceilings = match is_unlimited {
-        true => Ceilings { fuel: u64::MAX, thunk_count: u64::MAX },
-        false => Ceilings {
-            fuel: receipt.limits.fuel.clamp(MIN_FUEL_CEILING, MAX_FUEL_CEILING),
-            thunk_count: THUNK_COUNT_CEILING,
-        },
-    };
     let limits = Limits { fuel: receipt.limits.fuel.min(ceilings.fuel), ..receipt.limits };
     let options = EvaluatorOptions { limits, ..Default::default() };
     let mut evaluator = Evaluator::new(engine, store, options);

@@ -1,7 +1,7 @@
 //! Receipts, the bundle format and replay, without a cluster.
 
 use hashfold_audit::{
-    Bundle, BundleWriter, Manifest, Receipt, Replay, ReplayError, Signer, list_contents,
+    Bundle, BundleWriter, Ceilings, Manifest, Receipt, Replay, ReplayError, Signer, list_contents,
     replay_bundle,
 };
 use hashfold_evaluator::{Evaluator, Objects};
@@ -84,7 +84,7 @@ fn list_records(
 }
 
 fn replay(bundle: Bundle) -> Result<Replay, ReplayError> {
-    replay_bundle(bundle, Some(SIGNER.public_key()), SANDBOX.clone(), false)
+    replay_bundle(bundle, Some(SIGNER.public_key()), SANDBOX.clone(), Ceilings::DEFAULT)
 }
 
 fn replay_edited(
@@ -112,12 +112,12 @@ fn receipt_whose_limits_are_too_low_is_replayed() {
     assert_eq!(replay_edited(true, |receipt| receipt.limits = limits).unwrap().execution_count, 3);
 }
 
-#[test]
-fn replay_of_a_result_that_is_claimed_for_an_endless_step_ends() {
+/// The receipt states that the toolbox prints 42 for `args` under a limit of 1,000 fuel.
+fn create_low_fuel_bundle(args: &[&str]) -> Bundle {
     let mut builder = GraphBuilder::default();
     let module =
         builder.add_literal(include_bytes!("../../../procedures/modules/toolbox.wasm")[..].into());
-    let args = vec!["spin".into(), "forever".into()];
+    let args = args.iter().map(|&argument| argument.into()).collect();
     let operation = Operation::Apply(Application { args, ..Default::default() });
     builder.add_step(&operation, &[Argument::Object(module)], Limits::default()).unwrap();
     let (graph, hashes) = builder.finish();
@@ -127,8 +127,21 @@ fn replay_of_a_result_that_is_claimed_for_an_endless_step_ends() {
     objects.push(Object::from_blob(graph.literals()[0].clone()));
     objects.dedup_by_key(|object| object.handle());
     let manifest = Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry: true };
-    let error = replay(Bundle::read(&write_bundle(&objects, &manifest)[..]).unwrap()).err();
+    Bundle::read(&write_bundle(&objects, &manifest)[..]).unwrap()
+}
+
+#[test]
+fn replay_of_a_result_that_is_claimed_for_an_endless_step_ends() {
+    let bundle = create_low_fuel_bundle(&["spin", "forever"]);
+    let ceilings = Ceilings { fuel: 10_000_000_000, ..Ceilings::DEFAULT };
+    let error = replay_bundle(bundle, None, SANDBOX.clone(), ceilings).err();
     assert!(matches!(error, Some(ReplayError::LimitReached(_))), "{error:?}");
+}
+
+#[test]
+fn receipt_that_states_too_little_fuel_for_a_long_step_is_replayed() {
+    let bundle = create_low_fuel_bundle(&["spin", "2000000000", "echo", "42"]);
+    assert_eq!(replay(bundle).unwrap().receipt.result, Object::from_blob("42").handle());
 }
 
 #[test]
@@ -157,7 +170,8 @@ fn other_key_changed_statement_and_missing_object_are_errors() {
     let create_bundle =
         |objects: &[_]| Bundle::read(&write_bundle(objects, &manifest)[..]).unwrap();
     let other_key = Signer::from_secret(b"other").public_key();
-    let result = replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone(), false);
+    let result =
+        replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone(), Ceilings::DEFAULT);
     assert!(matches!(result, Err(ReplayError::WrongKey { .. })));
 
     let mut envelope = serde_json::to_value(&manifest.receipt).unwrap();

@@ -5,7 +5,7 @@ use crate::destination::{is_standard_output, write_file};
 use crate::{ExitStatus, output::Output};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use hashfold_audit::{Bundle, PublicKey, Replay, ReplayError, replay_bundle};
+use hashfold_audit::{Bundle, Ceilings, PublicKey, Replay, ReplayError, replay_bundle};
 use hashfold_client::api::{Answer, AnswerStatus};
 use hashfold_client::{ClosureSource, is_bucket_url, write_closure};
 use hashfold_model::{Handle, Hash, Kind, Tree};
@@ -78,8 +78,9 @@ pub fn run_replay(
         .context("this machine computes wrong results in the sandbox's self-test")?;
     // An awaited thunk is executed below the frames of the step that awaits it.
     let builder = std::thread::Builder::new().stack_size(2 * EXECUTION_STACK_BYTES);
+    let ceilings = if unlimited { Ceilings::UNLIMITED } else { Ceilings::DEFAULT };
     let thread =
-        builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox), unlimited))?;
+        builder.spawn(move || replay_bundle(bundle, public_key, Arc::new(sandbox), ceilings))?;
     let result = thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload));
     let mut replay = result.map_err(convert_error)?;
     let Replay { signing_key, execution_count, .. } = replay;
