@@ -68,6 +68,12 @@ def add_at_index(values: Any) -> Any:
     return totals[0]
 
 
+def write_large_value(values: Any, write: Callable[[Any, Any], Any]) -> Any:
+    result = np.zeros(2, int)
+    write(result, (values * 1e12).astype(int)[:2])
+    return result.max()
+
+
 # Each function gets `COUNT` floats, of which the first is 0.
 FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "times": lambda x: np.polyfit(TIMES.astype(int), x, 1)[0],
@@ -119,6 +125,11 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "deviation": lambda x: catch_error(lambda: np.nanstd(x) + np.nanvar(x.astype(int))),
     "deviation in xarray": lambda x: xr.DataArray(x, {"time": TIMES}).std().item(),
     "output that fits": lambda x: np.maximum(0, x.astype("int64"), out=np.zeros(len(x), int)).sum(),
+    "unsigned": lambda x: (x * 1e12).astype(np.uint).max(),
+    "unsigned by name": lambda x: (np.arange(len(x), dtype="uint") ** 3).max(),
+    "unused flat value": lambda x: write_large_value(x, lambda a, v: a.flat.__setitem__([0], v)),
+    "unused put value": lambda x: write_large_value(x, lambda a, v: a.put([0], values=v)),
+    "diagonal": lambda x: np.eye(3, dtype=int).sum() + np.diag(np.arange(4)).T.flat[5],
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "in place": multiply_in_place,
@@ -129,5 +140,11 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "narrow sums": lambda x: np.cumsum((x * 1e12).astype(int), out=np.zeros(len(x), int))[-1],
     "narrow maxima": lambda x: np.maximum(0, (x * 1e12).astype(int), np.zeros(len(x), int)).max(),
     "insertion": lambda x: np.insert(np.zeros(3, int), 0, (x * 1e12).astype(int)[1])[0],
+    "flat assignment": lambda x: write_large_value(x, lambda a, v: a.flat.__setitem__(..., v)),
+    "flat attribute": lambda x: write_large_value(x, lambda a, v: setattr(a, "flat", v)),
+    "fill": lambda x: write_large_value(x, lambda a, v: a.fill(v[1, ...])),
+    "put": lambda x: write_large_value(x, lambda a, v: np.put(a, [0, 1], v)),
+    "putmask": lambda x: write_large_value(x, lambda a, v: np.putmask(a, v > 0, v[1])),
+    "place": lambda x: write_large_value(x, lambda a, v: np.place(a, v >= 0, v[1])),
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
 }

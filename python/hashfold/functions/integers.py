@@ -244,13 +244,56 @@ def wrap_conversion(original: Any) -> Any:
     return convert_array
 
 
+def check_assignment(array: Any, value: Any, count: int | None = None) -> None:
+    """Only the first `count` elements of `value` are assigned."""
+    is_suspect = array.dtype.char == "l" and type(value) is not int and is_truncated(value)
+    if is_suspect and is_truncated(np.ravel(value)[:count]):
+        raise_overflow("an assignment")
+
+
 def wrap_assignment(original: Any) -> Any:
     def assign_elements(array: Any, key: Any, value: Any, /) -> None:
-        if array.dtype.char == "l" and type(value) is not int and is_truncated(value):
-            raise_overflow("an assignment")
+        if array.dtype.char == "l":
+            check_assignment(array, value)
         original(array, key, value)
 
     return assign_elements
+
+
+def wrap_flat_assignment(original: Any) -> Any:
+    def assign_elements(iterator: Any, key: Any, value: Any, /) -> None:
+        if iterator.base.dtype.char == "l":
+            check_assignment(iterator.base, value, np.size(iterator[key]))
+        original(iterator, key, value)
+
+    return assign_elements
+
+
+def wrap_fill(original: Any) -> Any:
+    def fill_array(array: Any, /, value: Any) -> None:
+        check_assignment(array, value, array.size)
+        original(array, value)
+
+    return fill_array
+
+
+def wrap_put(original: Any) -> Any:
+    def put_elements(array: Any, /, indices: Any, values: Any, mode: Any = "raise") -> None:
+        check_assignment(array, values, np.size(indices))
+        original(array, indices, values, mode)
+
+    return put_elements
+
+
+def wrap_masked_put(original: Any) -> Any:
+    """NumPy refuses wide arrays and lists here, but not its own scalars."""
+
+    def put_elements(array: Any, /, mask: Any, values: Any) -> None:
+        if is_int32(array) and isinstance(values, np.generic):
+            check_assignment(array, values, int(np.count_nonzero(mask)))
+        original(array, mask, values)
+
+    return put_elements
 
 
 def wrap_copy(original: Any) -> Any:
@@ -283,6 +326,16 @@ def install_checks() -> None:
     wrap_attribute(np, "einsum", functools.partial(wrap_product, None))
     wrap_attribute(np.ndarray, "dot", functools.partial(wrap_product, 2))
     wrap_attribute(np.ndarray, "__setitem__", wrap_assignment)
+    wrap_attribute(np.flatiter, "__setitem__", wrap_flat_assignment)
+    wrap_attribute(np.ndarray, "fill", wrap_fill)
+    wrap_attribute(np.ndarray, "put", wrap_put)
+    wrap_attribute(np, "putmask", wrap_masked_put)
+    wrap_attribute(sys.modules["numpy.lib._function_base_impl"], "_place", wrap_masked_put)
+    flat = vars(np.ndarray)["flat"]
+    type.__setattr__(np.ndarray, "flat", property(flat.__get__, wrap_fill(flat.__set__)))
+    # Unlike the default integer, these are never the type of an index.
+    for aliases in (vars(np), np.sctypeDict):
+        aliases.update(uint=np.uint64, ulong=np.uint64)
     wrap_attribute(np.int32, "__new__", wrap_constructor)
     # `numpy.full` and `numpy.full_like` call the second.
     for module in (np, sys.modules["numpy._core.multiarray"]):
