@@ -4,6 +4,7 @@ import functools
 import json
 import os
 import time
+import warnings
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field, fields
@@ -268,6 +269,10 @@ class Client:
         graph._check_file_versions()
         return uploaded
 
+    def _warn_about_single_node(self, stack_level: int) -> None:
+        if message := self._connection.get_check_warning():
+            warnings.warn(message, stacklevel=stack_level)
+
     def _start_job(
         self,
         graph: Graph,
@@ -291,8 +296,10 @@ class Client:
             # The release of an earlier job may have removed an input that was not sent again.
             encoded_report = send_graph()
         report = _decode_report(*encoded_report)
-        self.last_job = Job(self, report["job"], report if waits_for_end else None)
-        return self.last_job
+        self.last_job = job = Job(self, report["job"], report if waits_for_end else None)
+        if execute_twice:
+            self._warn_about_single_node(stack_level=4)
+        return job
 
     def submit_graph(
         self,
@@ -340,9 +347,9 @@ class Client:
 
     def verify_step(self, computation: str, *, covers_ancestry: bool = False) -> Result:
         """Executes a step again on another node, and raises if the outcomes differ."""
-        return self._convert_answer(
-            json.loads(self._connection.verify_step(computation, covers_ancestry))
-        )
+        answer = json.loads(self._connection.verify_step(computation, covers_ancestry))
+        self._warn_about_single_node(stack_level=3)
+        return self._convert_answer(answer)
 
     def put_paths(self, paths: StrPath | Iterable[StrPath]) -> list[str]:
         """Stores files and directories durably, and returns their hashes."""

@@ -60,6 +60,7 @@ def test_selections_trees_and_arrays(cluster: hashfold.Client, tmp_path: Path) -
         results["parts"].read_bytes()
 
 
+@pytest.mark.filterwarnings("error:the cluster has one node")
 def test_lookup_and_verification(cluster: hashfold.Client) -> None:
     result = cluster.run_graph(build_sum(3)).get_result()
     assert cluster.lookup_results([result.computation, "0" * 64]) == [result, None]
@@ -188,6 +189,14 @@ def test_cluster_directory_keeps_results(tmp_path: Path) -> None:
     for expected_count in (3, 0):
         with hashfold.LocalCluster(tmp_path / "cluster", node_count=1, slot_count=1) as client:
             assert client.run_graph(build_sum(2)).get_status().execution_count == expected_count
+
+
+def test_cluster_of_one_node_warns_about_its_checks() -> None:
+    with hashfold.LocalCluster(node_count=1, slot_count=1) as client:
+        with pytest.warns(UserWarning, match="has one node"):
+            result = client.run_graph(build_sum(2), execute_twice=True).get_result()
+        with pytest.warns(UserWarning, match="has one node"):
+            assert client.verify_step(result.computation) == result
 
 
 def test_local_cluster_ignores_the_token_of_another(monkeypatch: pytest.MonkeyPatch) -> None:

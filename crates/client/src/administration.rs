@@ -33,6 +33,14 @@ impl Client {
         self.get_json("/v1/cluster").await
     }
 
+    /// The warning for `verify` and `execute_twice` if the cluster has no other node for a check.
+    pub async fn get_check_warning(&self) -> Option<&'static str> {
+        (self.get_cluster_status().await.ok()?.members.len() == 1).then_some(
+            "the cluster has one node, which repeats its own executions, so this check cannot \
+             confirm that the machine computes correctly",
+        )
+    }
+
     /// Like [`Self::get_cluster_status`], with the counters of every member that answers.
     pub async fn survey_cluster(&self) -> Result<ClusterStatus> {
         self.get_json("/v1/cluster?survey=true").await

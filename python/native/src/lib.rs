@@ -259,6 +259,10 @@ impl Connection {
         ))
     }
 
+    fn get_check_warning(&self, python: Python<'_>) -> PyResult<Option<&'static str>> {
+        self.run_request(python, None, async |client| Ok(client.get_check_warning().await))
+    }
+
     fn verify_step(
         &self,
         python: Python<'_>,

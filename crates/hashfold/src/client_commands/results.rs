@@ -32,14 +32,10 @@ impl Context {
         Ok(ExitStatus::from_answers(&answers))
     }
 
-    /// A cluster of one node has no other node for a check.
     pub(super) async fn warn_about_single_node(&self) {
-        if self.client.get_cluster_status().await.is_ok_and(|status| status.members.len() == 1) {
+        if let Some(warning) = self.client.get_check_warning().await {
             self.progress.clear();
-            eprintln!(
-                "warning: the cluster has one node, which repeats its own executions, so this \
-                 check cannot confirm that the machine computes correctly"
-            );
+            eprintln!("warning: {warning}");
         }
     }
 
