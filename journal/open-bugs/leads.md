@@ -2,10 +2,6 @@
 
 The independent tests saw these once, or found them by reading. Each needs a script before it counts as a bug.
 
-## Possible losses
-
-- A table's run that is deleted under a running node counts as intact until its next merge or the next start.
-
 ## Possible wrong answers
 
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check

@@ -289,11 +289,16 @@ impl Log {
         tail.end_position
     }
 
-    fn finish_commit(&self, writer: &mut Writer, position: u64) -> Result<()> {
+    fn sync_directory(&self, writer: &mut Writer) -> Result<()> {
         if !writer.is_directory_synced {
             self.0.disk.sync_directory()?;
             writer.is_directory_synced = true;
         }
+        Ok(())
+    }
+
+    fn finish_commit(&self, writer: &mut Writer, position: u64) -> Result<()> {
+        self.sync_directory(writer)?;
         self.0.synced_length.store(writer.header.synced_length, Ordering::Relaxed);
         self.0.synced_position.store(position, Ordering::Release);
         Ok(())
@@ -307,6 +312,20 @@ impl Log {
             writer.file.write_at(0, &writer.header.encode())?;
         }
         self.finish_commit(&mut writer, position)
+    }
+
+    /// If the file was deleted, copies its synced records from the open descriptor to a new one.
+    pub(crate) fn restore_unlinked_file(&self) -> Result<()> {
+        let mut writer = self.0.writer.lock();
+        if writer.file.is_unlinked() {
+            tracing::warn!(file = self.0.file_name, "the file was deleted; writing it again");
+            let length = writer.header.synced_length as usize - HEADER_BYTES;
+            let frames = writer.file.read_range(HEADER_BYTES as u64, length)?;
+            let restored = replace_file(&self.0.disk, &self.0.file_name, &frames)?;
+            (writer.file, writer.padded_length) = (restored.file, restored.padded_length);
+            writer.is_directory_synced = false;
+        }
+        self.sync_directory(&mut writer)
     }
 
     /// Replaces the records before `position` with `records`, and syncs those after it.

@@ -110,3 +110,33 @@ async fn a_deleted_log_acknowledges_nothing_until_it_is_rewritten() {
     process.restart(true);
     assert_eq!(open_log(&process).unwrap().1.records, ["first", "second"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_table_rewrites_each_file_that_is_deleted() {
+    let create_key = |number: u8| Hash([number; 32]);
+    let open_table = |process: &Process| {
+        let options = TableOptions { memory_table_bytes: 10_000, ..Default::default() };
+        Table::open(process.share_disk(), "test", options, &process.tasks).unwrap()
+    };
+    for file_index in 0..3 {
+        let mut process = Process::new(0);
+        let table = open_table(&process);
+        for number in 0..45 {
+            table.write_batch(&[(create_key(number), Some(&[number; 1000]))]).unwrap();
+            table.sync().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let suffixes = process.disk.list_files("test.").unwrap();
+        assert_eq!(suffixes, ["0-3.run", "3-4.run", "log"]);
+        process.disk.remove_file(&format!("test.{}", suffixes[file_index])).unwrap();
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        table.write_batch(&[(create_key(45), Some(&[45; 1000]))]).unwrap();
+        table.sync().await.unwrap();
+        process.restart(true);
+        let table = open_table(&process);
+        assert!(!table.has_lost_data(), "{} was deleted", suffixes[file_index]);
+        for number in 0..46 {
+            assert_eq!(table.get(&create_key(number)).unwrap().unwrap(), &[number; 1000][..]);
+        }
+    }
+}

@@ -12,12 +12,14 @@ use hashfold_model::Hash;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Notify;
 
 /// A run is merged with all newer runs when they are together this many times as large. Each
 /// entry is then rewritten about log3(table size / memory table size) times.
 const MERGE_RATIO: u64 = 2;
 /// Small merges continue during a long one, which keeps the number of runs low.
 const MERGE_WORKER_COUNT: usize = 3;
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shared {
     pub(super) fn spawn_workers(self: &Arc<Self>) {
@@ -32,6 +34,21 @@ impl Shared {
         if self.state.read().runs.len() > 1 {
             self.merge_trigger.notify_one();
         }
+        let (shared, trigger) = (self.clone(), Arc::new(Notify::new()));
+        trigger.notify_one();
+        self.shutdown.spawn_worker(&self.tasks, trigger.clone(), FILE_CHECK_INTERVAL, move || {
+            trigger.notify_one();
+            shared.restore_unlinked_files()
+        });
+    }
+
+    /// A file that another program has deleted stays readable, but only until this process ends.
+    fn restore_unlinked_files(&self) -> Result<()> {
+        let runs = self.state.read().runs.clone();
+        if runs.iter().any(|run| run.is_unlinked()) {
+            self.merge_trigger.notify_one();
+        }
+        self.log.restore_unlinked_file()
     }
 
     pub(super) fn flush_frozen_table(&self) -> Result<()> {
@@ -70,6 +87,8 @@ impl Shared {
 
     /// Selects the newest runs up to the oldest one that is due, and marks them as merging.
     fn reserve_merge_inputs(&self) -> Vec<Arc<Run>> {
+        let mut unlinked_runs = self.state.read().runs.clone();
+        unlinked_runs.retain(|run| run.is_unlinked());
         let mut state = self.state.write();
         let (mut input_count, mut newer_bytes) = (0, 0);
         for (index, run) in state.runs.iter().enumerate() {
@@ -77,7 +96,8 @@ impl Shared {
                 break;
             }
             let is_outweighed = index > 0 && newer_bytes >= MERGE_RATIO * run.get_size_bytes();
-            if is_outweighed || !run.damaged_blocks.lock().is_empty() {
+            let is_unlinked = unlinked_runs.iter().any(|unlinked| Arc::ptr_eq(unlinked, run));
+            if is_outweighed || is_unlinked || !run.damaged_blocks.lock().is_empty() {
                 input_count = index + 1;
             }
             newer_bytes += run.get_size_bytes();

@@ -93,6 +93,10 @@ impl Run {
         self.offsets[self.block_count()]
     }
 
+    pub fn is_unlinked(&self) -> bool {
+        self.file.is_unlinked()
+    }
+
     /// Replaces `output` with the entries of `blocks`, without those of damaged blocks.
     pub fn read_blocks(
         &self,
