@@ -8,6 +8,7 @@ use crate::consensus::{Consensus, ConsensusOptions, LogWrite, Packet, SavedState
 use crate::entry::Applicant;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
+use crate::relocation::RelocationCheck;
 use crate::rollback::{Survey, report_lost_entries};
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
 use crate::snapshot::fetch_diverged_state;
@@ -178,8 +179,22 @@ impl Supervisor {
             proposal_replies: Map::default(),
         };
         driver.publish_state();
+        let seeds = Vec::from_iter(options.peers.iter().map(|(node, _)| *node));
+        let create_relocation_check = |state: &State| {
+            RelocationCheck::new(
+                shared,
+                &options.descriptor.address,
+                state.membership.clone(),
+                &seeds,
+            )
+        };
         loop {
-            let termination = driver.run_events(&mut self.inputs).await;
+            let check = create_relocation_check(driver.consensus.get_state());
+            let termination = tokio::select! {
+                biased;
+                termination = driver.run_events(&mut self.inputs) => termination,
+                () = check.wait_for_running_successor() => break,
+            };
             shared.lease.send_replace(LeaseStatus::default());
             let state = driver.consensus.get_state();
             match termination {
@@ -197,8 +212,10 @@ impl Supervisor {
                     tracing::warn!("the control log is stale; joining with a new ID");
                     *shared.surveyed_membership.lock() = state.membership.clone();
                     shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    let seeds = options.peers.iter().map(|(node, _)| *node).collect();
-                    let survey = Survey::new(shared, disk, reporter, seeds);
+                    if create_relocation_check(state).has_member_moved(reporter).await {
+                        break;
+                    }
+                    let survey = Survey::new(shared, disk, reporter, seeds.clone());
                     let membership = tokio::select! {
                         biased;
                         admission = self.wait_for_admission(random.random(), random) => {
@@ -217,6 +234,11 @@ impl Supervisor {
                 }
             }
         }
+        tracing::error!("another copy of this data directory has continued at another address");
+        shared.lease.send_replace(LeaseStatus::default());
+        shared.transport.retire_disk();
+        driver.finish_work().await;
+        None
     }
 }
 

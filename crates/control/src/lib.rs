@@ -23,6 +23,7 @@ mod log_file;
 mod lookup;
 mod options;
 mod record;
+mod relocation;
 mod retention;
 mod rollback;
 mod root_set;

@@ -9,7 +9,7 @@ use crate::entry::{Payload, flatten_command};
 use crate::shared::Shared;
 use crate::state::{Membership, State};
 use hashfold_model::{DiskId, NodeIndex, wire};
-use hashfold_transport::{Lane, Rpc};
+use hashfold_transport::{CallError, Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,13 +25,13 @@ struct GetRollbackStatus {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RollbackStatus {
-    is_rolled_back: bool,
-    has_lease: bool,
+pub struct RollbackStatus {
+    pub is_rolled_back: bool,
+    pub has_lease: bool,
     /// False while the node replays its log, or has none.
     has_membership: bool,
     /// `Some` if its version exceeds the request's.
-    newer_membership: Option<Arc<Membership>>,
+    pub newer_membership: Option<Arc<Membership>>,
 }
 
 impl Rpc for GetRollbackStatus {
@@ -55,6 +55,14 @@ pub fn register_handlers(shared: &Arc<Shared>) {
             newer_membership: Some(membership).filter(|m| m.version > request.membership_version),
         })
     });
+}
+
+pub async fn fetch_rollback_status(
+    shared: &Shared,
+    node: NodeIndex,
+    membership_version: u64,
+) -> Result<RollbackStatus, CallError> {
+    shared.transport.call(node, GetRollbackStatus { membership_version }, CALL_TIMEOUT).await
 }
 
 /// Asks the peers of a rolled-back node whether it may continue from its old copy. The copy's own
@@ -104,8 +112,7 @@ impl<'a> Survey<'a> {
         let mut asked_nodes = BTreeSet::from([self.disk.0]);
         let mut current_nodes = BTreeSet::new();
         for node in nodes.into_iter().filter(|node| asked_nodes.insert(*node)) {
-            let request = GetRollbackStatus { membership_version: membership.version };
-            let status = match self.shared.transport.call(node, request, CALL_TIMEOUT).await {
+            let status = match fetch_rollback_status(self.shared, node, membership.version).await {
                 Ok(status) => status,
                 Err(_) if !required_nodes.contains(&node) => continue,
                 Err(error) => {

@@ -6,7 +6,7 @@ use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_reque
 use hashfold_client::ClusterDirectory;
 use serde_json::Value;
 use std::net::TcpStream;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 /// Within the workspace's ports, and beyond those of the cluster's own nodes.
 const PORT_OFFSET: u16 = 64;
@@ -138,6 +138,42 @@ fn a_replaced_machine_does_not_take_its_index_back_while_the_replacement_is_down
     launcher.kill().and_then(|()| launcher.wait()).unwrap();
     cluster.expect_success(&["cluster", "down"]);
     assert_eq!(incarnations, [1, 1]);
+}
+
+#[test]
+fn an_old_machine_stays_out_after_its_data_directory_has_moved() {
+    for is_successor_running in [true, false] {
+        let cluster = Cluster::start(5);
+        let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+        cluster.kill_nodes(&[3]);
+        let paths =
+            [directory.get_data_directory(3), cluster.workspace.get_path("other-machine-3")];
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        let successor = OtherMachine::start(&cluster, 3);
+        let endpoint = successor.get_endpoint();
+        let get_member = || find_member(&cluster, 3).unwrap();
+        wait_until("the new address", || get_member()["endpoint"] == endpoint);
+        wait_until_ok_to_stop(&cluster);
+        let successor = is_successor_running.then_some(successor);
+
+        let mut command = cluster.create_command(&["cluster", "start-node", "3"]);
+        let mut launcher = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("the old machine to retire its disk or to be admitted", || {
+            let log = std::fs::read_to_string(directory.get_log_path(3)).unwrap();
+            log.contains("has continued at another address") || get_member()["incarnation"] != 0
+        });
+        launcher.kill().and_then(|()| launcher.wait()).unwrap();
+        assert_eq!(get_member()["incarnation"], 0);
+        let successor = successor.unwrap_or_else(|| OtherMachine::start(&cluster, 3));
+        // Their seeds still name the old machine.
+        for node in [0, 1, 2, 4] {
+            cluster.kill_nodes(&[node]);
+            cluster.expect_success(&["cluster", "start-node", &node.to_string()]);
+        }
+        successor.wait_until_ready();
+        wait_until_ok_to_stop(&cluster);
+        assert_eq!(get_member()["endpoint"], endpoint);
+    }
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {

@@ -2,6 +2,7 @@
 
 use crate::{CallError, Lane};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use hashfold_model::{DiskId, NodeIndex, NodeList};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -120,6 +121,10 @@ pub(crate) trait Network: Send + Sync {
     fn set_cluster_id(&self, cluster_id: u64);
     /// Only a network with addresses can have two processes at one index.
     fn set_incarnation(&self, _incarnation: u32) {}
+    fn retire_disk(&self) {}
+    fn has_duplicate_process(&self, _address: String) -> BoxFuture<'_, bool> {
+        Box::pin(std::future::ready(false))
+    }
     fn set_member(&self, _disk: DiskId, _address: String) {}
     fn set_address(&self, node: NodeIndex, address: String);
     /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.

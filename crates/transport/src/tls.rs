@@ -18,6 +18,7 @@ use crate::packet::{Channel, Network};
 use crate::{CallError, Lane, Tasks, Transport};
 use addresses::Addresses;
 use connection::{Connection, Side};
+use futures::future::BoxFuture;
 use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream, create_refusal};
 use hashfold_model::{DiskId, Map, NodeIndex};
 use parking_lot::RwLock;
@@ -27,11 +28,12 @@ use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 /// Generous, because failure detection ends the wait for a silent peer sooner.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+const DUPLICATE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is closed after one to two of these intervals without use.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -80,6 +82,7 @@ pub fn start_transport(
         core: OnceLock::new(),
         peers: RwLock::default(),
         stall_monitor: Arc::default(),
+        retirement: Notify::new(),
     }));
     let first_call_id = rand::random::<u64>() >> 16;
     let core = Core::start(
@@ -109,6 +112,8 @@ struct Shared {
     core: OnceLock<Weak<Core>>,
     peers: RwLock<Map<NodeIndex, Peer>>,
     stall_monitor: Arc<StallMonitor>,
+    /// Ends the accepted connections, whose handshakes named the local disk.
+    retirement: Notify,
 }
 
 #[derive(Default)]
@@ -121,14 +126,14 @@ struct Peer {
     /// The latest urgent connection that the peer opened.
     accepted_connection: Option<Arc<Connection>>,
     /// The process at the other end of `connections`.
-    process_nonce: Option<u64>,
+    process: Option<Hello>,
     /// Logged once, although probes keep failing in the same way.
     last_refusal: String,
 }
 
 impl Peer {
     fn close_connections(&mut self) {
-        self.process_nonce = None;
+        self.process = None;
         self.accepted_connection = None;
         self.connections.iter_mut().filter_map(Option::take).for_each(|open| open.close());
     }
@@ -191,11 +196,35 @@ impl Network for TlsNetwork {
         self.0.handshaker.hello.lock().incarnation = Some(incarnation);
     }
 
+    fn retire_disk(&self) {
+        self.0.handshaker.hello.lock().incarnation = None;
+        self.0.retirement.notify_waiters();
+        // In a large cluster, peers also send on the connections that this process has opened.
+        self.0.peers.write().values_mut().for_each(Peer::close_connections);
+    }
+
+    fn has_duplicate_process(&self, address: String) -> BoxFuture<'_, bool> {
+        let local = self.0.handshaker.hello.lock().clone();
+        let handshake = async move {
+            let socket = TcpStream::connect(address).await?;
+            self.0.handshaker.connect(socket, Lane::Small, local.index).await
+        };
+        Box::pin(async move {
+            let result = timeout(DUPLICATE_PROBE_TIMEOUT, handshake).await;
+            let Ok(Ok((_, hello))) = result else { return false };
+            hello.process_nonce != local.process_nonce && hello.incarnation == local.incarnation
+        })
+    }
+
     fn set_member(&self, (node, incarnation): DiskId, address: String) {
         let mut peers = self.0.peers.write();
         let peer = peers.entry(node).or_default();
         if peer.addresses.set_member(incarnation, address) {
             peer.close_predecessor_connections();
+        }
+        // It may have answered at a seed's address before the log had named its successor.
+        if peer.process.as_ref().is_some_and(|hello| !peer.addresses.is_current(hello)) {
+            peer.close_connections();
         }
     }
 
@@ -207,7 +236,7 @@ impl Network for TlsNetwork {
     fn close_channels(&self, node: NodeIndex) {
         if let Some(peer) = self.0.peers.write().get_mut(&node) {
             let is_connecting =
-                peer.process_nonce.is_none() && peer.connections.iter().any(Option::is_some);
+                peer.process.is_none() && peer.connections.iter().any(Option::is_some);
             if is_connecting && peer.connected_address == peer.addresses.get_address() {
                 peer.addresses.switch_address();
             }
@@ -290,8 +319,8 @@ impl TlsNetwork {
         if !peer.addresses.is_current(&hello) {
             return Err(create_refusal(describe_retirement(&hello)));
         }
-        let previous = peer.process_nonce.replace(hello.process_nonce);
-        if previous.is_some_and(|nonce| nonce != hello.process_nonce) {
+        let process_nonce = hello.process_nonce;
+        if peer.process.replace(hello).is_some_and(|old| old.process_nonce != process_nonce) {
             return Err(io::Error::other("the peer has restarted"));
         }
         Ok(stream)
@@ -333,13 +362,17 @@ impl TlsNetwork {
         socket: std::net::TcpStream,
         lane: Lane,
     ) -> io::Result<std::convert::Infallible> {
-        let descriptor = socket.as_raw_fd();
+        let (descriptor, retirement) = (socket.as_raw_fd(), self.0.retirement.notified());
         let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let connection = self.create_connection(hello.index, lane, Side::Server);
         connection.retained_packets.lock().socket = Some(descriptor);
         self.record_client(&hello, &connection);
-        let error = connection.exchange_packets(core, stream).await;
+        let error = tokio::select! {
+            biased;
+            error = connection.exchange_packets(core, stream) => error,
+            () = retirement => io::Error::other("the local disk is retired"),
+        };
         if let Some(peer) = self.0.peers.write().get_mut(&hello.index) {
             peer.accepted_connection.take_if(|latest| Arc::ptr_eq(latest, &connection));
         }

@@ -37,6 +37,16 @@ impl Transport {
         self.core.network.set_incarnation(incarnation);
     }
 
+    /// Names no disk from now on, and closes the connections whose handshakes named one.
+    pub fn retire_disk(&self) {
+        self.core.network.retire_disk();
+    }
+
+    /// Whether another process with this node's index and incarnation answers at `address`.
+    pub async fn has_duplicate_process(&self, address: String) -> bool {
+        self.core.network.has_duplicate_process(address).await
+    }
+
     /// From now on, no earlier disk at that index receives packets at another address. Attempts to
     /// connect alternate between `address` and the one from [`Self::set_addresses`].
     pub fn set_member(&self, disk: DiskId, address: String) {
