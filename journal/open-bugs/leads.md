@@ -22,7 +22,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
 - `cluster remove` of a running node waits without a message if a live voter refuses a fragment, or a pack needs a node that is down.
   With two of five nodes drained, the removal of a dead third is refused.
-- `ok-to-stop` keeps refusing beside a full holder, since its substitutes' copies count as misplaced.
+- `ok-to-stop` keeps refusing if two holders of one object are full, since the first substitute's copy counts as misplaced.
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.

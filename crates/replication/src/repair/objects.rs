@@ -68,6 +68,8 @@ struct Pass<'a> {
     failed_replicas: Vec<Replica>,
     /// The copies whose last attempt failed.
     failure_count: u64,
+    /// Those of them that stay as the last required replica, because a holder has refused its own.
+    substitute_count: u64,
 }
 
 /// Returns whether this node has no copy left that it should not hold.
@@ -99,12 +101,13 @@ pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
             return false;
         }
     }
+    let substitute_count = pass.substitute_count;
     misplaced_count += pass.finish().await;
     if misplaced_count == 0 {
         *state.repair.unrecorded_copies.lock() = Map::default();
     }
     let mut health = state.repair.health.lock();
-    health.misplaced_object_count = misplaced_count;
+    health.misplaced_object_count = misplaced_count.saturating_sub(substitute_count);
     health.under_replicated_object_count = under_replicated_count;
     misplaced_count == 0 && !scanner.has_failed
 }
@@ -159,6 +162,7 @@ impl<'a> Pass<'a> {
             revoked_replicas: Vec::new(),
             failed_replicas: Vec::new(),
             failure_count: 0,
+            substitute_count: 0,
         }
     }
 
@@ -264,6 +268,9 @@ impl<'a> Pass<'a> {
             objects.into_iter().zip(confirmations).zip(records)
         {
             if confirmed.len() < self.router.get_required_count(holders.len()) {
+                let is_substitute =
+                    is_dropped(&holders) && self.is_substitute(position, &holders, &confirmed);
+                self.substitute_count += u64::from(is_substitute);
                 failed_hashes.insert(handle.hash);
                 continue;
             }
@@ -294,6 +301,17 @@ impl<'a> Pass<'a> {
         }
         let failed = replicas.into_iter().filter(|copy| failed_hashes.contains(&copy.handle.hash));
         self.failed_replicas.extend(failed);
+    }
+
+    /// Whether the local copy and the `confirmed` ones are a full set of replicas that a search
+    /// finds, and each of the other `holders` has refused a copy.
+    fn is_substitute(&self, position: Position, holders: &NodeList, confirmed: &NodeList) -> bool {
+        let is_settled =
+            |node: &NodeIndex| confirmed.contains(node) || self.failed_nodes.contains(*node);
+        confirmed.len() + 1 >= REPLICA_COUNT
+            && holders.iter().all(is_settled)
+            && self.failed_nodes.have_answered(&self.router, holders)
+            && list_candidates(self.router.view(), position, None).contains(&self.state.local_index)
     }
 
     /// Before a drop, one replica cannot show that the record does not name this node. Nor can it

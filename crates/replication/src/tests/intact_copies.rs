@@ -160,3 +160,22 @@ async fn a_drain_uses_a_substitute_for_a_full_holder() {
     cluster.crash_node(1);
     assert!(has_three_copies(&cluster));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_third_copy_on_a_substitute_for_a_full_holder_is_not_misplaced() {
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 8 << 20));
+    let full_disk = &cluster.get_node(cluster.list_expected_holders(POSITION)[0]).disk;
+    full_disk.set_capacity(Some(4 << 20));
+    cluster.get_replication(0).store_objects(TENANT, POSITION, vec![blob.clone()]).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let placed_blob = (blob.clone(), POSITION);
+    assert!(!cluster.is_object_placed(&placed_blob));
+    assert_eq!(count_intact_copies(&cluster, &blob), 3);
+    for node in &cluster.nodes {
+        assert_eq!(node.replication.get_health().misplaced_object_count, 0);
+    }
+    full_disk.set_capacity(None);
+    cluster
+        .wait_until("the copy has moved", |cluster| cluster.is_object_placed(&placed_blob))
+        .await;
+}
