@@ -20,8 +20,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
 - A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
-- `cluster remove` of a running node waits without a message if a live voter refuses a fragment, or a pack needs a node that is down.
-  With two of five nodes drained, the removal of a dead third is refused.
+- With two of five nodes drained, the removal of a dead third is refused.
 - `ok-to-stop` keeps refusing if two holders of one object are full, since the first substitute's copy counts as misplaced.
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).

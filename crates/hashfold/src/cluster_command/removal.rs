@@ -19,14 +19,42 @@ fn is_repair_exhausted(status: &ClusterStatus) -> bool {
     sum_counter("unreachable_segment_count") > 0 || sum_counter("pending_repair_count") == 0
 }
 
+/// What the handoff of the running node `index` may be waiting for.
+fn describe_handoff(status: &ClusterStatus, index: NodeIndex) -> String {
+    let report = status.reports.iter().find(|report| report.node == index);
+    let remainder = match report.and_then(|report| report.counters.get("durable_object_count")) {
+        Some(count @ 1..) => format!("{count} objects"),
+        _ => "its records or pack fragments".into(),
+    };
+    let mut message = format!("Node {index} has yet to hand over {remainder}.");
+    let down_members = status.members.iter().filter(|member| !member.is_up);
+    let down_nodes = Vec::from_iter(down_members.map(|member| member.index));
+    if !down_nodes.is_empty() {
+        message += &format!(" A pack may need the nodes that are down: {down_nodes:?}.");
+    }
+    let other_reports = status.reports.iter().filter(|report| report.node != index);
+    let spaces =
+        other_reports.filter_map(|report| Some((report.counters.get("free_bytes")?, report.node)));
+    if let Some((free_bytes, node)) = spaces.min() {
+        message += &format!(
+            " A full disk refuses data, and node {node} has the least free space: {free_bytes} bytes."
+        );
+    }
+    message
+}
+
 pub async fn wait_for_removal(client: &Client, index: NodeIndex) -> Result<()> {
-    let mut progress_time = Instant::now();
+    let (mut progress_time, mut message_time) = (Instant::now(), Instant::now());
     loop {
         let request_time = Instant::now();
         let status = client.get_cluster_status().await?;
         let Some(member) = status.members.iter().find(|member| member.index == index) else {
             return Ok(());
         };
+        if member.is_up && message_time.elapsed() > BLOCKED_TIMEOUT {
+            eprintln!("{}", describe_handoff(&client.survey_cluster().await?, index));
+            message_time = Instant::now();
+        }
         if member.is_up || !is_repair_exhausted(&client.survey_cluster().await?) {
             progress_time = Instant::now();
         } else if progress_time.elapsed() > BLOCKED_TIMEOUT {
@@ -39,5 +67,25 @@ pub async fn wait_for_removal(client: &Client, index: NodeIndex) -> Result<()> {
         }
         // A survey asks every node, which takes longer in a large cluster.
         tokio::time::sleep(POLL_INTERVAL.max(request_time.elapsed())).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn a_blocked_handoff_names_its_remainder_and_the_fullest_disk() {
+        let reports = [(0, 900), (1, 20), (2, 10)].map(|(node, free_bytes)| {
+            let counters = json!({"durable_object_count": 7, "free_bytes": free_bytes});
+            json!({
+                "node": node, "is_ready": true, "is_healthy": false,
+                "counters": counters, "missing_objects": [],
+            })
+        });
+        let status = json!({"node": 0, "members": [], "health": {}, "reports": reports});
+        let message = super::describe_handoff(&serde_json::from_value(status).unwrap(), 2);
+        assert!(message.starts_with("Node 2 has yet to hand over 7 objects."), "{message}");
+        assert!(message.ends_with("node 1 has the least free space: 20 bytes."), "{message}");
     }
 }
