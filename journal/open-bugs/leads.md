@@ -25,7 +25,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
-- Some jobs stay unreleased after an upgrade from `e766293`, apparently its evaluations.
 - A review lifts the limits of an awaited thunk's arguments. If endless ones take every slot before the one that fails, the review
   waits for their execution timeout.
 - The lowest seed needs `admin-token` at every start.

@@ -12,6 +12,8 @@ use std::{fs, path::Path, process::Command};
 const FIXTURE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../hashfold/tests/upgrade/e766293.tar.xz");
 const NODE_COUNT: u32 = 7;
+/// Settings of format 2, without `execute_twice` or a budget, and with `is_evaluation`.
+const EVALUATION_OPTIONS_PREFIX: &[u8] = &[2, 0, 0, 1];
 
 fn load_disk(directory: &Path, node: u32) -> SimulatedDisk {
     let disk = SimulatedDisk::new(node.into());
@@ -40,8 +42,7 @@ async fn cut_power(cluster: &mut Cluster) {
     cluster.wait_until_ready().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn conversion_resumes_after_a_power_loss_in_each_phase() {
+fn extract_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     assert!(
@@ -52,6 +53,41 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
             .unwrap()
             .success()
     );
+    directory
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_evaluation_is_released_with_the_last_job_that_has_its_steps() {
+    let directory = extract_fixture();
+    let disks = (0..NODE_COUNT).map(|node| load_disk(directory.path(), node));
+    let cluster = Cluster::start_on_disks(disks.collect()).await;
+    let node = cluster.get_gateway();
+    let tenant = find_tenant(node, "logged");
+    let (evaluations, jobs): (Vec<_>, Vec<_>) = (node.control().list_jobs(tenant, 0, 100).unwrap())
+        .into_iter()
+        .partition(|entry| entry.spec.options.starts_with(EVALUATION_OPTIONS_PREFIX));
+    assert!(!evaluations.is_empty());
+    let count_released_evaluations = || {
+        let is_released = |job| node.control().is_job_released(tenant, job).unwrap();
+        evaluations.iter().filter(|entry| is_released(entry.id)).count()
+    };
+    let is_indexed =
+        || node.control().get_retention_status(tenant).list_unindexed_roots().is_empty();
+    for entry in node.control().list_unfinished_jobs().iter() {
+        node.jobs.cancel_job(entry.spec.tenant, entry.id).await.unwrap();
+    }
+    wait_until("the roots are indexed", is_indexed).await;
+    assert_eq!(count_released_evaluations(), 0);
+    for entry in jobs {
+        node.retention.release_job(tenant, entry.id).await.unwrap();
+    }
+    assert_eq!(count_released_evaluations(), evaluations.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn conversion_resumes_after_a_power_loss_in_each_phase() {
+    let directory = extract_fixture();
+    let path = directory.path();
     let expected: Value =
         serde_json::from_slice(&fs::read(path.join("expected.json")).unwrap()).unwrap();
     let mut cluster =

@@ -3,7 +3,8 @@
 //! `eval` names a step and no job, so its parent is just one of the jobs with that step. When the
 //! parent is released, the evaluation joins the parent pin of another. The pin is committed before
 //! that job is checked again, and a release reads its pins again once it has taken effect, so of
-//! two concurrent releases one takes the evaluation.
+//! two concurrent releases one takes the evaluation. An evaluation of store format 1 names no
+//! parent, and gets one in the same way when it is indexed.
 
 use super::index::derive_parent_pin;
 use crate::jobs::attachments::Description;
@@ -13,7 +14,7 @@ use crate::{JobError, Retention};
 use hashfold_control::{Command, JobEntry, RetentionCommand, Root, RootSet};
 use hashfold_model::{Hash, JobId, Set, TenantId};
 
-/// A finished and retained evaluation whose parent is released, or is about to be.
+/// A finished and retained evaluation whose parent is unknown, is released, or is about to be.
 pub(super) struct Evaluation {
     root: Root,
     entry: JobEntry,
@@ -57,10 +58,13 @@ impl Retention {
         released_jobs: &Set<JobId>,
     ) -> Result<Option<Evaluation>, JobError> {
         let Some(entry) = self.read_retained_job(tenant, root)? else { return Ok(None) };
-        let Some(parent) = JobSettings::from_entry(&entry).options.parent else { return Ok(None) };
-        if entry.end.is_none()
-            || released_jobs.contains(&entry.id)
-            || !released_jobs.contains(&parent) && !self.control.is_job_released(tenant, parent)?
+        let options = JobSettings::from_entry(&entry).options;
+        if !options.is_evaluation || entry.end.is_none() || released_jobs.contains(&entry.id) {
+            return Ok(None);
+        }
+        if let Some(parent) = options.parent
+            && !released_jobs.contains(&parent)
+            && !self.control.is_job_released(tenant, parent)?
         {
             return Ok(None);
         }
@@ -90,7 +94,7 @@ impl Retention {
             }
             let is_eligible = |entry: &JobEntry| {
                 !released_jobs.contains(&entry.id)
-                    && JobSettings::from_entry(entry).options.parent.is_none()
+                    && !JobSettings::from_entry(entry).options.is_evaluation
             };
             let entry = self.read_retained_job(tenant, Root::Job(ordinal))?;
             let Some(entry) = entry.filter(is_eligible) else { continue };

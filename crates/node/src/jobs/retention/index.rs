@@ -129,6 +129,7 @@ impl Retention {
             pins.into_iter().map(|pin| (pin, roots.clone())).collect();
         pins.extend(self.pin_reports(tenant, &roots).await?);
         let (mut expiries, mut evaluations) = (Vec::new(), Vec::new());
+        let mut parentless_evaluations = Vec::new();
         for RootContents { root, job, .. } in group {
             let Some((job, options)) = job else { continue };
             expiries.extend(options.expire_after_ms.map(|duration_ms| (*job, duration_ms)));
@@ -137,8 +138,13 @@ impl Retention {
                 pins.entry(derive_parent_pin(parent))
                     .or_default()
                     .add_roots(&RootSet::from_iter([*root]));
+            } else if options.is_evaluation {
+                let evaluation = self.read_evaluation(tenant, *root, &Set::default()).await?;
+                parentless_evaluations.extend(evaluation);
             }
         }
+        // Nobody has released the parents of these, so one whose steps no job has is kept.
+        self.reassign_evaluations(tenant, parentless_evaluations, &Set::default()).await?;
         let unassigned = self.reassign_evaluations(tenant, evaluations, &Set::default()).await?;
         expiries.extend(unassigned.iter().map(|entry| (entry.id, 0)));
         let command =
