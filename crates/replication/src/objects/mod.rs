@@ -36,4 +36,5 @@ pub fn register_handlers(state: &Arc<State>) {
     state.serve(inventory::handle_read_inventory);
     state.serve(quota::handle_reserve_storage);
     state.serve(quota::handle_release_storage);
+    state.tasks.spawn(quota::record_accounting_views(state.clone()));
 }

@@ -3,22 +3,34 @@
 //! The accountant keeps an upper bound: its last measurement, the uploads that were in progress
 //! when that began, and those that it has admitted since. It measures again before it refuses,
 //! and then counts each object once, whether it is stored already or is in several uploads.
+//!
+//! Reservations are only in memory, so each is a lease: an upload pauses when its lease ends, until
+//! it is admitted again. A new accountant admits nothing before its predecessor's leases have ended.
 
 use crate::messages::{ReleaseStorage, ReserveStorage, UploadId};
 use crate::{QuotaError, UploadContents, state::State};
 use hashfold_model::{ClusterView, Hash, Kind, Map, NodeIndex, Set, TenantId};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Results are never refused and reserve nothing, so they count at most this late.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(5);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const LEASE_DURATION: Duration = Duration::from_secs(4);
+/// Exceeds `LEASE_DURATION` by an allowance for the messages in flight.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+const ADMISSION_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 /// A reservation outlasts its node by this long.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Accounts(Mutex<Map<TenantId, Arc<Account>>>);
+pub struct Accounts {
+    by_tenant: Mutex<Map<TenantId, Arc<Account>>>,
+    /// Oldest first, each with the time by which the leases of earlier views have ended.
+    recent_views: Mutex<VecDeque<(Arc<ClusterView>, Instant)>>,
+}
 
 #[derive(Default)]
 struct Account {
@@ -42,6 +54,18 @@ type ObjectSet = Set<(Hash, u64)>;
 
 fn sum_sizes<'a>(unhashed_bytes: u64, objects: impl IntoIterator<Item = &'a (Hash, u64)>) -> u64 {
     objects.into_iter().fold(unhashed_bytes, |sum, (_, size_bytes)| sum.saturating_add(*size_bytes))
+}
+
+fn select_accountant(view: &ClusterView, tenant: TenantId) -> Option<NodeIndex> {
+    view.select_holders(ClusterView::find_owned_position(tenant.0, 0)).first().copied()
+}
+
+pub async fn record_accounting_views(state: Arc<State>) {
+    let mut views = state.view.clone();
+    state.record_accounting_view();
+    while views.changed().await.is_ok() {
+        state.record_accounting_view();
+    }
 }
 
 /// Ends the reservation of a cancelled upload.
@@ -71,29 +95,51 @@ impl State {
         let mut guard =
             ReservationGuard { state: self.clone(), request: Some(ReleaseStorage { tenant, id }) };
         let reserve_storage = async |limit_bytes| {
-            let accountant = self.select_accountant(tenant)?;
+            let accountant = select_accountant(&self.get_view(), tenant)?;
             let size_bytes = size_of_val(&contents.objects[..]) as u64;
             let request = ReserveStorage { tenant, id, limit_bytes, contents: contents.clone() };
             self.call(accountant, request, size_bytes).await
         };
-        let mut views = self.view.clone();
-        drop(views.borrow_and_update());
-        reserve_storage(Some(limit_bytes)).await.unwrap_or(Err(QuotaError::Unavailable))?;
-        let renew_reservation = async {
-            loop {
-                // A new accountant must learn of the upload before it admits others.
-                tokio::select! {
-                    biased;
-                    Ok(()) = views.changed() => {}
-                    () = sleep(RENEWAL_INTERVAL) => {}
+        let request_admission = async || {
+            let deadline = Instant::now() + ADMISSION_TIMEOUT;
+            while Instant::now() < deadline {
+                match reserve_storage(Some(limit_bytes)).await {
+                    Some(result) => return result,
+                    None => sleep(ADMISSION_RETRY_INTERVAL).await,
                 }
-                reserve_storage(None).await;
+            }
+            Err(QuotaError::Unavailable)
+        };
+        let renew_until_expired = async || {
+            let (mut views, mut expires_at) = (self.view.clone(), Instant::now() + LEASE_DURATION);
+            drop(views.borrow_and_update());
+            while Instant::now() < expires_at {
+                let renewal = async {
+                    tokio::select! {
+                        biased;
+                        Ok(()) = views.changed() => {}
+                        () = sleep(RENEWAL_INTERVAL) => {}
+                    }
+                    let sent_at = Instant::now();
+                    reserve_storage(None).await.map(|_| sent_at)
+                };
+                if let Ok(Some(sent_at)) = timeout_at(expires_at, renewal).await
+                    && Instant::now() < expires_at
+                {
+                    expires_at = sent_at + LEASE_DURATION;
+                }
             }
         };
-        let output = tokio::select! {
-            biased;
-            output = upload => output,
-            output = renew_reservation => output,
+        request_admission().await?;
+        let mut upload = pin!(upload);
+        let output = loop {
+            tokio::select! {
+                biased;
+                () = renew_until_expired() => {}
+                output = &mut upload => break output,
+            }
+            // `Exceeded` would tell the caller that the upload's body is unread.
+            request_admission().await.map_err(|_| QuotaError::Unavailable)?;
         };
         // Awaited, so that the client's next upload is not counted against this one twice.
         if let Some(request) = guard.request.take() {
@@ -102,19 +148,39 @@ impl State {
         Ok(output)
     }
 
-    fn select_accountant(&self, tenant: TenantId) -> Option<NodeIndex> {
-        let position = ClusterView::find_owned_position(tenant.0, 0);
-        self.get_view().select_holders(position).first().copied()
+    /// Adds the current view to the recent ones.
+    fn record_accounting_view(&self) {
+        let mut views = self.accounts.recent_views.lock();
+        let (view, now) = (self.get_view(), Instant::now());
+        if !view.members().is_empty()
+            && views.back().is_none_or(|(last, _)| last.version() != view.version())
+        {
+            // A new disk is a holder in its first view only if the cluster is new too.
+            let has_no_predecessor = views.is_empty() && self.object_table.table.is_new();
+            views.push_back((view, if has_no_predecessor { now } else { now + TAKEOVER_DELAY }));
+        }
+        while views.get(1).is_some_and(|(_, takeover_at)| *takeover_at <= now) {
+            views.pop_front();
+        }
+    }
+
+    /// Whether this node is the accountant of `tenant`, and knows every lease that has not ended.
+    fn has_taken_over_account(&self, tenant: TenantId) -> bool {
+        self.record_accounting_view();
+        let views = self.accounts.recent_views.lock();
+        (views.iter().rev())
+            .take_while(|(view, _)| select_accountant(view, tenant) == Some(self.local_index))
+            .any(|(_, takeover_at)| *takeover_at <= Instant::now())
     }
 
     async fn release_storage(&self, request: ReleaseStorage) {
-        if let Some(accountant) = self.select_accountant(request.tenant) {
+        if let Some(accountant) = select_accountant(&self.get_view(), request.tenant) {
             self.call(accountant, request, 0).await;
         }
     }
 
     fn get_account(&self, tenant: TenantId) -> Arc<Account> {
-        self.accounts.0.lock().entry(tenant).or_default().clone()
+        self.accounts.by_tenant.lock().entry(tenant).or_default().clone()
     }
 
     /// Those of `objects` that are known to be among the stored bytes of the tenant.
@@ -163,6 +229,21 @@ impl Account {
 pub async fn handle_reserve_storage(
     state: Arc<State>,
     _sender: NodeIndex,
+    request: ReserveStorage,
+) -> Option<Result<(), QuotaError>> {
+    let tenant = request.tenant;
+    if request.limit_bytes.is_some() && !state.has_taken_over_account(tenant) {
+        return None;
+    }
+    let result = update_reservation(&state, request).await?;
+    // No lease may start after the view that names a successor.
+    let is_accountant = state.wait_for_read_barrier().await
+        && select_accountant(&state.get_view(), tenant) == Some(state.local_index);
+    is_accountant.then_some(result)
+}
+
+async fn update_reservation(
+    state: &Arc<State>,
     ReserveStorage { tenant, id, limit_bytes, contents }: ReserveStorage,
 ) -> Option<Result<(), QuotaError>> {
     let account = state.get_account(tenant);

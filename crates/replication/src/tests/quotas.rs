@@ -212,3 +212,62 @@ async fn stored_bytes_are_not_summed_from_a_disk_that_may_be_an_old_copy() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(10_000));
 }
+
+/// Two overlapping uploads each need the whole quota. `inject_fault` runs between their starts,
+/// with the accountant and the node of the first.
+async fn count_admitted_uploads(inject_fault: impl AsyncFn(&mut TestCluster, u32, u32)) -> usize {
+    let mut cluster = TestCluster::start(5);
+    let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
+    let upload_through = |cluster: &TestCluster, node: u32| {
+        let replication = cluster.get_replication(node).clone();
+        async move {
+            let upload = async {
+                sleep(Duration::from_secs(15)).await;
+                let blobs = vec![create_blob(node.into(), 1000)];
+                replication.store_objects(TENANT, 0, blobs).await.unwrap();
+            };
+            replication.run_within_quota(TENANT, 1000, 1000, upload).await
+        }
+    };
+    let first_upload = tokio::spawn(upload_through(&cluster, holders[1]));
+    sleep(Duration::from_millis(100)).await;
+    inject_fault(&mut cluster, holders[0], holders[1]).await;
+    let second_result = upload_through(&cluster, holders[2]).await;
+    [first_upload.await.unwrap(), second_result].iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_uploads_stay_within_the_quota_if_their_accountant_restarts() {
+    let upload_count = count_admitted_uploads(async |cluster, accountant, _| {
+        cluster.restart_node(accountant);
+        sleep(Duration::from_millis(700)).await;
+    });
+    assert_eq!(upload_count.await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_uploads_stay_within_the_quota_if_one_loses_contact_with_the_accountant() {
+    let upload_count = count_admitted_uploads(async |cluster, _, uploader| {
+        cluster.network.isolate_node(uploader);
+        sleep(Duration::from_secs(11)).await;
+        let network = cluster.network.clone();
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(3)).await;
+            network.reconnect_node(uploader);
+        });
+    });
+    assert_eq!(upload_count.await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_resumes_once_it_reaches_its_accountant_again() {
+    let cluster = TestCluster::start(5);
+    let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
+    let partition = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.network.isolate_node(holders[0]);
+        sleep(Duration::from_secs(12)).await;
+        cluster.network.reconnect_node(holders[0]);
+    };
+    assert_eq!(tokio::join!(upload_blob(&cluster, holders[1].into(), 8), partition).0, Ok(()));
+}
