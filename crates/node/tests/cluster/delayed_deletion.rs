@@ -127,3 +127,24 @@ async fn a_delayed_stream_of_unknown_hash_does_not_undo_a_deletion() {
         .unwrap();
     assert!(is_readable(node, hash).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_upload_does_not_appear_after_a_deletion_has_found_nothing() {
+    let mut cluster = Cluster::start(5).await;
+    let (node, blob) = (cluster.get_gateway().clone(), Object::from_blob("a"));
+    let hash = blob.handle().hash;
+    [3, 4].into_iter().for_each(|index| cluster.crash_node(index));
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert_eq!(delete_object(&node, hash).await, DeletionStatus::NotFound);
+    for index in [3, 4] {
+        cluster.start_node(index).await;
+    }
+    cluster.wait_until_ready().await;
+
+    // The same record as that which a returning node hands off for an upload of the first epoch.
+    let (grant, objects) = (Uploader::from(TENANT).create_grant(0), vec![(blob.clone(), 0)]);
+    node.replication().store_granted_objects(&grant, objects).await.unwrap();
+    assert!(!is_readable(&node, hash).await);
+    put_objects(&node, &[blob]).await;
+    assert!(is_readable(&node, hash).await);
+}

@@ -11,7 +11,7 @@ use super::roots::{
 use super::{DeletionStatus, create_unavailable_error};
 use crate::{JobError, Retention};
 use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
-use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
+use hashfold_model::{Hash, JobId, Kind, Map, Member, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
 use std::collections::BTreeMap;
 
@@ -75,6 +75,9 @@ impl<'a> RootSearch<'a> {
                 }
                 Err(_) => {
                     verdict.statuses.insert(*hash, DeletionStatus::NotFound);
+                    if self.needs_tombstone_while_absent(hash) {
+                        verdict.removable_hashes.push(*hash);
+                    }
                     continue;
                 }
             };
@@ -160,6 +163,18 @@ impl<'a> RootSearch<'a> {
             }
         }
         Ok(verdict)
+    }
+
+    /// Whether a silent node may have the record of a failed upload, which this deletion must revoke.
+    /// No root needs an absent object, unless its record was lost and a pack can restore it.
+    fn needs_tombstone_while_absent(&self, hash: &Hash) -> bool {
+        let (retention, position) = (self.retention, hash.get_prefix());
+        // A member that is down stops being a candidate once it is repaired, but keeps its records.
+        let is_silent =
+            |member: &Member| !member.is_up || !retention.transport.is_reachable(member.index);
+        matches!(self.purpose, Purpose::Deletion { .. })
+            && retention.get_view().members().iter().any(is_silent)
+            && retention.maintenance.find_losses().is_some_and(|losses| !losses.was_lost(position))
     }
 
     /// Fails if a root names an object that is absent but was never removed. It may be a tree whose
