@@ -6,7 +6,7 @@ use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 
 /// If the compiler fails on this many nodes, the cause is the module and not a machine.
 const MAX_COMPILER_FAILURE_COUNT: usize = 3;
-/// The larger workers may all be excluded, as the executor of a checked step is.
+/// The run may be unable to use any larger worker, such as the executor of a checked step.
 const MAX_MEMORY_FAILURE_COUNT: u8 = 8;
 
 impl Progress {
@@ -42,14 +42,7 @@ impl Progress {
             StepResult::Unable => self.retry_on_other_node(step, node),
             StepResult::DiskFull => self.handle_full_disk(node, step),
             StepResult::ExceedsMemory { larger_worker, message } => {
-                let attempt = self.attempts.open_attempt(step);
-                attempt.memory_failure_count = attempt.memory_failure_count.saturating_add(1);
-                if attempt.memory_failure_count > MAX_MEMORY_FAILURE_COUNT {
-                    self.abort_step(step, &message);
-                } else {
-                    attempt.preferred_worker = Some(larger_worker);
-                    self.retry_on_other_node(step, node);
-                }
+                self.move_to_larger_worker(step, (node, larger_worker), &message);
             }
             StepResult::CompilerFailure(message) => {
                 let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
@@ -61,6 +54,32 @@ impl Progress {
                 }
             }
         }
+    }
+
+    fn move_to_larger_worker(
+        &mut self,
+        step: StepIndex,
+        (node, larger_worker): (NodeIndex, NodeIndex),
+        message: &str,
+    ) {
+        let attempt = self.attempts.open_attempt(step);
+        attempt.preferred_worker = Some(larger_worker);
+        // A worker that has returned the step once may be the only one with enough memory.
+        if attempt.excluded_nodes.contains(&larger_worker)
+            && larger_worker != node
+            && self.checks.allows_node(step, larger_worker)
+        {
+            attempt.excluded_nodes.retain(|excluded| *excluded != larger_worker);
+        } else if attempt.memory_failure_count == MAX_MEMORY_FAILURE_COUNT {
+            return self.abort_step(step, message);
+        } else {
+            attempt.memory_failure_count += 1;
+            // The retries must outlast a failed call to `larger_worker`, and the survey that names it.
+            if let Some(delay_count) = attempt.memory_failure_count.checked_sub(2) {
+                self.attempts.delay_step(step, self.dispatcher.now, delay_count);
+            }
+        }
+        self.retry_on_other_node(step, node);
     }
 
     pub(super) fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {

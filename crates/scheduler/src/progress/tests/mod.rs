@@ -2,6 +2,7 @@
 
 mod claims;
 mod dispatch;
+mod larger_workers;
 mod misses;
 mod origins;
 mod sizes;

@@ -1,0 +1,55 @@
+//! Steps that only one worker has the memory for.
+
+use super::*;
+use std::time::Duration;
+
+const STEP: StepIndex = 0;
+const WORKER_COUNT: u32 = 3;
+
+/// Reports `result` from the step's worker, and returns its next worker unless it is aborted.
+fn report_and_replan(progress: &mut Progress, result: StepResult) -> Option<NodeIndex> {
+    let node = progress.get_assignee(STEP);
+    progress.report_step(node, (STEP, Binding::default()), result);
+    progress.update_plan();
+    while progress.attempts.is_delayed(STEP) {
+        progress.set_time(progress.dispatcher.now + Duration::from_millis(25));
+        progress.release_delayed_steps();
+        progress.update_plan();
+    }
+    progress.dispatcher.find_worker(STEP)
+}
+
+fn start_single_step() -> Progress {
+    let mut scenario = Scenario::default();
+    scenario.add_step("large", &[]);
+    scenario.start_run(WORKER_COUNT)
+}
+
+fn create_refusal(larger_worker: NodeIndex) -> StepResult {
+    StepResult::ExceedsMemory { larger_worker, message: "too large".into() }
+}
+
+#[test]
+fn step_returns_to_the_larger_worker_after_each_retry_elsewhere() {
+    for result in [StepResult::Unable, StepResult::TimedOut] {
+        let mut progress = start_single_step();
+        let larger_worker = progress.get_assignee(STEP);
+        for _ in 0..20 {
+            if report_and_replan(&mut progress, result.clone()) != Some(larger_worker) {
+                let next_worker = report_and_replan(&mut progress, create_refusal(larger_worker));
+                assert_eq!(next_worker, Some(larger_worker));
+            }
+        }
+    }
+}
+
+#[test]
+fn step_is_aborted_only_if_the_larger_worker_stays_unusable() {
+    let mut progress = start_single_step();
+    assert!(
+        (0..20).any(|_| report_and_replan(&mut progress, create_refusal(WORKER_COUNT)).is_none())
+    );
+    assert!(progress.find_abort().is_some());
+    // The leader's survey can name a worker for a second after that has stopped.
+    assert!(progress.dispatcher.now > Duration::from_secs(2));
+}
