@@ -54,6 +54,27 @@ async fn failed_input_of_an_awaited_thunk_overrides_an_aborted_one_in_either_ord
     }
 }
 
+/// Awaits a thunk with `endless_count` endless inputs, after one that runs `other_command`. Returns the
+/// job's state and the number of executions.
+async fn await_endless_inputs(endless_count: usize, other_command: &str) -> (JobState, u64) {
+    let mut cluster = Cluster::start(1).await;
+    let names = Vec::from_iter((0..=endless_count).map(|index| format!("input-{index}")));
+    let mut lines = vec![create_step(&names[0], "toolbox", other_command, &[])];
+    let create_endless_step =
+        |name: &String| create_step(name, "toolbox", &format!("spin forever {name}"), &[]);
+    lines.extend(names[1..].iter().map(create_endless_step));
+    let inputs = Vec::from_iter(names.iter().map(String::as_str));
+    lines.push(create_step("consumer", "toolbox", "length", &inputs));
+    lines.push(json!({"name": "output", "procedure": "recursion", "args": ["try"],
+            "thunks": ["consumer"]}));
+    lines.iter_mut().for_each(|line| line["limits"] = json!({"fuel": 1_000_000}));
+    for name in ["toolbox", "recursion"] {
+        lines.push(cluster.upload_module(name).await);
+    }
+    let state = cluster.run_lines(&lines).await.status.state;
+    (state, cluster.sum_loads(|load| load.execution_count))
+}
+
 #[tokio::test(start_paused = true)]
 async fn third_aborted_input_ends_an_await_whether_or_not_another_input_fails() {
     for (endless_count, other_command, expected_state) in [
@@ -61,24 +82,18 @@ async fn third_aborted_input_ends_an_await_whether_or_not_another_input_fails() 
         (3, "exit 1", JobState::Failed),
         (1000, "echo", JobState::Failed),
     ] {
-        let mut cluster = Cluster::start(1).await;
-        let names = Vec::from_iter((0..=endless_count).map(|index| format!("input-{index}")));
-        let mut lines = vec![create_step(&names[0], "toolbox", other_command, &[])];
-        let create_endless_step =
-            |name: &String| create_step(name, "toolbox", &format!("spin forever {name}"), &[]);
-        lines.extend(names[1..].iter().map(create_endless_step));
-        let inputs = Vec::from_iter(names.iter().map(String::as_str));
-        lines.push(create_step("consumer", "toolbox", "length", &inputs));
-        lines.push(json!({"name": "output", "procedure": "recursion", "args": ["try"],
-            "thunks": ["consumer"]}));
-        lines.iter_mut().for_each(|line| line["limits"] = json!({"fuel": 1_000_000}));
-        for name in ["toolbox", "recursion"] {
-            lines.push(cluster.upload_module(name).await);
-        }
-        assert_eq!(cluster.run_lines(&lines).await.status.state, expected_state, "{endless_count}");
-        let execution_count = cluster.sum_loads(|load| load.execution_count);
+        let (state, execution_count) = await_endless_inputs(endless_count, other_command).await;
+        assert_eq!(state, expected_state, "{endless_count}");
         assert!(execution_count < 100, "execution_count = {execution_count}");
     }
+}
+
+/// The expected failure for `journal/open-bugs/third-aborted-input-hides-a-failure.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the await is aborted")]
+async fn failed_input_of_an_awaited_thunk_overrides_three_aborted_ones() {
+    let (state, _) = await_endless_inputs(3, "exit 1").await;
+    assert_eq!(state, JobState::Succeeded, "the await is aborted");
 }
 
 #[tokio::test(start_paused = true)]
