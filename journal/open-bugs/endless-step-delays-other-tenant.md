@@ -5,5 +5,6 @@ although a step within its tenant's share should start at once. This is the cost
 without which a finite large step never finishes.
 
 On one node both cannot hold: the two steps do not fit together, an execution cannot be paused, and nothing shows whether the large one
-is finite. A delay is the smaller harm. In a cluster, a worker could instead return the waiting step to its coordinator, so that it runs
-on another node. That is not built.
+is finite. A delay is the smaller harm. In a cluster, the waiting step [moves to another
+worker](../bugs/reserved-period-delays-step-in-cluster.md). It still waits if every worker with enough memory has such a period, or if it has
+awaited or returned a thunk, since another node could have to repeat that work.

@@ -119,6 +119,26 @@ fn a_large_step_finishes_although_another_tenant_keeps_displacing_it() {
 }
 
 #[test]
+fn a_step_that_a_reserved_period_delays_runs_on_another_node() {
+    let variables = [&MEMORY[..], &[("HASHFOLD_CHECK_RATE", "0")]].concat();
+    let cluster = Cluster::start_with(2, &["--slots", "2"], &variables);
+    start_endless_steps(&cluster, "endless", "allocate 500000000 spin forever", 1);
+    let count_unpreempted_attempts = || {
+        let attempt_count = cluster.sum_metric("hashfold_executions_total");
+        attempt_count.saturating_sub(cluster.sum_metric(PREEMPTIONS))
+    };
+    // The first steps on each node also wait for the module's compilation.
+    expect_echo(&cluster, "compiling", "spin 100000000", 8);
+    let mut round_count = 0;
+    wait_until("an attempt that a node returned", || {
+        let earlier_count = count_unpreempted_attempts();
+        expect_echo(&cluster, &format!("small-{round_count}"), "allocate 250000000", 2);
+        round_count += 1;
+        count_unpreempted_attempts() > earlier_count + 2
+    });
+}
+
+#[test]
 fn a_step_that_exceeds_the_memory_of_one_node_runs_on_a_larger_one() {
     let cluster = Cluster::start_with(3, &["--slots", "1"], &MEMORY);
     cluster.kill_nodes(&[2]);

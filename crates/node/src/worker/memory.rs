@@ -107,6 +107,16 @@ impl RunningExecutions {
         waiter.history.expiry_count == 0 && total_bytes <= budget_bytes / tenants.len() as u64
     }
 
+    /// Whether `waiter` is within its share, and another tenant's reserved period would delay it for
+    /// longer than it takes to repeat its execution.
+    fn is_delayed_by_period(&self, waiter: &RunningExecution, budget_bytes: u64) -> bool {
+        let restart_end_time = Instant::now() + waiter.start_time.elapsed();
+        self.iter().any(|other| {
+            other.get_tenant() != waiter.get_tenant()
+                && other.period_end_time.is_some_and(|time| time > restart_end_time)
+        }) && self.is_entitled(waiter, budget_bytes)
+    }
+
     /// The executions to preempt for `waiter`: none, unless that frees enough.
     fn choose_memory_victims(
         &self,
@@ -163,8 +173,20 @@ impl RunningExecutions {
 }
 
 impl Worker {
-    /// Blocks until the execution may use `size_bytes` in all, and returns how much it may use.
-    pub(super) fn reserve_memory(&self, group: u64, size_bytes: u64) -> Result<u64, Box<Ending>> {
+    fn has_other_worker(&self) -> bool {
+        let view = self.get_view();
+        let mut workers = view.members().iter().filter(|member| member.can_execute());
+        workers.any(|worker| worker.index != self.index && self.is_reachable(&view, worker.index))
+    }
+
+    /// Blocks until the execution may use `size_bytes` in all, and returns how much it may use. With
+    /// `is_restartable`, the step may instead return to its coordinator, to run on another node.
+    pub(super) fn reserve_memory(
+        &self,
+        group: u64,
+        size_bytes: u64,
+        is_restartable: bool,
+    ) -> Result<u64, Box<Ending>> {
         let budget_bytes = self.options.step_memory_bytes;
         if size_bytes > budget_bytes {
             return Err(Ending::Suspended(Suspension::Memory(size_bytes)).into());
@@ -199,6 +221,14 @@ impl Worker {
             let victims =
                 executions.choose_memory_victims(waiter, start_time.elapsed(), budget_bytes);
             if victims.is_empty() {
+                // The minimum wait paces a step that its coordinator assigns here again.
+                if is_restartable
+                    && start_time.elapsed() >= MIN_PROTECTED_TIME
+                    && executions.is_delayed_by_period(waiter, budget_bytes)
+                    && self.has_other_worker()
+                {
+                    break Err(Ending::Stopped(Stop::Unable).into());
+                }
                 // A resuming execution may take the slot, and may be the one that frees memory.
                 self.wake_slot(&mut state);
                 self.memory_available.wait_for(&mut state, QUANTUM);
