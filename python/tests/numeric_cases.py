@@ -129,6 +129,15 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "unsigned by name": lambda x: (np.arange(len(x), dtype="uint") ** 3).max(),
     "unused flat value": lambda x: write_large_value(x, lambda a, v: a.flat.__setitem__([0], v)),
     "unused put value": lambda x: write_large_value(x, lambda a, v: a.put([0], values=v)),
+    "selected divisors": lambda x: catch_error(
+        lambda: np.floor_divide(9, x.astype("int64"), np.zeros(len(x), int), where=x >= 1)
+    ),
+    "broadcast selection": lambda x: write_large_value(
+        x, lambda a, v: np.add(1, v, a[None], where=v == 0)
+    ),
+    "selected exponents": lambda x: np.power(2, [-1, 3], np.zeros(2, int), where=[False, True])[1],
+    "selected terms": lambda x: np.full(3, 2**30).sum(out=np.zeros((), int), where=x[:3] == 0),
+    "extremes": lambda x: x.max() - x[None].min(1, keepdims=True, initial=-1)[0, 0] + x.any(),
     "diagonal": lambda x: np.eye(3, dtype=int).sum() + np.diag(np.arange(4)).T.flat[5],
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
@@ -146,5 +155,13 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "put": lambda x: write_large_value(x, lambda a, v: np.put(a, [0, 1], v)),
     "putmask": lambda x: write_large_value(x, lambda a, v: np.putmask(a, v > 0, v[1])),
     "place": lambda x: write_large_value(x, lambda a, v: np.place(a, v >= 0, v[1])),
+    "list operand": lambda x: write_large_value(x, lambda a, v: a.__iadd__(v.tolist())),
+    "reduced maxima": lambda x: write_large_value(x, lambda a, v: v[None].max(0, out=a)),
+    "running maxima": lambda x: write_large_value(x, lambda a, v: np.maximum.accumulate(v, out=a)),
+    "maxima at": lambda x: write_large_value(x, lambda a, v: np.maximum.at(a, [0, 1], v)),
+    "unsigned terms": lambda x: write_large_value(
+        x, lambda a, v: v[None].astype("u8").sum(0, out=a)
+    ),
+    "two outputs": lambda x: write_large_value(x, lambda a, v: np.divmod(v, 1, a, a.copy())),
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
 }

@@ -38,9 +38,10 @@ def wrap_attribute(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
 
 
 def rebind_reductions() -> None:
-    """`ndarray.sum` and `ndarray.prod` call methods that were bound at NumPy's import."""
+    """`ndarray.sum` and its like call methods that were bound at NumPy's import."""
     methods = sys.modules["numpy._core._methods"]
     vars(methods).update(umr_sum=np.add.reduce, umr_prod=np.multiply.reduce)
+    vars(methods).update(umr_maximum=np.maximum.reduce, umr_minimum=np.minimum.reduce)
 
 
 def is_int32(value: Any) -> bool:
@@ -67,11 +68,6 @@ def get_selection(options: Any) -> Any:
     return True if selection is vars(np)["_NoValue"] else selection
 
 
-def has_int32_output(options: Any) -> bool:
-    output = options.get("out")
-    return is_int32(output[0] if isinstance(output, tuple) else output)
-
-
 def is_subscript(value: Any) -> bool:
     """Whether `value` can only be a description of axes for `numpy.einsum`."""
     is_list = isinstance(value, (list, tuple))
@@ -86,7 +82,11 @@ def call_widened(function: Callable[..., Any], operands: Sequence[Any], options:
 
 
 def call_arithmetic(
-    function: Callable[..., Any], operands: Sequence[Any], options: Any, is_ambiguous: bool = True
+    function: Callable[..., Any],
+    operands: Sequence[Any],
+    options: Any,
+    is_ambiguous: bool = True,
+    is_reduction: bool = False,
 ) -> Any:
     if options.get("out") is None or options["out"] is ...:
         try:
@@ -101,31 +101,40 @@ def call_arithmetic(
             return result
         return choose_result(result, call_widened(function, operands, options), is_ambiguous)
     if all(np.asarray(item).dtype.kind in "biu" for item in operands if not isinstance(item, str)):
-        operands_options = {key: options[key] for key in options.keys() - {"out", "where"}}
+        operands_options = options | {"out": None}
         plain = [item if np.isscalar(item) else np.asarray(item) for item in operands]
         narrow = function(*plain, **operands_options)
         if is_int32(narrow):
             is_changed = narrow != call_widened(function, plain, operands_options)
-            is_reduced = np.shape(narrow) != np.shape(options.get("where"))
-            if np.any(is_changed if is_reduced else is_changed & get_selection(options)):
+            if np.any(is_changed if is_reduction else is_changed & get_selection(options)):
                 raise_overflow("an operation in place or with `out`")
     return call_with_output(function, operands, options)
 
 
 def call_with_output(function: Callable[..., Any], operands: Sequence[Any], options: Any) -> Any:
     """Fails if an `out` of 32 bits would truncate the result of wider operands."""
-    if has_int32_output(options) and any(map(is_wide, operands)):
-        wide = function(
-            *operands, **{key: options[key] for key in options.keys() - {"out", "where"}}
-        )
-        is_reduced = np.shape(wide) != np.shape(get_selection(options))
-        if is_truncated(wide if is_reduced else np.where(get_selection(options), wide, 0)):
+    output = options.get("out")
+    outputs = output if isinstance(output, tuple) else (output,)
+    if any(map(is_int32, outputs)) and any(map(is_wide, operands)):
+        wide_outputs = tuple(map(create_wide_output, outputs))
+        wide_options = options | {"out": wide_outputs if output is outputs else wide_outputs[0]}
+        with np.errstate(all="ignore"):
+            function(*operands, **wide_options)
+        pairs = zip(outputs, wide_outputs, strict=True)
+        if any(is_int32(narrow) and is_truncated(wide) for narrow, wide in pairs):
             raise_overflow("an operation in place or with `out`")
     return function(*operands, **options)
 
 
+def create_wide_output(output: Any) -> Any:
+    if not isinstance(output, np.ndarray):
+        return None
+    return np.zeros(output.shape, np.int64 if is_int32(output) else output.dtype)
+
+
 def is_wide(value: Any) -> bool:
-    return isinstance(value, (np.ndarray, np.generic)) and not np.can_cast(value.dtype, np.int32)
+    is_array = isinstance(value, (np.ndarray, np.generic, list, tuple, range))
+    return is_array and not np.can_cast(np.asarray(value).dtype, np.int32)
 
 
 def wrap_call(original: Any) -> Any:
@@ -134,8 +143,11 @@ def wrap_call(original: Any) -> Any:
     def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
         if len(arguments) == ufunc.nin + 1 and ufunc.nout == 1:
             arguments, options = arguments[:-1], options | {"out": arguments[-1]}
+        elif ufunc.nin < len(arguments) <= ufunc.nargs:
+            outputs = arguments[ufunc.nin :] + (None,) * (ufunc.nargs - len(arguments))
+            arguments, options = arguments[: ufunc.nin], options | {"out": outputs}
         if ufunc not in ufuncs or (arguments and is_float(arguments[0])):
-            if "out" in options and ufunc.nout == 1:
+            if "out" in options:
                 return call_with_output(functools.partial(original, ufunc), arguments, options)
             return original(ufunc, *arguments, **options)
         return call_arithmetic(functools.partial(original, ufunc), arguments, options)
@@ -151,17 +163,19 @@ def wrap_reduction(names: Sequence[str], original: Any) -> Any:
     """`names` are those of the parameters after the array."""
 
     def reduce_array(ufunc: Any, /, array: Any, *arguments: Any, **options: Any) -> Any:
-        is_plain = isinstance(array, (np.ndarray, list, tuple))
-        if not is_plain or ufunc not in (np.add, np.multiply):
+        if not isinstance(array, (np.ndarray, list, tuple)):
             return original(ufunc, array, *arguments, **options)
         options.update(zip(names, arguments, strict=False))
+        function = functools.partial(original, ufunc)
+        if ufunc not in (np.add, np.multiply):
+            return call_with_output(function, [array], options)
         kind, dtype = np.asarray(array).dtype.kind, options.get("dtype")
         if dtype is None and kind == "u" and options.get("out") is None:
             options["dtype"] = np.uint64
         if kind == "b" or (dtype is None and kind != "i"):
-            return original(ufunc, array, **options)
+            return call_with_output(function, [array], options)
         is_ambiguous = dtype is not None and dtype is not int
-        return call_arithmetic(functools.partial(original, ufunc), [array], options, is_ambiguous)
+        return call_arithmetic(function, [array], options, is_ambiguous, is_reduction=True)
 
     return reduce_array
 
@@ -190,7 +204,9 @@ def wrap_outer(original: Any) -> Any:
 
 def wrap_update(original: Any) -> Any:
     def update_elements(ufunc: Any, array: Any, /, *arguments: Any) -> None:
-        is_checked = is_int32(array) and ufunc.__name__ in UFUNC_NAMES.split()
+        is_checked = is_int32(array) and (
+            ufunc.__name__ in UFUNC_NAMES.split() or any(map(is_wide, arguments[1:]))
+        )
         if is_checked:
             original(ufunc, wide := array.astype(np.int64), *arguments)
         original(ufunc, array, *arguments)
