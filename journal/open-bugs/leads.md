@@ -6,7 +6,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
-- In a user's function, `array.flat[:] = values` and `astype(np.uint)` still truncate to 32 bits without an error.
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
   `TMPDIR`s share no lock, and the second of two writers that create one store may replace the root's attributes.
 
