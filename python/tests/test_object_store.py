@@ -265,3 +265,19 @@ def test_store_that_s3fs_reopens_has_its_new_variable(
         wait_for_cache_expiry()
         dataset = hashfold.open_dataset("s3://bucket/store", storage_options=options)
         assert sorted(map(str, dataset)) == names
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(
+    ("suffix", "options"), [("/a", {}), ("", {"group": "a", "consolidated": False})]
+)
+def test_rewritten_group_is_read_by_earlier_consolidated_metadata(
+    bucket: Path, storage_options: dict[str, Any], zarr_format: int, suffix: str, options: Any
+) -> None:
+    eager = write_netcdf_files(bucket, 6)
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format}
+    lazy.to_zarr("s3://bucket/out", group="a", **common)
+    (lazy + 1).to_zarr(f"s3://bucket/out{suffix}", mode="w", **common, **options)
+    tree = xr.load_datatree(bucket / "out", engine="zarr", consolidated=True)
+    xr.testing.assert_equal(tree["a"].to_dataset(), eager + 1)

@@ -22,7 +22,7 @@ import pytest
 import xarray as xr
 from hashfold.arrays import planner, staging, transactions, zarr_output
 from xarray.backends.writers import save_mfdataset
-from zarr.storage import FsspecStore
+from zarr.storage import FsspecStore, ZipStore
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 
@@ -666,3 +666,11 @@ def test_relabeled_result_names_no_computation(lazy: xr.Dataset, tmp_path: Path)
         item.to_netcdf(tmp_path / "output.nc")
         attributes = xr.load_dataarray(tmp_path / "output.nc").attrs
         assert ("hashfold_computation" in attributes) == is_described
+
+
+def test_result_is_written_to_a_zip_store(lazy: xr.Dataset, tmp_path: Path) -> None:
+    target: Any
+    with ZipStore(tmp_path / "output.zip", mode="w") as target:
+        (lazy + 1).to_zarr(target)
+    with ZipStore(tmp_path / "output.zip", mode="r") as target:
+        xr.testing.assert_equal(xr.load_dataset(target, engine="zarr"), SERIES + 1)

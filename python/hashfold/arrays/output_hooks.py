@@ -296,7 +296,7 @@ def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any)
         if name in existing_names:
             continue
         defaults = writer.store.choose_key_encoding(
-            (store.zarr_group.store_path / str(name)).path, zarr_format
+            (store.zarr_group.store_path / str(name)).path, zarr_format, store._consolidate_on_close
         )
         if is_lazy(variable) and not variable.encoding.keys() & {"compressor", "compressors"}:
             defaults |= writer.choose_encoding(zarr_format)

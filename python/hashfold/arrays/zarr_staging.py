@@ -227,7 +227,9 @@ class StagedStore(Store):
             if not name.startswith(TRANSACTION_PREFIX):
                 yield name
 
-    def choose_key_encoding(self, path: str, zarr_format: Any) -> dict[str, Any]:
+    def choose_key_encoding(
+        self, path: str, zarr_format: Any, consolidates: bool
+    ) -> dict[str, Any]:
         """The encoding options of the new array `path` that keep it from the earlier one's keys."""
         return {}
 
@@ -531,7 +533,7 @@ class StagedObjectStore(StagedStore):
     @contextlib.contextmanager
     def _acquire_lock(self) -> Iterator[None]:
         """It excludes only the writers on this machine."""
-        name = hashlib.sha256(getattr(self.target, "path", "").encode()).hexdigest()
+        name = hashlib.sha256(str(getattr(self.target, "path", "")).encode()).hexdigest()
         with lock_output(Path(tempfile.gettempdir(), name)):
             self._invalidate_listings()
             yield
@@ -570,7 +572,26 @@ class StagedObjectStore(StagedStore):
     async def delete(self, key: str) -> None:
         await (self.target.delete(key) if key in self._created_keys else super().delete(key))
 
-    def choose_key_encoding(self, path: str, zarr_format: Any) -> dict[str, Any]:
+    def _keeps_consolidated_metadata(self, path: str, name: str, consolidates: bool) -> bool:
+        """Whether an ancestor of `path` has it in a document `name` that this write leaves."""
+        assert isinstance(self.target, FsspecStore)
+        root = self.target.path.rstrip("/")
+        prefixes = [prefix for prefix in list_prefixes(root) if prefix not in ("", root)]
+        prefixes += [
+            f"{root}/{prefix}".rstrip("/")
+            for prefix in list_prefixes(path)
+            if not self._is_hidden(prefix) and (prefix or not consolidates)
+        ]
+        for key in (f"{prefix}/{name}" for prefix in prefixes):
+            # The credentials need not allow reading outside the store.
+            with contextlib.suppress(FileNotFoundError, PermissionError):
+                if has_consolidated_metadata(key, sync(self.target.fs._cat_file(key))):
+                    return True
+        return False
+
+    def choose_key_encoding(
+        self, path: str, zarr_format: Any, consolidates: bool
+    ) -> dict[str, Any]:
         """With the other separator, the earlier array stays whole until the metadata is written."""
         for prefix in self._cleared_prefixes:
             self._list_earlier_keys(prefix)
@@ -580,7 +601,13 @@ class StagedObjectStore(StagedStore):
         node = zarr.open(self.target, path=path, mode="r", zarr_format=zarr_format)
         if not isinstance(node, zarr.Array):
             return {}
-        separator = "." if "/" in node.metadata.encode_chunk_key((0, 0)) else "/"
+        earlier_key = node.metadata.encode_chunk_key((0, 0))
+        group_name = "zarr.json" if zarr_format == 3 else ".zmetadata"
+        if self._keeps_consolidated_metadata(path, group_name, consolidates):
+            # Its readers would take the absent chunks of the earlier encoding for fill values.
+            earlier_name = "default" if earlier_key.startswith("c") else "v2"
+            return {"chunk_key_encoding": {"name": earlier_name, "separator": earlier_key[1]}}
+        separator = "." if "/" in earlier_key else "/"
         # An interrupted write may have left chunks under these keys.
         unused_keys = {
             key
