@@ -54,6 +54,8 @@ pub struct Persistence {
     held_messages: Vec<Outgoing>,
     write_in_flight: Option<WriteInFlight>,
     stamps_saved_at: Instant,
+    /// A write is due even if only the peers' stamps have changed.
+    must_save_stamps: bool,
 }
 
 struct WriteInFlight {
@@ -77,6 +79,7 @@ impl Persistence {
             held_messages: Vec::new(),
             write_in_flight: None,
             stamps_saved_at: now,
+            must_save_stamps: false,
         }
     }
 
@@ -89,6 +92,10 @@ impl Persistence {
     pub fn require_synced_commit(&mut self, index: u64) -> bool {
         self.required_commit_index = self.required_commit_index.max(index);
         index <= self.synced_commit_index
+    }
+
+    pub fn require_saved_stamps(&mut self) {
+        self.must_save_stamps = true;
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -168,7 +175,10 @@ impl Consensus {
 
     /// The caller retries the write until it is synced, and then calls `handle_synced`.
     pub fn take_write(&mut self) -> Option<LogWrite> {
-        if self.persistence.write_in_flight.is_some() || !self.has_unwritten_changes() {
+        // A sync before the end of the poll could hide this disk's own rollback after a restart.
+        let is_write_due =
+            self.has_unwritten_changes() || self.persistence.must_save_stamps && self.is_verified();
+        if self.persistence.write_in_flight.is_some() || !is_write_due {
             return None;
         }
         let ballot = self.get_ballot();
@@ -181,11 +191,13 @@ impl Consensus {
         };
         let mut peer_stamps = Vec::new();
         if checkpoint.is_some()
+            || persistence.must_save_stamps
             || self.peer_stamps.get_unsaved_count() <= MAX_EAGER_STAMP_COUNT
             || self.now > persistence.stamps_saved_at + STAMP_SAVE_INTERVAL
         {
             peer_stamps = self.peer_stamps.take_stamps(checkpoint.is_some());
             persistence.stamps_saved_at = self.now;
+            persistence.must_save_stamps = false;
         }
         persistence.written_ballot = ballot;
         persistence.written_commit_index = self.raft.raft_log.committed;
@@ -214,6 +226,7 @@ impl Consensus {
             persistence.has_unsynced_snapshot = false;
         }
         self.stamp.sync_count += 1;
+        self.announce_first_sync();
         self.raft.on_persist_entries(write.last_position.index, write.last_position.term);
         if self.is_log_busy() && write.held_messages.iter().any(|(_, body)| body.is_append_reply())
         {

@@ -15,6 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// The `query_id` of a reply that only carries its sender's stamp. No poll has this ID.
+const ANNOUNCEMENT_QUERY_ID: u64 = 0;
+
 /// The highest term and position that a poll found.
 #[derive(Clone, Copy, Default)]
 pub struct VoteRequirement {
@@ -99,7 +102,22 @@ impl Consensus {
         self.send_message(to, Body::PollReply(reply));
     }
 
+    /// The first sync after a restart outdates any copy that was taken while the node was stopped.
+    /// If only the leader knew that, restored followers would elect a leader without its newer log.
+    pub(super) fn announce_first_sync(&mut self) {
+        let initial_sync_count = self.stamp.initial_sync_count;
+        let is_first_sync = self.stamp.sync_count == initial_sync_count + 1;
+        if is_first_sync && initial_sync_count > 0 && self.is_small_cluster() {
+            let targets = self.list_voting_peers().into_iter().map(|(node, _)| node).collect();
+            let reply = PollReply { query_id: ANNOUNCEMENT_QUERY_ID, ..PollReply::default() };
+            self.send_directly(targets, Body::PollReply(reply));
+        }
+    }
+
     pub(super) fn handle_poll_reply(&mut self, from: DiskId, reply: PollReply) {
+        if reply.query_id == ANNOUNCEMENT_QUERY_ID {
+            return self.persistence.require_saved_stamps();
+        }
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.id == reply.query_id) else {
             return;
         };
@@ -177,6 +195,8 @@ impl Consensus {
         let Poll { requirement, membership, .. } = self.poll.take().expect("a poll is running");
         self.polled_membership = membership;
         self.vote_requirement = Some(requirement);
+        // Even in an idle cluster, a sync must outdate the copies from before this start.
+        self.persistence.require_saved_stamps();
         if requirement.term > self.raft.term {
             self.step_down(requirement.term);
         }

@@ -131,6 +131,43 @@ async fn restored_majority_waits_for_the_voter_with_the_newest_log() {
     cluster.assert_published(0..5).await;
 }
 
+/// Each node restarts only once, and the leader last, so no election spreads the sync counts.
+#[tokio::test(start_paused = true)]
+async fn restored_followers_wait_for_the_newer_copy_of_the_leader() {
+    for (node_count, early_count) in [(3, 2), (5, 3), (5, 4), (8, 7)] {
+        for seed in 0..3 {
+            let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
+            cluster.wait_until_settled().await;
+            let leader = cluster.find_leader().unwrap();
+            let nodes = Vec::from_iter((0..node_count).filter(|n| *n != leader).chain([leader]));
+            let mut snapshots = Vec::new();
+            for &node in &nodes {
+                if node == leader {
+                    cluster.publish_range(leader, 0..10).await;
+                }
+                cluster.crash_node(node);
+                snapshots.push(cluster.disks[&node].take_snapshot());
+                // With seed 0, the restart is too short to add a log entry.
+                sleep(Duration::from_secs(5 * seed)).await;
+                cluster.start_node(node).await;
+                cluster.wait_until_settled().await;
+            }
+            for (&node, snapshot) in nodes.iter().zip(&snapshots) {
+                cluster.crash_node(node);
+                cluster.disks[&node].roll_back(snapshot);
+            }
+            for (started_count, &node) in nodes.iter().enumerate() {
+                if started_count == early_count {
+                    sleep(Duration::from_secs(30)).await;
+                }
+                cluster.start_node(node).await;
+            }
+            cluster.wait_until_settled().await;
+            cluster.assert_published(0..10).await;
+        }
+    }
+}
+
 /// Copies the disks of `copied_count` founders, grows the cluster, stops it, and restores the copies.
 async fn restore_founders_after_growth(copied_count: u32, node_count: u32, seed: u64) -> Cluster {
     let mut cluster = Cluster::start_tuned(copied_count, seed, Tuning::default()).await;
