@@ -102,7 +102,7 @@ impl Coordinator {
             None => match self.replication.locate_objects(None, &[hash]).await.pop()? {
                 Ok(location) => return Some(location),
                 Err(_) => {
-                    self.replication.fetch_by_hash(hash, hints.clone(), meter).await.ok()?.handle()
+                    self.replication.fetch_and_identify(hash, hints.clone(), meter).await.ok()?
                 }
             },
         };

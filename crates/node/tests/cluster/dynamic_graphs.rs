@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use crate::recording_engine::RecordingEngine;
-use hashfold_control::{Command, Fault};
+use hashfold_control::{Command, Fault, ReviewCommand};
 use hashfold_model::{Evidence, Object, Outcome, StepRecord};
 use hashfold_node::{AnswerStatus, JobOptions};
 use serde_json::json;
@@ -45,6 +45,29 @@ async fn untaken_branch_costs_nothing() {
                "thunks": {"then": "taken", "else": "untaken"}}),
     ];
     assert_eq!(cluster.run_checked(&lines).await.status.totals.execution_count, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_and_tail_called_steps_read_a_large_literal() {
+    let mut cluster = Cluster::start(5).await;
+    // The gateway coordinates the job, and another node must fetch the literal from it.
+    let command = Command::Review(ReviewCommand::AddSuspect((0, 0)));
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    let awaiting = json!({"procedure": "recursion", "args": ["try"], "thunks": ["lazy"]});
+    let tail_calling = json!({"procedure": "branch", "inputs": {"condition": "condition"},
+                              "thunks": {"then": "lazy", "else": "lazy"}});
+    for (size_bytes, mut output) in [(1_080_000, awaiting), (2 << 20, tail_calling)] {
+        output["name"] = json!("output");
+        let lines = [
+            cluster.upload_module(output["procedure"].as_str().unwrap()).await,
+            cluster.upload_module("toolbox").await,
+            json!({"name": "condition", "text": "true"}),
+            json!({"name": "literal", "text": "x".repeat(size_bytes)}),
+            create_step("lazy", "toolbox", "checksum", &["literal"]),
+            output,
+        ];
+        cluster.run_checked(&lines).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

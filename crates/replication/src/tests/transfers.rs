@@ -93,6 +93,21 @@ async fn closures_and_objects_without_a_handle_are_fetched() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_readers_identify_a_cached_blob_of_any_size() {
+    for size_bytes in [100, 1 << 20, (1 << 20) + 1, 2 << 20, 9_000_000] {
+        for hints in [&[][..], &[0]] {
+            let (cluster, blob) = (TestCluster::start(10), create_blob(0, size_bytes));
+            let (handle, meter) = (blob.handle(), TransferMeter::default());
+            cluster.get_node(0).store.insert_cached(blob);
+            let readers: Vec<_> = (1..10).map(|node| cluster.get_replication(node)).collect();
+            let fetches = (readers.iter())
+                .map(|reader| reader.fetch_and_identify(handle.hash, hints.into(), &meter));
+            assert_eq!(join_all(fetches).await, vec![Ok(handle); 9]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_node_sends_more_than_three_copies_of_a_hot_object() {
     for size_bytes in [100_000, 2 << 20] {
         let (cluster, blob) = (TestCluster::start(40), create_blob(0, size_bytes));

@@ -9,7 +9,7 @@ use crate::messages::{Content, ReadChunk, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use hashfold_model::{Handle, Hash, NodeIndex};
+use hashfold_model::{Handle, Hash, Kind, NodeIndex};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes, Error, Retention};
 use hashfold_transport::watch;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -91,6 +91,24 @@ impl State {
             }
             _ => None,
         }
+    }
+
+    /// Derives a blob's size from its chunk hashes and its last chunk, and verifies both.
+    pub(super) async fn identify_blob(
+        &self,
+        node: NodeIndex,
+        hash: Hash,
+        chunk_hashes: Bytes,
+        meter: &TransferMeter,
+    ) -> Option<Handle> {
+        let last_index = (chunk_hashes.len() / size_of::<Hash>()).checked_sub(1)? as u64;
+        let chunk = self.request_chunk(node, hash, last_index, meter).await?;
+        let size = last_index * CHUNK_BYTES + chunk.len() as u64;
+        let handle = Handle { kind: Kind::Blob, size, hash };
+        let verify_size =
+            move || ChunkHashes::new(handle, chunk_hashes)?.verify_chunk(last_index, &chunk);
+        let warn = |error: &Error| tracing::warn!(node, %hash, %error, "received a corrupt blob");
+        self.tasks.run_blocking(verify_size).await.inspect_err(warn).ok().map(|()| handle)
     }
 
     /// Keeps the chunks that an earlier source supplied.

@@ -1,11 +1,11 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
 use super::{Download, Progress, TransferMeter};
-use crate::Missing;
 use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
 use crate::placement::may_query_down_nodes;
 use crate::state::{State, log_storage_error};
+use crate::{Missing, Replication};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Handle, Hash, Kind, Location, NodeIndex, NodeList};
 use hashfold_store::is_large_blob;
@@ -20,6 +20,27 @@ pub enum SearchStage {
 
 impl SearchStage {
     pub const ALL: [Self; 2] = [Self::Records, Self::Everyone];
+}
+
+/// The handle of a download that learns the object's kind and size from its source.
+pub(super) fn create_placeholder(hash: Hash) -> Handle {
+    Handle { kind: Kind::Thunk, size: 0, hash }
+}
+
+impl Replication {
+    /// Fetches an object of any kind and size into the cache by its hash alone.
+    pub async fn fetch_and_identify(
+        &self,
+        hash: Hash,
+        hints: NodeList,
+        meter: &TransferMeter,
+    ) -> Result<Handle, Missing> {
+        let state = self.begin_foreground_work();
+        let _pin = state.store.pin(hash);
+        let location = Location { handle: create_placeholder(hash), holders: hints };
+        state.fetch_objects(vec![location], meter).await;
+        state.store.find_handle(&hash).ok_or(Missing(hash))
+    }
 }
 
 impl State {
@@ -69,8 +90,7 @@ impl State {
         holders: NodeList,
         meter: &TransferMeter,
     ) -> Result<hashfold_model::Object, Missing> {
-        // A download of a small object checks only the hash, and learns the kind from its source.
-        let handle = Handle { kind: Kind::Thunk, size: 0, hash };
+        let handle = create_placeholder(hash);
         self.fetch_and_read(Location { handle, holders }, meter).await
     }
 
@@ -158,10 +178,18 @@ impl State {
             downloads.into_iter().partition(|download| is_large_blob(&download.handle));
         let blobs: FuturesUnordered<_> =
             blobs.into_iter().map(|blob| self.download_blob(blob, meter)).collect();
-        let (failed_blobs, mut failed) = futures::join!(
-            blobs.collect::<Vec<_>>(),
-            self.download_small_objects(small_objects, meter)
-        );
+        let download_others = async {
+            let mut failed = Vec::new();
+            for download in self.download_small_objects(small_objects, meter).await {
+                if is_large_blob(&download.handle) {
+                    failed.extend(Box::pin(self.download_blob(download, meter)).await);
+                } else {
+                    failed.push(download);
+                }
+            }
+            failed
+        };
+        let (failed_blobs, mut failed) = futures::join!(blobs.collect::<Vec<_>>(), download_others);
         failed.extend(failed_blobs.into_iter().flatten());
         failed
     }

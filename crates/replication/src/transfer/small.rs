@@ -1,10 +1,12 @@
 //! Downloads small objects in batches, one message for each source and few megabytes.
 
+use super::fetch::create_placeholder;
 use super::{Download, TransferMeter, estimate_length};
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{NodeIndex, Object};
+use hashfold_store::is_large_blob;
 use std::{collections::BTreeMap, sync::Arc};
 
 const MAX_BATCH_BYTES: u64 = 2 << 20;
@@ -18,7 +20,7 @@ struct Batch {
 }
 
 impl State {
-    /// Returns the downloads that none of their sources could serve.
+    /// Returns the downloads that none of their sources could serve, and those that proved large.
     pub(super) async fn download_small_objects(
         self: &Arc<Self>,
         mut unassigned: Vec<Download>,
@@ -29,7 +31,8 @@ impl State {
         loop {
             let mut batches = BTreeMap::<(NodeIndex, ReadMode), Batch>::new();
             for mut download in unassigned {
-                let Some(source) = download.sources.pop() else {
+                let is_small = !is_large_blob(&download.handle);
+                let Some(source) = is_small.then(|| download.sources.pop()).flatten() else {
                     failed.push(download);
                     continue;
                 };
@@ -56,7 +59,7 @@ impl State {
     async fn download_batch(
         self: &Arc<Self>,
         (node, mode): (NodeIndex, ReadMode),
-        Batch { downloads, size_bytes }: Batch,
+        Batch { mut downloads, size_bytes }: Batch,
         meter: &TransferMeter,
     ) -> Vec<Download> {
         // A forwarded read waits for another node's download, so holding permits could deadlock.
@@ -70,6 +73,18 @@ impl State {
         };
         if contents.iter().all(|content| matches!(content, Content::Deferred)) {
             return downloads;
+        }
+        for (download, content) in downloads.iter_mut().zip(&contents) {
+            let hash = download.handle.hash;
+            if let Content::ChunkHashes(bytes) = content
+                && download.handle == create_placeholder(hash)
+                && let Some(handle) = self.identify_blob(node, hash, bytes.clone(), meter).await
+            {
+                download.handle = handle;
+                // This node has already joined the blob's broadcast tree.
+                let mode = if mode == ReadMode::Redirectable { ReadMode::Direct } else { mode };
+                download.sources.push((node, mode));
+            }
         }
         let lengths = contents.iter().map(|content| match content {
             Content::Object(_, bytes) => bytes.len(),
