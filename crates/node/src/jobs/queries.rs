@@ -134,7 +134,9 @@ impl Jobs {
         let mut stored = self.storage.load_stored_report(&entry).await;
         // A job that ends now has just confirmed its outputs.
         if had_ended
-            && self.storage.may_have_lost_replicas()
+            && !self.control.is_job_released(tenant, job)?
+            && self.needs_recovery(tenant, &stored).await
+            // A concurrent release may be what removed the outputs.
             && !self.control.is_job_released(tenant, job)?
         {
             stored = self.recover_report(&entry, stored).await;

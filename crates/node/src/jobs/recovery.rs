@@ -24,7 +24,33 @@ const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
     "the step has no result, and the job's report is on nodes that are down; run the graph again";
 
+/// The computation hash and the value's hash of each successful output.
+fn iterate_values(report: &StoredReport) -> impl Iterator<Item = (Hash, Hash)> + '_ {
+    report.outputs.iter().filter_map(|answer| match answer.status {
+        AnswerStatus::Ok(handle) => Some((answer.computation, handle.hash)),
+        _ => None,
+    })
+}
+
 impl Jobs {
+    /// Whether a finished job may have lost its report or an output. The members' states show neither
+    /// a damaged file, nor an emptied disk before its node is admitted again.
+    pub(super) async fn needs_recovery(
+        &self,
+        tenant: TenantId,
+        stored: &Result<StoredReport, JobError>,
+    ) -> bool {
+        match stored {
+            _ if self.storage.may_have_lost_replicas() => true,
+            Ok(report) => {
+                let hashes = Vec::from_iter(iterate_values(report).map(|(_, hash)| hash));
+                !self.replication.are_closures_readable(tenant, &hashes).await
+            }
+            // A rebuilt report lacks the timeline, so an unreachable one is left to the client's retry.
+            Err(error) => matches!(error, JobError::Lost(_)),
+        }
+    }
+
     /// Replaces a finished job's lost report, and computes its lost outputs again.
     pub(super) async fn recover_report(
         &self,
@@ -49,11 +75,7 @@ impl Jobs {
         {
             return Ok(report);
         }
-        let values = report.outputs.iter().filter_map(|answer| match answer.status {
-            AnswerStatus::Ok(handle) => Some((answer.computation, handle.hash)),
-            _ => None,
-        });
-        let (computations, hashes): (Set<Hash>, Vec<Hash>) = values.unzip();
+        let (computations, hashes): (Set<Hash>, Vec<Hash>) = iterate_values(&report).unzip();
         let stored_hashes = self.replication.find_stored_objects(tenant, &hashes, true).await;
         if hashes.iter().all(|hash| stored_hashes.contains(hash)) {
             return Ok(report);

@@ -5,8 +5,9 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use futures::future::join_all;
 use hashfold_control::{Attachment, Command, JobSpec};
 use hashfold_model::{Hash, JobId, Object, wire};
-use hashfold_node::JobOptions;
+use hashfold_node::{AnswerStatus, JobOptions};
 use hashfold_replication::Grant;
+use hashfold_store::Disk;
 use serde_json::json;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -132,4 +133,50 @@ async fn packs_restore_only_those_inputs_that_no_deletion_of_format_1_can_have_t
     destroy_holders(&mut cluster, deleted[0], kept).await;
     assert_eq!(count_readable_objects(&cluster, deleted).await, 0);
     assert_eq!(count_readable_objects(&cluster, kept).await, kept.len());
+}
+
+/// Damages `file_name` on one node and destroys two others, which the disk ledger counts as no loss.
+async fn check_wait_beside_damaged_file(file_name: &str) {
+    let mut cluster = Cluster::start(7).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend((0..300).map(|index| {
+        create_step(&format!("output-{index}"), "toolbox", &format!("sum {index}"), &[])
+    }));
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    cluster.wait_for_report(job).await;
+    sleep(Duration::from_secs(5)).await;
+
+    [5, 6].into_iter().for_each(|node| cluster.destroy_node(node));
+    cluster.crash_node(4);
+    let file = cluster.get_disk(4).open_file(file_name).unwrap().unwrap();
+    let garbage = vec![0xAA; file.get_length().unwrap() as usize - 1000];
+    file.write_at(1000, &garbage).and_then(|()| file.sync()).unwrap();
+    cluster.start_node(4).await;
+    sleep(Duration::from_secs(3)).await;
+
+    let waiting = async {
+        loop {
+            match cluster.get_gateway().jobs.wait_for_report(TENANT, job).await {
+                Ok(report) => return report,
+                Err(_) => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    };
+    let report = tokio::time::timeout(Duration::from_secs(120), waiting).await.unwrap();
+    for answer in report.outputs {
+        let AnswerStatus::Ok(handle) = answer.status else { panic!("{answer:?}") };
+        assert!(is_readable(cluster.get_gateway(), handle.hash).await, "{:?}", answer.name);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_recomputes_outputs_whose_last_record_is_damaged() {
+    check_wait_beside_damaged_file("object_records.log").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_recomputes_outputs_whose_last_copy_is_damaged() {
+    check_wait_beside_damaged_file("objects.durable.00000000.segment").await;
 }

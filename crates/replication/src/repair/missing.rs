@@ -9,7 +9,7 @@ use crate::messages::FindCopies;
 use crate::objects::{GrantState, ObjectRecord};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
-use crate::{LocateError, Replication, repair::MAX_RETRY_DELAY};
+use crate::{LocateError, Replication, TransferMeter, repair::MAX_RETRY_DELAY};
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Hash, NodeIndex, NodeList, Set, TenantId};
 use std::collections::BTreeMap;
@@ -99,6 +99,18 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Has each object's only live holder read its copy, which discards a damaged one.
+    async fn verify_last_copies(self: &Arc<Self>, records: &[(Hash, ObjectRecord)]) {
+        let router = self.create_router();
+        let create_query = |(hash, record): &(Hash, ObjectRecord)| {
+            let mut nodes = record.placement.holders.clone();
+            nodes.retain(|node| router.view().is_up(*node) && router.is_live(*node));
+            (nodes.len() == 1 && record.placement.holders.len() > 1)
+                .then(|| (record.get_handle(*hash), record.placement.position, nodes))
+        };
+        self.confirm_replicas(&Vec::from_iter(records.iter().filter_map(create_query))).await;
     }
 
     /// Makes `NotFound` of each record whose recorded holders may all have lost their disks since,
@@ -255,5 +267,31 @@ impl Replication {
         let lost_hashes: Set<Hash> = lost.map(|((hash, _), _)| *hash).collect();
         let is_conclusive = lost_hashes.is_empty() || self.state.is_view_current(&view).await;
         if is_conclusive { lost_hashes } else { Set::default() }
+    }
+
+    /// Whether each object that `roots` reach has a grant of `tenant` and a reachable durable copy.
+    /// It replicates nothing, so full disks do not affect it.
+    pub async fn are_closures_readable(&self, tenant: TenantId, roots: &[Hash]) -> bool {
+        let state = &self.state;
+        let locations = state.locate_objects(Some(tenant), roots).await;
+        let Ok(locations) = locations.into_iter().collect() else { return false };
+        let closure = state.expand_closure(locations, &TransferMeter::default()).await;
+        if !closure.missing_trees.is_empty() {
+            return false;
+        }
+        for objects in closure.objects.chunks(PAGE_RECORD_COUNT) {
+            let hashes = Vec::from_iter(objects.iter().map(|object| object.handle.hash));
+            let finding = state.find_object_records(Some(tenant), &hashes, GrantState::HeldForRoot);
+            let results = hashes.iter().zip(finding.await);
+            let records: Vec<_> = results.filter_map(|(hash, r)| Some((*hash, r.ok()?))).collect();
+            if records.len() < hashes.len() {
+                return false;
+            }
+            state.verify_last_copies(&records).await;
+            if state.probe_copies(&records).await.iter().any(|a| *a != Availability::Stored) {
+                return false;
+            }
+        }
+        true
     }
 }
