@@ -13,10 +13,29 @@ use crate::placement::{SegmentCache, is_voting};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
 use futures::future::join_all;
-use hashfold_model::{Hash, Kind, Map, NodeIndex, Position, REPLICA_COUNT, TenantId};
+use hashfold_model::{
+    ClusterView, Hash, Kind, Map, Member, NodeIndex, Position, REPLICA_COUNT, Set, TenantId,
+};
 use std::sync::Arc;
 
 const PAGE_RECORD_COUNT: usize = 32_768;
+/// A round is repeated after a failed call, and after a reply from a damaged table.
+const MAX_ROUND_COUNT: usize = REPLICA_COUNT + 2;
+
+/// Whether all three replicas of some segment may be outside `complete_nodes`.
+fn has_uncounted_segment(view: &ClusterView, complete_nodes: &Set<NodeIndex>) -> bool {
+    let stability = view.stability();
+    // A member that was down or is new may lack the records of its segments.
+    let is_holder = |member: &Member| match complete_nodes.contains(&member.index) {
+        true => member.can_hold_replicas() && stability.is_stable(member.index),
+        false => stability.may_have_records(member),
+    };
+    let get_next = |position: &Position| view.get_segment_bounds(*position).1.checked_add(1);
+    std::iter::successors(Some(0), get_next).any(|position| {
+        let holders = view.select_nodes(position, REPLICA_COUNT, is_holder);
+        !holders.iter().any(|node| complete_nodes.contains(node))
+    })
+}
 
 impl State {
     pub async fn read_inventory(
@@ -41,15 +60,16 @@ impl State {
     ) -> Result<Inventory, Unavailable> {
         let mut listed_prefixes = Vec::from_iter(sizes.keys().copied());
         listed_prefixes.sort_unstable();
-        let mut failed_nodes = Vec::new();
-        for _ in 0..=REPLICA_COUNT {
+        let (mut failed_nodes, mut damaged_nodes) = (Vec::new(), Vec::new());
+        for _ in 0..MAX_ROUND_COUNT {
             let router = self.create_router();
             let (view, members) = (router.view(), router.view().members());
             let holders = members.iter().filter(|member| member.is_up && is_voting(member));
             let is_responsive =
                 |node: &NodeIndex| router.is_live(*node) && !failed_nodes.contains(node);
-            let (nodes, excluded_nodes): (Vec<NodeIndex>, Vec<_>) =
+            let (nodes, mut excluded_nodes): (Vec<NodeIndex>, Vec<_>) =
                 holders.map(|member| member.index).partition(is_responsive);
+            excluded_nodes.extend(&damaged_nodes);
             let request = ReadInventory {
                 tenant,
                 lists_trees,
@@ -64,15 +84,30 @@ impl State {
                 join_all(nodes.iter().map(|node| self.call(*node, request.clone(), size_bytes)))
                     .await;
             if replies.iter().all(Option::is_some) && !replies.is_empty() {
+                // A node with a damaged table lists its records, but must not sum a segment.
+                let known_count = damaged_nodes.len();
+                for (node, reply) in nodes.iter().zip(replies.iter().flatten()) {
+                    if reply.is_incomplete
+                        && view.stability().is_stable(*node)
+                        && !damaged_nodes.contains(node)
+                    {
+                        damaged_nodes.push(*node);
+                    }
+                }
+                if damaged_nodes.len() > known_count {
+                    continue;
+                }
                 let absent_count =
                     members.iter().filter(|m| view.stability().may_have_records(m)).count()
                         - nodes.len();
                 let incomplete_count = replies.iter().flatten().filter(|r| r.is_incomplete).count();
-                // A tree whose replicas are all silent would be missed.
+                // A record whose replicas are all silent would be missed.
                 let replica_count = router.get_required_count(1);
-                if lists_trees
-                    && absent_count > 0
+                let answers = nodes.iter().zip(replies.iter().flatten());
+                let complete_nodes = answers.filter(|(_, r)| !r.is_incomplete).map(|(n, _)| *n);
+                if absent_count > 0
                     && absent_count + incomplete_count >= replica_count
+                    && (lists_trees || has_uncounted_segment(view, &complete_nodes.collect()))
                 {
                     return Err(Unavailable);
                 }

@@ -346,3 +346,36 @@ async fn the_placement_is_confirmed_after_a_drained_node_restarts() {
     assert_eq!(cluster.get_replication(holders[0]).get_health().pending_repair_count, 0);
     assert_eq!(locate_object(&cluster, node, hash).await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_are_not_summed_from_a_damaged_table() {
+    let mut cluster = TestCluster::start(5);
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+    cluster.crash_node(1);
+    let file = cluster.get_node(1).disk.open_file("object_records.log").unwrap().unwrap();
+    file.truncate(1000).and_then(|()| file.sync()).unwrap();
+    cluster.restart_node(1);
+    // Keeps the table from being refilled before the measurement.
+    cluster.network.partition(&[1], &[2, 3, 4]);
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(20_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_are_unavailable_while_all_holders_of_a_segment_are_down() {
+    let mut cluster = TestCluster::start(7);
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+    stop_nodes(&cluster, &[4, 5]);
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(20_000));
+    stop_nodes(&cluster, &[6]);
+    assert_eq!(replication.measure_stored_bytes(TENANT).await.ok(), None);
+    start_nodes(&mut cluster, &[6]);
+    let is_counted = async || replication.measure_stored_bytes(TENANT).await == Ok(20_000);
+    let counting = async {
+        while !is_counted().await {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), counting).await.unwrap();
+}
