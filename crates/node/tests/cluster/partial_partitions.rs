@@ -1,7 +1,7 @@
 //! Nodes that reach the leader, but too few others.
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
-use hashfold_model::{NodeIndex, TenantId};
+use hashfold_model::{NodeIndex, Object, TenantId};
 use hashfold_node::{JobOptions, JobState};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -175,4 +175,46 @@ async fn cut_off_node_is_marked_up_when_others_fail() {
     assert_uploads_succeed(&mut cluster, 4).await;
     [1, 2].into_iter().for_each(|node| cluster.crash_node(node));
     assert_uploads_succeed(&mut cluster, 3).await;
+}
+
+async fn execute_twice_across_cut(left: &[NodeIndex], right: &[NodeIndex]) {
+    let mut cluster = start_cluster(5).await;
+    let mut lines = create_reduction(256, |index| format!("sum {}", index * index));
+    lines.push(cluster.upload_module("toolbox").await);
+    cluster.network.partition(left, right);
+    sleep(DETECTION_TIME).await;
+    let options = JobOptions { execute_twice: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn checks_leave_a_worker_that_cannot_reach_their_inputs() {
+    execute_twice_across_cut(&[1, 2], &[3]).await;
+}
+
+/// An expected failure: `journal/open-bugs/job-hangs-between-two-pairs.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "timeout")]
+async fn job_finishes_while_two_pairs_of_workers_miss_each_other() {
+    execute_twice_across_cut(&[1, 2], &[3, 4]).await;
+}
+
+/// An expected failure: `journal/open-bugs/coordinator-misses-three-holders.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node stays up without access to a record")]
+async fn node_that_misses_all_holders_of_a_record_reads_it_or_is_marked_down() {
+    let cluster = start_cluster(9).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let list_holders = |blob: &Object| view.select_holders(blob.handle().hash.get_prefix());
+    let is_remote = |blob: &Object| list_holders(blob).iter().all(|node| ![0, 3].contains(node));
+    let blob = (0..).map(|index| Object::from_blob(format!("{index}"))).find(is_remote).unwrap();
+    let (hash, holders) = (blob.handle().hash, list_holders(&blob));
+    let replication = cluster.nodes[&3].replication();
+    replication.store_objects(TENANT, hash.get_prefix(), vec![blob]).await.unwrap();
+    cluster.network.partition(&[3], &holders);
+    sleep(2 * DETECTION_TIME).await;
+    let is_located = replication.locate_objects(Some(TENANT), &[hash]).await[0].is_ok();
+    let is_down = list_down_nodes(&cluster).contains(&3);
+    assert!(is_located || is_down, "the node stays up without access to a record");
 }
