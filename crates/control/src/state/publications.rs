@@ -64,6 +64,16 @@ impl Faults {
         &self.entries
     }
 
+    /// Whether committing `fault` would add no key, evidence or tenant.
+    pub fn includes_fault(&self, fault: &Fault) -> bool {
+        self.find(&fault.key).is_some_and(|known| {
+            known.key == fault.key
+                && fault.related_keys.iter().all(|k| known.related_keys.binary_search(k).is_ok())
+                && fault.evidence.iter().all(|evidence| known.evidence.contains(evidence))
+                && fault.tenants.iter().all(|tenant| known.tenants.contains(tenant))
+        })
+    }
+
     fn merge_fault(&mut self, fault: Fault) {
         let key = fault.key;
         if self.find(&key).is_none_or(|known| known.key != key) {
@@ -75,9 +85,15 @@ impl Faults {
             self.indexes.entry(*related_key).or_insert(index);
         }
         let known = &mut self.entries[index];
-        known.related_keys.extend(fault.related_keys);
-        known.related_keys.sort_unstable();
-        known.related_keys.dedup();
+        // The parts of a large fault arrive in ascending order, so few known keys follow a new one.
+        if let Some(first_key) = fault.related_keys.iter().min() {
+            let start = known.related_keys.partition_point(|key| key < first_key);
+            let mut keys = known.related_keys.split_off(start);
+            keys.extend(fault.related_keys);
+            keys.sort();
+            keys.dedup();
+            known.related_keys.append(&mut keys);
+        }
         extend_distinct(&mut known.evidence, fault.evidence);
         extend_distinct(&mut known.engines, fault.engines);
         extend_distinct(&mut known.tenants, fault.tenants);

@@ -60,7 +60,8 @@ impl Coordinator {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         let known = self.get_faults();
-        let (tenant, mut additions, mut disputes) = (progress.context().tenant, vec![], vec![]);
+        let (tenant, mut disputes) = (progress.context().tenant, vec![]);
+        let mut additions = Descendants::new();
         let mut caller_disputes: Vec<Dispute> = Vec::new();
         // An arbitration follows only one path of awaits down to its fault.
         let RunContext { job, is_arbitration, .. } = *progress.context();
@@ -70,9 +71,8 @@ impl Coordinator {
             let keys = progress.compute_resolved_key(step).into_iter().chain([computation]);
             let Some(fault) = keys.into_iter().find_map(|key| known.find(&key)) else { continue };
             if !fault.tenants.contains(&tenant) || !known.contains(&computation) {
-                let related_keys = Vec::from_iter(Some(computation).filter(|c| *c != fault.key));
-                let (key, tenants) = (fault.key, vec![tenant]);
-                additions.push(Fault { key, related_keys, tenants, ..Fault::default() });
+                let related_key = Some(computation).filter(|key| *key != fault.key);
+                additions.entry(fault.key).or_default().extend(related_key);
             }
             let [first, second] = fault.evidence[..] else { continue };
             let (key, evidence) = (fault.key, [first, second]);
@@ -90,7 +90,13 @@ impl Coordinator {
             }
         }
         disputes.append(&mut caller_disputes);
-        self.fault_log.commit_faults(additions).await;
+        let create_fault = |(key, related_keys)| Fault {
+            key,
+            related_keys,
+            tenants: vec![tenant],
+            ..Fault::default()
+        };
+        self.fault_log.commit_faults(additions.into_iter().map(create_fault).collect()).await;
         if let Err(error) = self.fault_published_outputs(progress).await {
             tracing::warn!(%error, "cannot fault the published outputs of a run");
         }

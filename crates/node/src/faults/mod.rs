@@ -17,12 +17,33 @@ use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord, Witness};
 use hashfold_replication::FaultReporter;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 const MAX_QUEUED_CONFLICT_COUNT: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps an entry of the control log as small as one of publications.
 const MAX_KEYS_PER_COMMAND: usize = 3000;
+/// Each command makes the publications in flight stale, so a large fault is committed in bursts.
+const COMMANDS_PER_BURST: usize = 16;
+/// The time without a new fault before the next burst, in which other jobs can publish.
+const BURST_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_BURST_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the memory of a search, and the time for which other reads queue behind it.
+const MAX_KEYS_PER_SEARCH: usize = 8192;
+/// The records that are read for one conflict before it is acknowledged. Later conflicts wait for
+/// that, and so do other jobs' steps that its writer records.
+const MAX_FOREGROUND_READ_COUNT: usize = 3000;
+
+/// How the search for a fault's dependants ended.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SearchStatus {
+    Complete,
+    /// Silent nodes may have further edges.
+    Inconclusive,
+    /// It reached its limit of reads.
+    Truncated,
+}
 
 pub(crate) struct Conflict {
     key: Hash,
@@ -95,14 +116,19 @@ impl FaultLog {
 
     /// Faults the key of each record, and every key that it leads to.
     ///
-    /// A dependant whose edge is unreachable can only be found from its own side. A doubt without a
-    /// node has the reviews do that: they compare every resolved key with the faults, and execute the
-    /// steps that used thunks again. It is committed with the fault, so no review misses it.
+    /// A dependant whose edge is unreachable, or not read yet, can only be found from its own side.
+    /// A doubt without a node has the reviews do that: they compare every resolved key with the
+    /// faults, and execute the steps that used thunks again. It is committed with the fault, so no
+    /// review misses it.
     async fn commit_records(&self, records: BTreeMap<Hash, StepRecord>) {
-        let keys: Vec<Hash> = records.keys().copied().collect();
-        let descriptions = self.describe_faults(records).await;
-        let incomplete_faults = descriptions.iter().filter(|(_, is_complete)| !is_complete);
-        let incomplete_keys: Set<Hash> = incomplete_faults.map(|(fault, _)| fault.key).collect();
+        let descriptions = self.describe_faults(records, MAX_FOREGROUND_READ_COUNT).await;
+        let iterate_keys_without = |excluded: SearchStatus| {
+            let others = descriptions.iter().filter(move |(_, status)| *status != excluded);
+            others.map(|(fault, _)| fault.key)
+        };
+        let incomplete_keys = Set::from_iter(iterate_keys_without(SearchStatus::Complete));
+        // Every writer and reader reports a conflict, so only the leader completes a large fault.
+        let keys = Vec::from_iter(iterate_keys_without(SearchStatus::Truncated));
         for faults in split_faults(descriptions.into_iter().map(|(fault, _)| fault).collect()) {
             let mut keys: Vec<Hash> = faults.iter().map(|fault| fault.key).collect();
             keys.retain(|key| incomplete_keys.contains(key));
@@ -124,8 +150,22 @@ impl FaultLog {
     }
 
     async fn commit_faults(&self, faults: Vec<Fault>) {
-        for batch in split_faults(faults) {
-            self.commit_batch(batch.into_iter().map(Command::Fault).collect()).await;
+        let commit_new_parts = |mut parts: Vec<Fault>| async move {
+            // The leader and a run that has the dependants may list them at the same time.
+            parts.retain(|part| !self.get_faults().includes_fault(part));
+            if !parts.is_empty() {
+                self.commit_batch(parts.into_iter().map(Command::Fault).collect()).await;
+            }
+        };
+        for (index, burst) in split_faults(faults).chunks(COMMANDS_PER_BURST).enumerate() {
+            if index > 0 {
+                let mut faults = self.control.subscribe_faults();
+                let waiting = async {
+                    while let Ok(Ok(())) = timeout(BURST_INTERVAL, faults.changed()).await {}
+                };
+                timeout(MAX_BURST_DELAY, waiting).await.ok();
+            }
+            join_all(burst.iter().cloned().map(commit_new_parts)).await;
         }
     }
 
@@ -176,7 +216,11 @@ impl FaultLog {
     }
 
     /// Applies [`Self::describe_fault`] to each record, merged with those that the replicas have.
-    async fn describe_faults(&self, records: BTreeMap<Hash, StepRecord>) -> Vec<(Fault, bool)> {
+    async fn describe_faults(
+        &self,
+        records: BTreeMap<Hash, StepRecord>,
+        max_read_count: usize,
+    ) -> Vec<(Fault, SearchStatus)> {
         let keys: Vec<Hash> = records.keys().copied().collect();
         let results = self.replication.search_step_records(&keys).await;
         let descriptions = records.into_iter().zip(results).map(|((key, mut record), result)| {
@@ -188,38 +232,51 @@ impl FaultLog {
             record.parents.dedup();
             record.merge(&stored);
             async move {
-                let (fault, is_complete) = self.describe_fault(key, record).await;
-                (fault, is_complete && conclusion.is_ok())
+                let (fault, status) = self.describe_fault(key, record, max_read_count).await;
+                (fault, conclusion.map_or(status.max(SearchStatus::Inconclusive), |()| status))
             }
         });
         join_all(descriptions).await
     }
 
-    /// Adds the keys that share the conflicting outcome or awaited it, and their tenants. Also returns
-    /// whether the search proved that there are no others.
-    async fn describe_fault(&self, key: Hash, record: StepRecord) -> (Fault, bool) {
+    /// Adds the keys that share the conflicting outcome or awaited it, and their tenants.
+    async fn describe_fault(
+        &self,
+        key: Hash,
+        record: StepRecord,
+        max_read_count: usize,
+    ) -> (Fault, SearchStatus) {
         let (evidence, mut tenants) = (record.evidence.to_vec(), Vec::new());
         let (mut related_keys, mut visited) = (Vec::new(), Set::from_iter([key]));
-        let (mut level, mut is_complete) = (vec![(key, record)], true);
-        while !level.is_empty() {
-            let mut keys = Vec::new();
-            for (key, mut record) in level {
+        let (mut records, mut status) = (vec![(key, record)], SearchStatus::Complete);
+        let (mut unread_keys, mut read_count) = (Vec::new(), 0);
+        while !records.is_empty() || !unread_keys.is_empty() {
+            for (key, mut record) in records {
                 if record.has_full_parents() {
-                    keys.extend(StepRecord::list_overflow_keys(&key));
+                    unread_keys.extend(StepRecord::list_overflow_keys(&key));
                 }
                 tenants.extend(record.origins.iter().map(|origin| origin.tenant));
                 record.parents.retain(|parent| visited.insert(*parent));
                 related_keys.extend_from_slice(&record.parents);
-                keys.append(&mut record.parents);
+                unread_keys.append(&mut record.parents);
+            }
+            let keys = unread_keys.split_off(unread_keys.len().saturating_sub(MAX_KEYS_PER_SEARCH));
+            read_count += keys.len();
+            if read_count > max_read_count {
+                status = SearchStatus::Truncated;
+                break;
             }
             let results = self.replication.search_step_records(&keys).await;
-            is_complete &= results.iter().all(|(_, conclusion)| conclusion.is_ok());
-            level = keys.into_iter().zip(results).filter_map(|(k, (r, _))| Some((k, r?))).collect();
+            if results.iter().any(|(_, conclusion)| conclusion.is_err()) {
+                status = SearchStatus::Inconclusive;
+            }
+            records =
+                keys.into_iter().zip(results).filter_map(|(k, (r, _))| Some((k, r?))).collect();
         }
         tenants.sort_unstable();
         tenants.dedup();
         let engines = vec![format!("node {}: {}", self.index, self.engine.get_description())];
-        (Fault { key, related_keys, evidence, engines, tenants }, is_complete)
+        (Fault { key, related_keys, evidence, engines, tenants }, status)
     }
 
     /// Adds the parents that were recorded while the faults of `keys` were being committed. A step
@@ -231,13 +288,13 @@ impl FaultLog {
         while !keys.is_empty() {
             self.control.wait_for_fault_propagation().await;
             let records = keys.into_iter().map(|key| (key, StepRecord::default()));
-            let descriptions = self.describe_faults(records.collect()).await;
+            let descriptions = self.describe_faults(records.collect(), usize::MAX).await;
             let (known, mut faults) = (self.get_faults(), Vec::new());
-            for (mut fault, is_complete) in descriptions {
+            for (mut fault, status) in descriptions {
                 fault.related_keys.retain(|key| !known.contains(key));
                 if !fault.related_keys.is_empty() {
                     faults.push(fault);
-                } else if !is_complete {
+                } else if status != SearchStatus::Complete {
                     incomplete_keys.push(fault.key);
                 }
             }
@@ -281,7 +338,9 @@ impl FaultLog {
 fn split_faults(faults: Vec<Fault>) -> Vec<Vec<Fault>> {
     let (mut batches, mut free_key_count): (Vec<Vec<Fault>>, _) = (Vec::new(), 0);
     for mut fault in faults {
-        let related_keys = std::mem::take(&mut fault.related_keys);
+        let mut related_keys = std::mem::take(&mut fault.related_keys);
+        // The control log merges ascending parts fastest.
+        related_keys.sort_unstable();
         let mut parts = related_keys.chunks(MAX_KEYS_PER_COMMAND - 1);
         for keys in [parts.next().unwrap_or_default()].into_iter().chain(parts) {
             if keys.len() >= free_key_count {

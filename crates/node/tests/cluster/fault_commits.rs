@@ -78,3 +78,24 @@ async fn concurrent_suspicions_leave_a_majority_that_is_not_suspect() {
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     assert_eq!(view.members().iter().filter(|member| member.is_suspect).count(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn conflict_is_acknowledged_before_its_many_dependants_are_listed() {
+    let cluster = Cluster::start(3).await;
+    let dependants = Vec::from_iter((2..20_000).map(derive_key));
+    for parents in [&dependants[..64], &dependants[64..]] {
+        let records = vec![(derive_key(0), create_edges(parents.to_vec()))];
+        cluster.get_gateway().replication().write_step_records(records).await.unwrap();
+    }
+    record_conflict(&cluster, derive_key(0), Vec::new()).await;
+    record_conflict(&cluster, derive_key(1), Vec::new()).await;
+    let mut faults = cluster.get_gateway().control().subscribe_faults();
+    assert!(faults.borrow().count() < 10_000, "the writers waited for every dependant");
+    assert_eq!(faults.borrow().suspects().len(), 1, "the unlisted dependants are not doubted");
+
+    let waiting = faults.wait_for(|faults| dependants.iter().all(|key| faults.contains(key)));
+    let faults = timeout(TIMEOUT, waiting).await.unwrap().unwrap().clone();
+    let mut expected = dependants;
+    expected.sort_unstable();
+    assert!(faults.entries()[0].related_keys == expected);
+}
