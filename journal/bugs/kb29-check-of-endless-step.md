@@ -23,4 +23,5 @@ determinism fault, and the results of the recorded executor and compiler are dou
 
 ## Cost
 
-The check still runs for one timeout, by default an hour. An endless chain of short tail calls is not noticed.
+The check still runs for one timeout, by default an hour. An endless chain of short tail calls needed
+[another fix](check-of-endless-tail-calls.md).

@@ -17,8 +17,7 @@ The timeout that bounded the backlog of samples discarded their remaining checks
 The remaining checks start again as ordinary steps, which get their tenant's share of the slots, and wait for as long as
 another member could execute them.
 
-The sample of a run-time thunk is still lost if its awaiting node stops and is not the job's coordinator. Nothing
-durable names that node.
+The samples of run-time thunks had [another gap](thunk-sample-is-dropped.md).
 
 ## Test
 

@@ -13,8 +13,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error.
 - `put` of a directory fails on the links that a killed `save_mfdataset` left, until the next write removes them.
-- A larger worker that a step has excluded once stays excluded, so the step may be aborted. `verify` of a step fails if only its
-  executor has the memory.
+- A larger worker that a step has excluded once stays excluded, so the step may be aborted.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
@@ -24,8 +23,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
-- A review lifts the limits of an awaited thunk's arguments. If endless ones take every slot before the one that fails, the review
-  waits for their execution timeout.
 - The lowest seed needs `admin-token` at every start.
 - `put` omits any entry whose name starts with `.hashfold-download-`.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.

@@ -30,6 +30,8 @@ pub struct NodeOptions {
     pub relocation_threshold_bytes: u64,
     /// The share of executions that is repeated on another node, in idle slots.
     pub check_rate: f64,
+    /// The number of thunks that one node may evaluate at run time for a job.
+    pub thunk_limit: u64,
     pub placement: PlacementPolicy,
     /// A coordinator lets a neighbor write a batch of this many records. That saves its own time, and
     /// adds a hop.
@@ -58,6 +60,7 @@ impl NodeOptions {
             memory_cache_bytes: 512 << 20,
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
+            thunk_limit: 1_000_000,
             step_memory_bytes: 16 << 30,
             graph_memory_bytes: 16 << 30,
             release_freed_memory: || {},

@@ -274,3 +274,20 @@ pub struct ReviewJob {
     pub doubts: Doubts,
 }
 define_rpc!(ReviewJob, 440, Result<(), JobError>);
+
+/// Asks for the sampled checks of the thunks that a job's steps have awaited on the receiver.
+#[derive(Serialize, Deserialize)]
+pub struct GetThunkSampleStatus {
+    pub job: JobId,
+    /// The time since the job began.
+    pub job_age: Duration,
+}
+define_rpc!(GetThunkSampleStatus, 447, ThunkSampleStatus);
+
+#[derive(Serialize, Deserialize)]
+pub enum ThunkSampleStatus {
+    Running,
+    Finished,
+    /// The receiver's process is younger than the job.
+    Lost,
+}

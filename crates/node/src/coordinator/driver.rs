@@ -455,7 +455,7 @@ impl Drop for RunDriver {
             self.coordinator.transport.multicast(&self.list_workers(), EndRun(self.id));
         }
         if !std::thread::panicking() {
-            self.coordinator.start_sample(&self.progress);
+            self.coordinator.start_sample(&self.progress, self.start_time);
         }
     }
 }

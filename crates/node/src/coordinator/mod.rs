@@ -25,9 +25,7 @@ use hashfold_model::{ClusterView, JobId, Map, TenantId};
 use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
 use std::sync::{Arc, atomic::AtomicU64};
-use tokio::sync::mpsc;
-
-const THUNK_LIMIT: u64 = 1_000_000;
+use tokio::{sync::mpsc, time::Instant};
 
 /// Drives the runs of jobs, awaited thunks and checks.
 pub(crate) type Coordinator = Component<CoordinatorParts>;
@@ -42,6 +40,7 @@ pub(crate) struct CoordinatorParts {
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
+    pub start_time: Instant,
     limits_table_load_count: AtomicU64,
 }
 
@@ -62,6 +61,7 @@ impl Coordinator {
             senders: Mutex::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
+            start_time: Instant::now(),
             limits_table_load_count: AtomicU64::new(0),
         });
         coordinator.register_handlers();
@@ -77,6 +77,7 @@ impl Coordinator {
     }
 
     fn register_handlers(&self) {
+        self.register_sample_handler();
         self.register(|coordinator, from, ReportSteps { run, report }| async move {
             let senders = coordinator.senders.lock();
             // A finished nested run has no receiver, but still keeps its outputs live.
@@ -118,7 +119,7 @@ impl Coordinator {
             thunk_holders: [self.index][..].into(),
             budget: options.budget,
             suspects: self.get_faults().suspects().to_vec(),
-            ..RunContext::new(job, tenant, THUNK_LIMIT)
+            ..RunContext::new(job, tenant, self.options.thunk_limit)
         }
     }
 }

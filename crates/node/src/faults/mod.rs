@@ -169,10 +169,10 @@ impl FaultLog {
         }
     }
 
-    /// Faults `key`, whose execution on this node has used far more fuel than the one in `record`.
+    /// Faults `key`, whose execution on this node has far outlasted the one in `record`.
     /// It may never end, so no third execution can decide between them.
     pub(crate) async fn commit_overrun(&self, key: Hash, record: StepRecord) {
-        tracing::error!(%key, evidence = ?record.evidence, "an execution outlasts its recorded fuel");
+        tracing::error!(%key, evidence = ?record.evidence, "an execution outlasts the recorded one");
         let nodes = record.evidence.iter().map(|evidence| evidence.node);
         let compilers = record.witnesses.iter().filter_map(Witness::find_remote_compiler);
         let nodes = nodes.chain(compilers).collect();

@@ -1,21 +1,26 @@
 //! Repeats a share of every run's executions on other nodes, however the run ended.
 //!
 //! A job with a sample notes that in the control log with its `Finish`. If its coordinator then
-//! stops, the sample is drawn again from the job's records. The steps that awaited thunks on that
-//! node are then checked too, since only executing them finds those thunks.
+//! stops, the sample is drawn again from the job's records.
+//!
+//! A run-time thunk is sampled by the node that awaited it, and the note lasts until those nodes have
+//! finished. If one stops, its awaiting steps are checked, since only executing them finds the thunks.
 
 use super::Reviewer;
 use crate::coordinator::Coordinator;
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::jobs::{Description, JobError, JobOptions, list_outputs};
-use futures::FutureExt;
+use crate::rpc::{CALL_TIMEOUT, GetThunkSampleStatus, ThunkSampleStatus};
+use futures::{FutureExt, future::join_all};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{JobId, Map, Set};
+use hashfold_model::{JobId, Map, NodeIndex, Set};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// Sampled checks that find no idle slot within this time are then queued like any other step.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -32,6 +37,8 @@ pub(super) struct JobChecks {
     key_prefixes: Mutex<Set<u64>>,
     /// They include all that the job's note in the control log stands for.
     covers_note: AtomicBool,
+    /// Each running sample of thunks has a clone.
+    thunk_sample_token: Arc<()>,
 }
 
 impl RunningSamples {
@@ -46,6 +53,11 @@ impl RunningSamples {
         self.0.lock().get(&job).is_some_and(|registration| registration.strong_count() > 0)
     }
 
+    fn has_thunk_sample(&self, job: JobId) -> bool {
+        let checks = self.0.lock().get(&job).and_then(Weak::upgrade);
+        checks.is_some_and(|checks| Arc::strong_count(&checks.thunk_sample_token) > 1)
+    }
+
     fn list_jobs(&self) -> Set<JobId> {
         let mut jobs = self.0.lock();
         jobs.retain(|_, registration| registration.strong_count() > 0);
@@ -54,20 +66,34 @@ impl RunningSamples {
 }
 
 impl Coordinator {
+    pub(crate) fn register_sample_handler(&self) {
+        self.register(|coordinator, _, GetThunkSampleStatus { job, job_age }| async move {
+            if coordinator.start_time.elapsed() < job_age {
+                ThunkSampleStatus::Lost
+            } else if coordinator.samples.has_thunk_sample(job) {
+                ThunkSampleStatus::Running
+            } else {
+                ThunkSampleStatus::Finished
+            }
+        });
+    }
+
     /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
         let job = progress.context().job;
-        let has_sample =
-            self.samples.contains_job(job) || !progress.sample_executed_steps().is_empty();
+        let has_sample = self.samples.contains_job(job)
+            || !progress.sample_executed_steps().is_empty()
+            || !progress.group_awaiting_steps().is_empty();
         has_sample.then_some(Command::Review(ReviewCommand::BeginSample(job)))
     }
 
     /// Checks a sample of an ended run in the background.
-    pub(crate) fn start_sample(&self, progress: &Progress) {
+    pub(crate) fn start_sample(&self, progress: &Progress, run_start_time: Instant) {
         let (mut steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
-        if steps.is_empty() && !is_noted_job() {
+        let monitoring = self.monitor_thunk_samples(progress, run_start_time, None);
+        if steps.is_empty() && monitoring.is_none() && !is_noted_job() {
             return;
         }
         let (coordinator, job) = (self.clone(), context.job);
@@ -80,10 +106,73 @@ impl Coordinator {
         });
         let step_count = progress.graph().step_count();
         let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
+        let token = (context.depth > 0).then(|| registration.thunk_sample_token.clone());
         self.tasks.spawn(async move {
-            coordinator.check_outputs(checks).await;
+            tokio::join!(biased; coordinator.check_outputs(checks), join_all(monitoring));
+            drop(token);
             coordinator.release_sample(job, registration).await;
         });
+    }
+
+    /// The future waits for the nodes that sample the run's thunks, and replaces those that stop.
+    fn monitor_thunk_samples(
+        &self,
+        progress: &Progress,
+        run_start_time: Instant,
+        stopped_node: Option<NodeIndex>,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let groups = progress.group_awaiting_steps();
+        let steps = BTreeSet::from_iter(groups.values().flatten().copied());
+        steps.first()?;
+        let step_count = progress.graph().step_count();
+        let fork = || progress.fork_for_resampling(steps.into_iter().collect());
+        let (coordinator, inputs) = (self.clone(), self.run_in_place(step_count, fork));
+        let RunContext { job, is_resumed, .. } = *progress.context();
+        // Only the wall clock spans the job's earlier runs.
+        let entry = is_resumed.then(|| self.control.get_job(job).ok().flatten()).flatten();
+        let age_ms =
+            entry.map_or(0, |e| self.read_clock_ms().saturating_sub(e.spec.submitted_at_ms));
+        let initial_age = Duration::from_millis(age_ms).saturating_sub(run_start_time.elapsed());
+        let get_job_age = move || initial_age + run_start_time.elapsed();
+        Some(async move {
+            let mut groups = groups;
+            loop {
+                let queries =
+                    groups.keys().map(|n| coordinator.query_thunk_sample(*n, job, get_job_age()));
+                let statuses = join_all(Vec::from_iter(queries)).await;
+                let mut lost_steps = BTreeSet::new();
+                for ((node, steps), status) in std::mem::take(&mut groups).into_iter().zip(statuses)
+                {
+                    match status {
+                        _ if stopped_node == Some(node) => lost_steps.extend(steps),
+                        ThunkSampleStatus::Running => _ = groups.insert(node, steps),
+                        ThunkSampleStatus::Finished => {}
+                        ThunkSampleStatus::Lost => lost_steps.extend(steps),
+                    }
+                }
+                if !lost_steps.is_empty() {
+                    let fork = || inputs.fork_for_resampling(lost_steps.into_iter().collect());
+                    coordinator.check_outputs(coordinator.run_in_place(step_count, fork)).await;
+                }
+                if groups.is_empty() {
+                    return;
+                }
+                tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
+            }
+        })
+    }
+
+    async fn query_thunk_sample(
+        &self,
+        node: NodeIndex,
+        job: JobId,
+        job_age: Duration,
+    ) -> ThunkSampleStatus {
+        if !self.get_view().is_up(node) {
+            return ThunkSampleStatus::Lost;
+        }
+        let call = self.transport.call(node, GetThunkSampleStatus { job, job_age }, CALL_TIMEOUT);
+        call.await.unwrap_or(ThunkSampleStatus::Running)
     }
 
     /// Notes the job in the control log, so that its faults are arbitrated even if this node stops.
@@ -196,14 +285,16 @@ impl Reviewer {
         let faults = self.get_faults();
         progress.apply_faults(|key| faults.contains(key));
         self.coordinator.announce_faults(&mut progress).await;
-        let mut steps = progress.sample_executed_steps();
-        steps.extend(progress.list_awaiting_steps(entry.coordinator));
-        steps.sort_unstable();
-        steps.dedup();
+        let steps = progress.sample_executed_steps();
+        let monitoring = self.coordinator.monitor_thunk_samples(
+            &progress,
+            Instant::now(),
+            Some(entry.coordinator),
+        );
         let checks =
             self.run_in_place(progress.graph().step_count(), || progress.fork_for_checks(steps));
         drop(progress);
-        self.coordinator.check_outputs(checks).await;
+        tokio::join!(biased; self.coordinator.check_outputs(checks), join_all(monitoring));
         Ok(())
     }
 }

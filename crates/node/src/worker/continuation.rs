@@ -259,6 +259,9 @@ impl Worker {
             .load_thunk(hash, hints, meter, (continuation.limits, &Default::default()))
             .await?;
         self.apply_described_limits(task, continuation, (hash, &thunk)).await?;
+        if continuation.is_comparison_due() {
+            self.limit_divergent_chain(continuation).await;
+        }
         let Thunk { operation, arguments } = thunk;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
@@ -353,6 +356,8 @@ impl Worker {
         continuation: &mut Continuation,
         destination: Option<Destination>,
     ) -> Result<Resumption, Stop> {
+        // The rest of the chain runs as another step, which does not know these tail calls.
+        self.limit_divergent_chain(continuation).await;
         let arguments = continuation.values.iter().map(Value::to_argument).collect();
         let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
         let (key, _pin) = (continuation.key, self.store.insert_pinned(Object::from_thunk(&thunk)));

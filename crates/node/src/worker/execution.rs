@@ -11,7 +11,7 @@ use crate::jobs::{append_diagnostic, describe_budget_stop};
 use hashfold_model::{
     Abort, Argument, Claim, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle,
     Hash, Kind, Limit, Limits, Location, Map, NodeIndex, NodeList, Operation, Outcome,
-    PricedExecution, Selector, Set, Thunk, Usage, Value, rules,
+    PricedExecution, Selector, Set, StepRecord, Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
@@ -59,6 +59,8 @@ pub(crate) struct Continuation {
     /// Objects that the step learned of at run time.
     pub(super) locations: Map<Hash, Location>,
     pub(super) tail_calls: Vec<TailCall>,
+    /// A record that one of `tail_calls` contradicts, with its key.
+    pub(super) divergence: Option<Box<(Hash, StepRecord)>>,
     /// The sum of the prices of `tail_calls`.
     pub(super) tail_call_price: u64,
     /// The resolved keys of the applications that the current reduction has awaited.
@@ -126,6 +128,7 @@ impl Continuation {
             awaited: Map::default(),
             locations: Map::default(),
             tail_calls: Vec::new(),
+            divergence: None,
             tail_call_price: 0,
             children: Vec::new(),
             has_partial_children: false,
@@ -340,6 +343,7 @@ impl Worker {
                     return Some(Ending::Stopped(Stop::Aborted(message)));
                 }
                 let is_local = !requires_other_executor(task)
+                    && !continuation.is_comparison_due()
                     && !continuation.has_received_thunk(task, &thunk);
                 let reduction = is_local.then(|| self.resolve_locally(&thunk, continuation));
                 let Some((operation, values)) = reduction.flatten() else {

@@ -93,9 +93,20 @@ impl Worker {
         &self,
         state: &mut State,
         task: Task,
-        continuation: Continuation,
+        mut continuation: Continuation,
         stop: Stop,
     ) {
+        if matches!(stop, Stop::Aborted(_) | Stop::TimedOut)
+            && let Some(divergence) = continuation.divergence.take()
+        {
+            state.queue.suspend_step(task.ticket);
+            let (worker, (key, record)) = (self.clone(), *divergence);
+            self.tasks.spawn(async move {
+                worker.fault_log.commit_overrun(key, record).await;
+                worker.update_worker(|state| state.stop_step(&task, continuation, Stop::Faulted));
+            });
+            return;
+        }
         let may_hit = task.mode == ExecutionMode::First && task.computation.is_some();
         if !(may_hit && matches!(stop, Stop::Aborted(_))) {
             return state.stop_step(&task, continuation, stop);
@@ -128,7 +139,7 @@ impl Worker {
         continuation: Continuation,
     ) {
         if !continuation.limits.is_unbounded() {
-            return state.stop_step(&task, continuation, Stop::TimedOut);
+            return self.stop_step(state, task, continuation, Stop::TimedOut);
         }
         state.queue.suspend_step(task.ticket);
         let worker = self.clone();

@@ -249,3 +249,56 @@ async fn endless_arguments_of_a_failed_thunk_are_stopped() {
     assert!(engine.commands.lock().unwrap().iter().any(|c| c.starts_with("spin forever")));
     wait_until(|| cluster.sum_loads(|load| load.busy_slot_count.into()) == 0).await;
 }
+
+/// See `journal/open-bugs/review-starts-endless-arguments.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an unneeded argument has started")]
+async fn review_does_not_start_the_other_arguments_of_a_failed_thunk() {
+    let engine = RecordingEngine::new(NanCanonicalization::Deferred);
+    let mut cluster = Cluster::start_nodes(vec![engine.clone()], disable_checks).await;
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    lines.extend([
+        create_step("first", "toolbox", "spin 30000000 sum 1", &[]),
+        create_step("second", "toolbox", "spin 30000000 sum 2", &[]),
+        create_step("source", "toolbox", "echo source", &[]),
+        create_step("failing", "toolbox", "exit 3", &["source"]),
+        create_step("consumer", "toolbox", "sum", &["first", "second", "failing"]),
+        json!({"name": "waiter", "procedure": "recursion", "args": ["try"],
+            "thunks": {"0": "consumer"}}),
+    ]);
+    for line in lines.iter_mut().filter(|line| line["procedure"].is_string()) {
+        line["limits"] = json!({"fuel": 10_000_000});
+    }
+    let answers = cluster.run_lines(&lines).await.outputs;
+    assert_eq!(answers[0].get_result(), Some(Object::from_blob("failed").handle()), "{answers:?}");
+
+    engine.commands.lock().unwrap().clear();
+    let command = Command::Review(ReviewCommand::DoubtResults { node: 0, suspect_count: 0 });
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    wait_for_faults(&cluster, |faults| faults.count() > 0 && !faults.needs_review()).await;
+    assert_eq!(look_up_again(&cluster, TENANT, &answers).await, answers);
+    let commands = engine.commands.lock().unwrap();
+    assert!(commands.contains(&"exit 3".into()), "{commands:?}");
+    assert!(
+        !commands.iter().any(|command| command.starts_with("spin")),
+        "an unneeded argument has started"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_says_that_only_the_executor_has_the_memory() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        options.check_rate = 0.0;
+        if options.control.descriptor.address != "node-2:1" {
+            options.step_memory_bytes = 32 << 20;
+        }
+    })
+    .await;
+    let step = create_step("large", "toolbox", "allocate 100000000 echo 41", &[]);
+    let lines = [cluster.upload_module("toolbox").await, step];
+    let key = cluster.run_checked(&lines).await.outputs[0].computation;
+    let answer = cluster.get_gateway().jobs.verify_step(TENANT, key, false).await.unwrap();
+    let expected = "only node 2, which executed the step, has the memory";
+    assert!(format!("{:?}", answer.status).contains(expected), "{answer:?}");
+}

@@ -2,7 +2,7 @@
 
 use crate::doubts::{disable_checks, is_faulted, look_up_again, wait_for_faults};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use hashfold_model::{Evidence, Hash, Object, Outcome, StepRecord};
+use hashfold_model::{Evidence, Hash, Object, Outcome, StepRecord, rules};
 use hashfold_node::{AnswerStatus, JobError, JobOptions, Node};
 use hashfold_replication::Effort;
 use serde_json::{Value, json};
@@ -202,4 +202,38 @@ async fn new_step_that_hits_the_key_of_a_faulted_waiter_is_faulted() {
     lines.push(create_step_with_inputs("resolving", "source"));
     let answers = cluster.run_lines(&lines).await.outputs;
     assert!(answers.len() == 1 && is_faulted(&answers[0]), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_whose_tail_calls_leave_the_recorded_chain_and_never_end_is_a_fault() {
+    // With several nodes, `verify` has another node execute a reduction that has no record.
+    for (node_count, recorded_command) in [(1, "square 1"), (3, "square 1"), (3, "countdown 1")] {
+        let mut cluster = Cluster::start_with_options(node_count, |options| {
+            (options.check_rate, options.thunk_limit) = (0.0, 200);
+        })
+        .await;
+        let module = cluster.upload_module("recursion").await;
+        let create_lines = |command| [module.clone(), create_step("s", "recursion", command, &[])];
+        let endless = create_lines("diverge 0");
+        let report = cluster.run_checked(&create_lines(recorded_command)).await;
+        let [finite_keys, keys] =
+            [report.outputs[0].computation, parse_graph(&endless).compute_hashes()[0]]
+                .map(|key| [key, rules::compute_tail_call_key(&key)]);
+        // What a machine leaves that returned a value, or another thunk.
+        let replication = cluster.get_gateway().replication();
+        let records = replication.read_step_records(&finite_keys, Effort::Thorough).await;
+        let records = keys.into_iter().zip(records).filter_map(|(key, record)| {
+            let parents = Vec::from_iter((key != keys[0]).then_some(keys[0]));
+            Some((key, StepRecord { origins: <_>::default(), parents, ..record? }))
+        });
+        replication.write_step_records(records.collect()).await.unwrap();
+        assert!(cluster.run_lines(&endless).await.outputs[0].get_result().is_some());
+        let verifying = cluster.get_gateway().jobs.verify_step(TENANT, keys[0], false);
+        let answer = timeout(Duration::from_secs(600), verifying).await.unwrap().unwrap();
+        assert!(is_faulted(&answer), "{answer:?}");
+
+        let key = cluster.run_checked(&create_lines("countdown 150")).await.outputs[0].computation;
+        let answer = cluster.get_gateway().jobs.verify_step(TENANT, key, false).await.unwrap();
+        assert!(answer.get_result().is_some(), "{answer:?}");
+    }
 }

@@ -112,3 +112,43 @@ async fn executions_that_a_stopped_job_never_settled_are_sampled_by_the_next() {
         assert_eq!(BTreeSet::from_iter(checked).len(), 1000, "ending = {ending}");
     }
 }
+
+/// Runs 100 chains of `depth` awaits, and stops a worker before any sampled check has run.
+async fn assert_thunks_are_checked_after_crash(depth: usize, should_restart: bool) {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    for index in 0..100 {
+        lines.push(create_step(&format!("{index}-0"), "toolbox", &format!("sum {index}"), &[]));
+        lines.extend((1..=depth).map(|level| {
+            json!({"name": format!("{index}-{level}"), "procedure": "recursion", "args": ["try"],
+                "thunks": {"0": format!("{index}-{}", level - 1)}})
+        }));
+    }
+    let status = cluster.run_checked(&lines).await.status;
+    assert_ne!(status.coordinator, 4);
+    cluster.crash_node(4);
+    if should_restart {
+        cluster.start_node(4).await;
+    }
+    set_refusal(&engines, |_| false);
+    wait_until(|| !cluster.get_gateway().control().is_job_sampled(status.job)).await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+    let commands = BTreeSet::from_iter(commands.filter(|command| command.starts_with("sum")));
+    assert_eq!(commands.len(), 100, "sampled checks are dropped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunks_that_a_stopped_worker_awaited_are_still_sampled() {
+    assert_thunks_are_checked_after_crash(1, false).await;
+    assert_thunks_are_checked_after_crash(1, true).await;
+}
+
+/// See `journal/open-bugs/nested-thunk-sample-is-dropped.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sampled checks are dropped")]
+async fn thunks_that_another_thunk_awaited_on_a_stopped_worker_are_still_sampled() {
+    assert_thunks_are_checked_after_crash(2, false).await;
+}

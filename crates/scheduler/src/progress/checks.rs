@@ -48,6 +48,8 @@ pub(super) struct Checks {
     pub outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
     /// A step is sampled if its draw is below this.
     pub sampling_threshold: u64,
+    /// The described steps that used run-time thunks in this job, each after the node that samples those.
+    pub awaiting_steps: Vec<(NodeIndex, StepIndex)>,
 }
 
 impl Checks {

@@ -88,6 +88,10 @@ impl Progress {
                 || !(state.is_paid || record.is_paid || record.has_second_executor);
             state.is_unconfirmed = !state.is_published;
             self.steps[step].set_outcome(outcome, smallvec![node]);
+            // A job pays for its own executions only when it ends.
+            if self.context.is_resumed && (self.context.is_check || !record.is_paid) {
+                self.record_awaiting_step(step, record.witness);
+            }
             if self.context.requires_whole_costs && !self.steps[step].is_paid {
                 // Nothing is owed beneath a paid key, whose children may be unreachable.
                 let cost = record.cost.as_deref().filter(|_| !record.is_paid).cloned();

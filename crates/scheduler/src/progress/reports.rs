@@ -71,7 +71,14 @@ impl Progress {
         {
             attempt.excluded_nodes.retain(|excluded| *excluded != larger_worker);
         } else if attempt.memory_failure_count == MAX_MEMORY_FAILURE_COUNT {
-            return self.abort_step(step, message);
+            if self.checks.allows_node(step, larger_worker) {
+                return self.abort_step(step, message);
+            }
+            let message = format!(
+                "only node {larger_worker}, which executed the step, has the memory for it, and a \
+                 check needs another node; give a second node as much --memory"
+            );
+            return self.abort_step(step, &message);
         } else {
             attempt.memory_failure_count += 1;
             // The retries must outlast a failed call to `larger_worker`, and the survey that names it.
@@ -151,6 +158,9 @@ impl Progress {
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
                 state.exceeds_limits = finished.exceeds_limits || state.has_lifted_limits;
+                if !self.context.is_check {
+                    self.record_awaiting_step(step, finished.witness);
+                }
                 self.steps.set_diagnostic(step, &finished.diagnostic);
             }
         }

@@ -2,7 +2,8 @@
 
 use super::Progress;
 use crate::RunContext;
-use hashfold_model::{NodeIndex, Operation, StepIndex};
+use hashfold_model::{NodeIndex, Operation, StepIndex, Witness};
+use std::collections::BTreeMap;
 
 impl Progress {
     /// Each application is sampled with probability `rate`. Call it before the first plan, so that the
@@ -46,13 +47,31 @@ impl Progress {
         fork
     }
 
-    /// The settled steps that used run-time thunks on `node`, which then sampled those.
-    pub fn list_awaiting_steps(&self, node: NodeIndex) -> Vec<StepIndex> {
-        let has_awaited = |step: &StepIndex| {
-            let witness = self.steps[*step].witness;
-            witness.is_some_and(|witness| !witness.is_self_contained && witness.executor == node)
-        };
-        self.topology.order().iter().copied().filter(has_awaited).collect()
+    pub(super) fn record_awaiting_step(&mut self, step: StepIndex, witness: Option<Witness>) {
+        if let Some(witness) = witness.filter(|witness| !witness.is_self_contained)
+            && self.context.is_described()
+            && self.checks.sampling_threshold > 0
+        {
+            self.checks.awaiting_steps.push((witness.executor, step));
+        }
+    }
+
+    /// The settled steps that used run-time thunks, by the node that then sampled those.
+    pub fn group_awaiting_steps(&self) -> BTreeMap<NodeIndex, Vec<StepIndex>> {
+        let mut groups: BTreeMap<NodeIndex, Vec<StepIndex>> = BTreeMap::new();
+        for (node, step) in self.checks.awaiting_steps.iter().copied() {
+            if self.steps[step].is_settled() && self.steps[step].cause.is_none() {
+                groups.entry(node).or_default().push(step);
+            }
+        }
+        groups
+    }
+
+    /// Like [`Self::fork_for_checks`], for checks that sample their steps' thunks again.
+    pub fn fork_for_resampling(&self, outputs: Vec<StepIndex>) -> Self {
+        let mut fork = self.fork_for_checks(outputs);
+        fork.context.is_resumed = true;
+        fork
     }
 
     /// A run with `outputs` that knows this one's objects and settled outcomes, and has none of its
