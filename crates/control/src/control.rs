@@ -228,6 +228,10 @@ impl Control {
         self.shared.is_cut_off.store(is_cut_off, std::sync::atomic::Ordering::Relaxed);
     }
 
+    pub fn is_cut_off(&self) -> bool {
+        self.shared.is_cut_off.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn get_status(&self) -> ControlStatus {
         ControlStatus { is_ready: self.is_ready(), ..*self.shared.status.lock() }
     }

@@ -72,7 +72,8 @@ impl State {
 
 impl Worker {
     pub(super) fn handle_assignment(&self, request: Assign) -> Result<WorkerStatus, Refusal> {
-        if self.options.slot_count == 0 {
+        // A cut-off node stays up if others need its replicas, but cannot write step records.
+        if self.options.slot_count == 0 || self.control.is_cut_off() {
             return Err(Refusal::Unavailable);
         }
         // A node with a full disk would lose its thunks and results again and again.
@@ -152,7 +153,7 @@ impl Worker {
         self.loans.end_run(id);
     }
 
-    /// Follows the view, and drops the runs whose end this node was not told.
+    /// Follows the view, and drops the runs whose end this node was not told, or that it cannot serve.
     pub(super) async fn remove_abandoned_runs(self) {
         let mut views = self.view.clone();
         loop {
@@ -164,7 +165,11 @@ impl Worker {
                     state.queue.check_invariants();
                 }
                 tracing::trace!("steps:\n{}", state.queue.describe_steps(20).join("\n"));
-                let orphaned = state.queue.list_runs().filter(|run| !view.is_up(run.coordinator));
+                let is_cut_off = self.control.is_cut_off();
+                let orphaned = state
+                    .queue
+                    .list_runs()
+                    .filter(|run| is_cut_off || !view.is_up(run.coordinator));
                 (orphaned.collect::<Vec<_>>(), state.queue.take_silent_runs(SILENCE_TIMEOUT))
             });
             orphaned.into_iter().for_each(|run| self.end_run(run));

@@ -114,6 +114,26 @@ async fn job_finishes_if_every_follower_reaches_only_the_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn steps_leave_cut_off_workers_that_stay_up() {
+    for (node_count, live_count) in [(5, 3), (5, 5), (7, 7)] {
+        // After the short delay, the workers take steps before they know that they are cut off.
+        for delay in [Duration::from_secs(3), DETECTION_TIME] {
+            let mut cluster = start_cluster(node_count).await;
+            let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
+            lines.push(cluster.upload_module("toolbox").await);
+            (live_count..node_count).for_each(|node| cluster.crash_node(node));
+            for node in 1..live_count {
+                cut_off_follower(&cluster, node);
+                let peers = (1..node_count).filter(|peer| *peer != node);
+                peers.for_each(|peer| cluster.nodes[&node].transport().probe_peer(peer));
+            }
+            sleep(delay).await;
+            cluster.run_checked(&lines).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_receives_nothing_stops_repeating_its_writes() {
     let mut cluster = Cluster::start_with_options(5, |options| {
         if !options.control.descriptor.address.starts_with("node-0") {
