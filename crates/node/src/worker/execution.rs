@@ -371,7 +371,10 @@ impl Worker {
                 tracing::warn!(%abort, module = ?continuation.find_procedure(), "cannot execute a step");
                 Ending::Stopped(Stop::CompilerFailure(abort.to_string()))
             }
-            (Err(Abort::DiskFull), None) => Ending::Stopped(Stop::DiskFull),
+            (Err(Abort::DiskFull), None) => {
+                let is_caused_by_job = self.record_disk_shortage(&task.run.job);
+                Ending::Stopped(if is_caused_by_job { Stop::DiskFull } else { Stop::Unable })
+            }
             (Err(abort), None) => {
                 if abort != Abort::Cancelled {
                     tracing::warn!(%abort, "cannot execute a step");

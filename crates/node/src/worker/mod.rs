@@ -7,6 +7,7 @@ mod compilation_queue;
 mod continuation;
 mod costs;
 mod deliveries;
+mod disk_shortage;
 mod divergence;
 mod execution;
 mod fetching;

@@ -47,6 +47,7 @@ pub(crate) struct WorkerJob {
     /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
     pub limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
     pub(super) rereads: super::rereads::Rereads,
+    pub(super) disk_shortage: Mutex<super::disk_shortage::DiskShortage>,
 }
 
 impl WorkerRun {
@@ -78,7 +79,10 @@ impl Worker {
         }
         // A node with a full disk would lose its thunks and results again and again.
         if self.store.is_cache_failing() {
-            let is_caused_by_job = self.find_stalled_occupant() == Some(request.context.job);
+            let is_caused_by_job = self.find_stalled_occupant() == Some(request.context.job)
+                && self
+                    .find_worker_job(&request.context)
+                    .is_some_and(|job| self.record_disk_shortage(&job));
             return Err(Refusal::DiskFull { is_caused_by_job });
         }
         // The coordinator of a nested run may not have applied the suspicion yet.
@@ -90,6 +94,10 @@ impl Worker {
         }
         let status = self.take_assignment(request.run, &request.context, request.assignment);
         status.ok_or(Refusal::Unavailable)
+    }
+
+    fn find_worker_job(&self, context: &RunContext) -> Option<Arc<WorkerJob>> {
+        self.state.lock().jobs.get(&(context.job, context.is_check))?.upgrade()
     }
 
     /// The job whose live values keep the cache failing until that job ends.

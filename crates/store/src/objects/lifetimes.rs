@@ -64,6 +64,12 @@ impl LifetimeTable {
             .collect()
     }
 
+    /// The size of the unwritten objects that are in temporary files. It visits every entry.
+    pub fn sum_mapped_bytes(&self) -> u64 {
+        let objects = self.entries.values().filter_map(|entry| Some(&entry.unwritten.as_ref()?.0));
+        objects.filter(|object| object.is_mapped()).map(|object| object.bytes().len() as u64).sum()
+    }
+
     pub fn find_object(&self, hash: &Hash) -> Option<Object> {
         self.entries.get(hash)?.unwritten.as_ref().map(|(object, _)| object.clone())
     }

@@ -27,6 +27,7 @@ pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
 pub use read::{ChunkRead, ChunkTier};
 pub use reservation::CacheReservation;
+pub use space::CacheSpace;
 
 use crate::background::{Shutdown, ShutdownGuard};
 use crate::{Disk, Result};

@@ -11,7 +11,27 @@ use std::time::Duration;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How much of the disk is left for cached objects by durable objects and all other files.
+pub enum CacheSpace {
+    /// The disk would be full even with an empty cache.
+    Exhausted,
+    /// Less than half of the disk, or an unknown part.
+    Reduced,
+    MostOfDisk,
+}
+
 impl ObjectStore {
+    pub fn classify_cache_space(&self) -> CacheSpace {
+        let Some(space) = self.shared.disk.get_space() else { return CacheSpace::Reduced };
+        let mapped_bytes = self.shared.lifetimes.table.read().sum_mapped_bytes();
+        let cache_bytes = self.get_usage().disk_cache_bytes + mapped_bytes;
+        match space.free_bytes.saturating_add(cache_bytes) {
+            bytes if bytes < space.get_reserve_bytes() / 2 * 3 => CacheSpace::Exhausted,
+            bytes if bytes < space.total_bytes / 2 => CacheSpace::Reduced,
+            _ => CacheSpace::MostOfDisk,
+        }
+    }
+
     /// Whether less than half of the disk's reserve is free. A deletion needs that half.
     pub fn is_reserve_low(&self) -> bool {
         let space = self.shared.disk.get_space();

@@ -3,6 +3,7 @@
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use hashfold_model::{JobId, Kind, StepRecord};
 use hashfold_node::{JobError, JobOptions, NodeOptions};
+use hashfold_store::Disk;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -162,4 +163,31 @@ async fn requests_and_takeovers_wait_for_the_memory_of_other_graphs() {
         cluster.get_gateway().jobs.cancel_job(TENANT, JobId([node; 16])).await.unwrap();
     }
     wait_for_status(&cluster, JobId([2; 16]), "can execute steps").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_waits_while_another_file_fills_the_disk() {
+    let capacity_bytes = 64 << 20;
+    for (part_count, part_bytes) in [(10, 2 << 20), (1, 20 << 20)] {
+        // The last file stays for longer than a job may occupy the remaining space.
+        for (free_bytes, duration_s, should_fail) in
+            [(4 << 20, 600, false), (12 << 20, 120, false), (12 << 20, 400, true)]
+        {
+            let mut cluster = Cluster::start_with_options(1, limit_memory).await;
+            let lines = create_fan_in(&mut cluster, part_count, part_bytes).await;
+            let disk = cluster.get_disk(0);
+            disk.set_capacity(Some(capacity_bytes));
+            let bytes = vec![1; (capacity_bytes - disk.get_used_bytes() - free_bytes) as usize];
+            disk.create_file("unrelated").unwrap().write_at(0, &bytes).unwrap();
+            let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+            sleep(Duration::from_secs(duration_s)).await;
+            cluster.get_disk(0).remove_file("unrelated").unwrap();
+            let report = cluster.wait_for_report(job).await;
+            if should_fail {
+                assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
+            } else {
+                cluster.assert_answers(&lines, &report);
+            }
+        }
+    }
 }
