@@ -78,10 +78,9 @@ impl<'a> RelocationCheck<'a> {
         }
         self.peers.push_front(reporter);
         for _ in 0..self.peers.len() {
-            match self.query_next_peer().await {
-                Some((Some(_), _)) => return true,
-                Some((None, true)) => break,
-                _ => {}
+            // A cluster without a majority may need this disk.
+            if let Some((other_address, true)) = self.query_next_peer().await {
+                return other_address.is_some();
             }
         }
         false

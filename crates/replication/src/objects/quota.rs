@@ -256,6 +256,13 @@ async fn update_reservation(
     };
     let received_at = Instant::now();
     let mut last_bound = account.bound.lock().await;
+    // The bound already counts an upload whose admission is repeated.
+    if let Some((_, renewed_at)) = account.reservations.lock().get_mut(&id)
+        && renewed_at.elapsed() < RESERVATION_LIFETIME
+    {
+        *renewed_at = Instant::now();
+        return Some(Ok(()));
+    }
     let mut size_bytes = sum_sizes(contents.unhashed_bytes, &contents.objects);
     let has_room =
         |bound: &Bound, size_bytes: u64| bound.size_bytes.saturating_add(size_bytes) <= limit_bytes;

@@ -271,3 +271,18 @@ async fn an_upload_resumes_once_it_reaches_its_accountant_again() {
     };
     assert_eq!(tokio::join!(upload_blob(&cluster, holders[1].into(), 8), partition).0, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_admission_does_not_count_the_upload_twice() {
+    let cluster = TestCluster::start(5);
+    let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
+    let partition = async {
+        sleep(Duration::from_millis(1500)).await;
+        cluster.network.isolate_node(holders[1]);
+        sleep(Duration::from_secs(5)).await;
+        cluster.network.reconnect_node(holders[1]);
+    };
+    let replication = cluster.get_replication(holders[1]);
+    let upload = replication.run_within_quota(TENANT, 1000, 600, sleep(Duration::from_secs(20)));
+    assert_eq!(tokio::join!(upload, partition).0, Ok(()));
+}
