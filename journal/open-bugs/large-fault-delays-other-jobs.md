@@ -9,3 +9,5 @@ that share it. Each batch of them commits further parents, which occupies the wo
 Pauses between the parts of the fault did not help, and neither did stopping the review's steps when its run ends. The next attempt
 should keep a worker from starting a step whose resolved key is faulted, except for an arbitration. `RunDriver::apply_faults` also runs
 only when the count of faults changes, so it misses the keys that a run resolves later.
+
+In a fifth run, the slowest small job took 25.0 s.

@@ -4,6 +4,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Possible wrong answers
 
+- In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
+  two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none.
+- `to_netcdf(file.name)` renames over an open `NamedTemporaryFile`, so `file.read()` returns nothing, unlike in `437c4ec`.
+  `run -o DIR` replaces a file of mode 0600 with one of mode 0644.
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
@@ -11,9 +15,13 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
+- `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
+- A resumed job can wait for graph memory on one node while others have room.
+- A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
+  a request's body answers 400, although a retry is safe.
+- A failed survey for the progress message of `cluster remove` ends the command.
 - In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error.
 - `put` of a directory fails on the links that a killed `save_mfdataset` left, until the next write removes them.
-- A larger worker that a step has excluded once stays excluded, so the step may be aborted.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.

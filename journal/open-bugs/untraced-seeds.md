@@ -11,3 +11,6 @@ A seed changes its meaning with any commit, so these have no expected-failure te
 
 The fixes are those for [`wait`](../bugs/wait-misses-undetected-loss.md), [the stored bytes](../bugs/quota-omits-unreadable-records.md)
 and [checks](../bugs/worker-misses-some-peers.md).
+
+Seeds 31,011,000 to 31,045,999 ran on `7084543` with the changes of `7963fb7`, `391e413` and `26727bf`. Three failed: 31016767, where an
+unneeded blob keeps a grant, and 31032172 and 31038295, which break the quota.
