@@ -78,9 +78,10 @@ impl<'a> RelocationCheck<'a> {
         }
         self.peers.push_front(reporter);
         for _ in 0..self.peers.len() {
-            // A cluster without a majority may need this disk.
-            if let Some((other_address, true)) = self.query_next_peer().await {
-                return other_address.is_some();
+            match self.query_next_peer().await {
+                Some((Some(_), _)) => return true,
+                Some((None, true)) => break,
+                _ => {}
             }
         }
         false

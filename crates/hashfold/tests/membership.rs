@@ -141,41 +141,6 @@ fn a_replaced_machine_does_not_take_its_index_back_while_the_replacement_is_down
 }
 
 #[test]
-fn old_machines_restore_a_majority_whose_successors_are_lost() {
-    let cluster = Cluster::start(3);
-    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
-    let mut hashes = put_blobs(&cluster, 0, 0..10);
-    let successors = [2, 1].map(|index| {
-        wait_until_ok_to_stop(&cluster);
-        cluster.kill_nodes(&[index as _]);
-        let copy = cluster.workspace.get_path(&format!("other-machine-{index}"));
-        let paths = [directory.get_data_directory(index), copy];
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-        let successor = OtherMachine::start(&cluster, index);
-        successor.wait_until_ready();
-        wait_until("the new address", || {
-            find_member(&cluster, index.into()).unwrap()["endpoint"] == successor.get_endpoint()
-        });
-        successor
-    });
-    hashes.extend(put_blobs(&cluster, 0, 10..20));
-    wait_until_ok_to_stop(&cluster);
-    drop(successors);
-    let endpoint = cluster.get_node(0).endpoint;
-    let is_ready = || send_request(&endpoint, None, "GET /v1/ready", b"").status == 200;
-    wait_until("the loss of the majority", || !is_ready());
-    let launchers = ["1", "2"].map(|index| {
-        let mut command = cluster.create_command(&["cluster", "start-node", index]);
-        command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
-    });
-    wait_until("the restored majority", is_ready);
-    for mut launcher in launchers {
-        assert!(launcher.wait().unwrap().success());
-    }
-    assert_readable(&cluster, 0, &hashes);
-}
-
-#[test]
 fn an_old_machine_stays_out_after_its_data_directory_has_moved() {
     for is_successor_running in [true, false] {
         let cluster = Cluster::start(5);

@@ -12,14 +12,11 @@ Two of three nodes moved, and their new machines were lost. The old machines ret
 
 Any peer's word that the member had moved was enough, although a cluster without a majority may need the old copies.
 
-## Fix
+## Attempt
 
-Only the answer of a peer with a lease retires a disk.
+Retiring a disk only on the answer of a peer with a lease did not help, probably because the last node's lease outlasts its majority.
+Starting the old directories at the lost machines' addresses restores the cluster.
 
 ## Test
 
-`old_machines_restore_a_majority_whose_successors_are_lost` in `crates/hashfold/tests/membership.rs`.
-
-## Cost
-
-An old machine that starts while the cluster has no majority counts as a restored backup, and can displace a successor that returns later.
+`tests/known_bugs/operator/old-machines-cannot-restore-majority.py`.
