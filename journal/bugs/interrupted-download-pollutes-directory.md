@@ -24,5 +24,5 @@ single files of `export`, `upload`, `trace` and `replay` use the same staging.
 
 ## Cost
 
-A download lists the directory in which it stages. Entries that start with `.hashfold-download-` are never uploaded with
-their directory.
+A download lists the directory in which it stages. A directory that [looks like a staging directory](put-omits-staging-names.md) is never
+uploaded with its parent.

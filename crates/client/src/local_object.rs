@@ -1,6 +1,6 @@
 //! Hashes local files and directories, in parallel and with memory independent of file sizes.
 
-use crate::staging::is_staging_name;
+use crate::staging::is_staging_directory;
 use crate::{ClientError, Result};
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
@@ -154,7 +154,7 @@ fn list_names(path: &Path) -> Result<Vec<String>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(path).map_err(|error| ClientError::from_path(path, error))? {
         let name = entry.map_err(|error| ClientError::from_path(path, error))?.file_name();
-        if is_staging_name(&name) {
+        if is_staging_directory(&path.join(&name)) {
             continue;
         }
         names.push(name.into_string().map_err(|name| {

@@ -6,7 +6,7 @@ use hashfold_model::{Map, Set, validate_entry_name};
 use std::collections::hash_map::Entry;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::{ffi::OsStr, io, os::unix::fs::MetadataExt};
+use std::{io, os::unix::fs as unix_fs, os::unix::fs::MetadataExt, os::unix::fs::PermissionsExt};
 
 /// Checks that each of `names` is a relative path below the output directory, and that none is
 /// inside another.
@@ -45,7 +45,7 @@ impl StagingDirectory {
     fn create_locked(parent: &Path) -> io::Result<Self> {
         fs::create_dir_all(parent)?;
         for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-            if is_staging_name(&entry.file_name()) {
+            if is_staging_directory(&entry.path()) {
                 remove_if_abandoned(&entry.path());
             }
         }
@@ -102,7 +102,9 @@ impl StagingDirectory {
                     .map_err(|error| ClientError::from_path(&target, error))?;
                 (source, directory) = (copy, other.directory.path());
             }
-            let backup = directory.join(format!("backup-{index}"));
+            copy_permissions(&target, &source)
+                .map_err(|error| ClientError::from_path(&target, error))?;
+            let backup = directory.join(format!("{BACKUP_PREFIX}{index}"));
             replacements.push(Replacement { source, target, backup });
         }
         apply_replacements(&replacements)
@@ -127,8 +129,37 @@ fn copy_entry(source: &Path, target: &Path) -> io::Result<()> {
     })
 }
 
-pub(crate) fn is_staging_name(name: &OsStr) -> bool {
-    name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes())
+/// If `earlier` is a file, copies its mode and, as far as this user may, its owner and group.
+fn copy_permissions(earlier: &Path, replacement: &Path) -> io::Result<()> {
+    let Some(metadata) = earlier.symlink_metadata().ok().filter(fs::Metadata::is_file) else {
+        return Ok(());
+    };
+    let mode = metadata.mode() & 0o777;
+    // A file system without modes gives all files the same one, and may refuse to set it.
+    if replacement.metadata()?.mode() & 0o777 != mode {
+        fs::set_permissions(replacement, fs::Permissions::from_mode(mode))?;
+    }
+    _ = unix_fs::chown(replacement, None, Some(metadata.gid()));
+    _ = unix_fs::chown(replacement, Some(metadata.uid()), None);
+    Ok(())
+}
+
+/// Checks the entries too, so that a user's file or directory with such a name is kept.
+pub(crate) fn is_staging_directory(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default();
+    if !name.as_encoded_bytes().starts_with(STAGING_PREFIX.as_bytes()) || path.is_symlink() {
+        return false;
+    }
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().all(|entry| {
+            entry.file_name().to_str().is_some_and(|name| {
+                let index = name.strip_prefix(BACKUP_PREFIX).unwrap_or(name);
+                name == LOCK_NAME || index.parse::<usize>().is_ok()
+            })
+        }),
+        // It may be another user's, or its download may have just ended.
+        Err(_) => !path.is_file(),
+    }
 }
 
 fn open_lock(directory: &Path) -> io::Result<File> {
@@ -137,8 +168,7 @@ fn open_lock(directory: &Path) -> io::Result<File> {
 
 /// A failure is ignored, since the directory may be another user's, and uploads skip it.
 fn remove_if_abandoned(directory: &Path) {
-    if !directory.is_symlink()
-        && let Ok(lock) = open_lock(directory)
+    if let Ok(lock) = open_lock(directory)
         && lock.try_lock().is_ok()
     {
         _ = fs::remove_dir_all(directory);
@@ -148,6 +178,7 @@ fn remove_if_abandoned(directory: &Path) {
 /// Creating a file locks its directory, so concurrent batches need different ones.
 const SUBDIRECTORY_LENGTH: usize = 1024;
 const STAGING_PREFIX: &str = ".hashfold-download-";
+const BACKUP_PREFIX: &str = "backup-";
 const LOCK_NAME: &str = "lock";
 
 /// Appends the renames that turn `target` into a copy of `source`.
@@ -172,7 +203,7 @@ fn plan_moves(source: PathBuf, target: &Path, moves: &mut Vec<(PathBuf, PathBuf)
                 if source.join(&name).exists() {
                     continue;
                 }
-                if is_staging_name(&name) {
+                if is_staging_directory(&target.join(&name)) {
                     remove_if_abandoned(&target.join(name));
                 } else {
                     let message = format!(

@@ -8,7 +8,7 @@ use hashfold_model::Object;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::{fs::symlink, net::UnixStream};
+use std::os::unix::{fs::PermissionsExt, fs::symlink, net::UnixStream};
 
 #[test]
 fn a_path_of_a_descriptor_appends_to_its_file() {
@@ -70,6 +70,37 @@ fn the_files_of_an_interrupted_download_are_not_uploaded_and_the_next_download_r
     cluster.expect_success(&["get", &hash, "-o", "tree"]);
     assert!(stale.iter().all(|name| !workspace.get_path(name).exists()));
     assert!(workspace.get_path("tree/.hashfold-download-active").exists());
+}
+
+#[test]
+fn entries_that_only_have_the_name_of_a_staging_directory_are_uploaded_and_kept() {
+    let cluster = Cluster::start(1);
+    let workspace = &cluster.workspace;
+    let names = [".hashfold-download-notes", ".hashfold-download-logs/january"];
+    names.iter().for_each(|name| workspace.write_file(&format!("tree/{name}"), "contents"));
+    let hash = put_path(&cluster, "tree");
+    cluster.expect_success(&["get", &hash, "-o", "tree/copy"]);
+    for name in names {
+        assert_eq!(workspace.read_file(&format!("tree/{name}")), b"contents");
+        assert_eq!(workspace.read_file(&format!("tree/copy/{name}")), b"contents");
+    }
+}
+
+#[test]
+fn a_replaced_file_keeps_its_mode() {
+    let cluster = Cluster::start(1);
+    let workspace = &cluster.workspace;
+    workspace.write_file("tree/file", "new");
+    for (source, output, file) in
+        [("tree", "output", "output/file"), ("tree/file", "single", "single")]
+    {
+        workspace.write_file(file, "earlier");
+        let path = workspace.get_path(file);
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).unwrap();
+        cluster.expect_success(&["get", &put_path(&cluster, source), "-o", output]);
+        assert_eq!(workspace.read_file(file), b"new");
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700, "{file}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
