@@ -6,8 +6,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none.
-- `to_netcdf(file.name)` renames over an open `NamedTemporaryFile`, so `file.read()` returns nothing, unlike in `437c4ec`.
-  `run -o DIR` replaces a file of mode 0600 with one of mode 0644.
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
@@ -20,7 +18,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
   a request's body answers 400, although a retry is safe.
 - A failed survey for the progress message of `cluster remove` ends the command.
-- In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error.
+- In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error
+  if the function asks for such errors. Any edit of these checks changes the hashes of users' functions.
 - `put` of a directory fails on the links that a killed `save_mfdataset` left, until the next write removes them.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
@@ -32,7 +31,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
 - The lowest seed needs `admin-token` at every start.
-- `put` omits any entry whose name starts with `.hashfold-download-`.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.
 
 ## Not tested

@@ -8,6 +8,7 @@ import itertools
 import os
 import shutil
 import signal
+import tempfile
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from typing import Any
 import dask
 import fsspec
 import hashfold
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -185,6 +187,24 @@ def test_netcdf_write_keeps_links_modes_and_variables(lazy: xr.Dataset, tmp_path
     assert link.is_symlink()
     assert path.stat().st_mode & 0o777 == 0o640
     xr.testing.assert_equal(xr.load_dataset(path), SERIES)
+
+
+def test_open_temporary_file_has_each_netcdf_output(lazy: xr.Dataset, tmp_path: Path) -> None:
+    with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
+        writes: Any = [("tas", "w", ["tas"]), ("pr", "a", ["tas", "pr"]), ("pr", "w", ["pr"])]
+        for name, mode, names in writes:
+            lazy[[name]].to_netcdf(file.name, mode=mode)
+            file.seek(0)
+            assert file.read() == Path(file.name).read_bytes()
+            xr.testing.assert_equal(xr.load_dataset(file.name), SERIES[names])
+        with pytest.raises(ValueError, match="unexpected encoding"):
+            lazy.to_netcdf(file.name, encoding={"tas": {"unknown": 1}})
+        assert os.path.samestat(os.fstat(file.fileno()), os.stat(file.name))
+        # A reader's file is not overwritten.
+        with netCDF4.Dataset(file.name) as reader:
+            (lazy[["pr"]] + 1).to_netcdf(file.name)
+            np.testing.assert_array_equal(reader["pr"][:], SERIES.pr)
+    assert not list(tmp_path.iterdir())
 
 
 @pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])

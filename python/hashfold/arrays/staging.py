@@ -170,10 +170,45 @@ def read_file_identity(path: Path) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
+def has_writable_descriptor(path: Path) -> bool:
+    """Whether this process has the file `path` open for writing, and HDF5 does not use it."""
+    with contextlib.suppress(OSError), path.open("rb") as stream:
+        status = os.fstat(stream.fileno())
+        for descriptor in map(int, os.listdir("/dev/fd")):
+            with contextlib.suppress(OSError):
+                access_mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
+                if access_mode != os.O_RDONLY and os.path.samestat(os.fstat(descriptor), status):
+                    fcntl.flock(stream, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    return True
+    return False
+
+
+@contextlib.contextmanager
+def keep_inode(path: Path) -> Iterator[None]:
+    """After the block has replaced `path`, its earlier inode gets the new contents and the name.
+
+    So an open `NamedTemporaryFile` has the output, and `path` never names a partial file.
+    """
+    link = create_staging_directory(path) / path.name
+    try:
+        with contextlib.suppress(OSError):
+            os.link(path, link)
+        yield
+        if link.exists():
+            with defer_termination():
+                shutil.copyfile(path, link)
+                sync_file(link)
+                link.replace(path)
+    finally:
+        remove_parents([link])
+
+
 @contextlib.contextmanager
 def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
     """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
     with lock_output(path), contextlib.ExitStack() as stack:
+        if has_writable_descriptor(path):
+            stack.enter_context(keep_inode(path))
         if keeps_contents and path.exists():
             try:
                 fcntl.flock(stack.enter_context(path.open("rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
