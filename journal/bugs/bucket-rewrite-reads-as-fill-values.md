@@ -15,7 +15,7 @@ The new arrays got the other chunk key separator, and the root's consolidated me
 ## Fix
 
 An array keeps its chunk key encoding if an ancestor has consolidated metadata that the write does not replace. A reader that opened the
-store earlier is [still affected](../open-bugs/earlier-reader-gets-fill-values.md).
+store earlier [gets an error](earlier-reader-gets-fill-values.md).
 
 ## Test
 
@@ -24,4 +24,4 @@ store earlier is [still affected](../open-bugs/earlier-reader-gets-fill-values.m
 ## Cost
 
 One request for each ancestor of each replaced array. Such a rewrite downloads backups and overwrites the chunks. If it is killed, the group
-has no metadata of its own, and the ancestor's shows earlier and new chunks together, until the call is repeated.
+[has placeholders](killed-group-rewrite-mixes-chunks.md) until the call is repeated.

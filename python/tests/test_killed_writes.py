@@ -11,11 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import fsspec
 import hashfold
+import numcodecs
 import numpy as np
 import pytest
 import test_output
 import xarray as xr
+import zarr
 from hashfold.arrays import staging, transactions, zarr_output
 from test_output import (
     CHUNK_ENCODING,
@@ -288,3 +291,147 @@ def test_output_lock_has_one_holder_and_leaves_no_file(tmp_path: Path) -> None:
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(hold_lock, range(500)))
     assert not list(tmp_path.iterdir())
+
+
+def interrupt_each_change(store: str, write_store: Callable[[], Any]) -> Iterator[None]:
+    """Yields in each state that a killed `write_store` leaves. The last write succeeds."""
+    files = read_files(store)
+    for index in itertools.count():
+        restore_files(store, files)
+        with (
+            fail_changes(index, is_permanent=True) as failed_indexes,
+            contextlib.suppress(hashfold.HashfoldError),
+        ):
+            write_store()
+        if not failed_indexes:
+            return
+        yield
+
+
+def read_offsets(actual: Any, earlier: xr.DataArray) -> set[float]:
+    """The differences from `earlier`, in the elements of `actual` that can be read."""
+    offsets = set()
+    for index in np.ndindex(earlier.shape):
+        with contextlib.suppress(RuntimeError, ValueError):
+            offsets.add(float(actual[index]) - float(earlier[index]))
+    return offsets
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("is_lazy", [False, True])
+@pytest.mark.parametrize("offset", [0, 1])
+def test_killed_append_leaves_one_version_of_a_static_variable(
+    lazy: xr.Dataset, store: str, is_lazy: bool, offset: int
+) -> None:
+    # The first chunk holds only the fill value, so it is absent.
+    mask = SERIES.tas.min("time").astype("int32")
+    encoding = {"mask": {"chunks": (1,)}}
+    SERIES[["tas"]].isel(time=slice(4)).assign(mask=mask).to_zarr(store, encoding=encoding)
+    # Another writer encodes equal values to other bytes.
+    with fsspec.open(f"{store}/mask/c/1", "wb") as file:
+        file.write(numcodecs.Zstd(checksum=True).encode(mask.values[1:]))
+    new_mask = (lazy if is_lazy else SERIES).tas.min("time").astype("int32") + offset
+
+    def append_steps() -> None:
+        lazy[["tas"]].isel(time=[4, 5]).assign(mask=new_mask).to_zarr(store, append_dim="time")
+
+    for _ in interrupt_each_change(store, append_steps):
+        assert len(read_offsets(xr.open_dataset(store, engine="zarr")["mask"], mask)) <= 1
+        if offset == 0:
+            xr.testing.assert_equal(load_store(store)["mask"], mask)
+        # The append is refused if only the consolidated metadata was left to write.
+        with contextlib.suppress(hashfold.InvalidInputError):
+            append_steps()
+        expected = SERIES[["tas"]].assign(mask=mask + offset)
+        xr.testing.assert_equal(load_store(store, consolidated=False), expected)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+def test_killed_second_rewrite_gives_the_first_reader_no_fill_values(
+    lazy: xr.Dataset, store: str
+) -> None:
+    SERIES.tas.to_zarr(store)
+    reader = xr.open_dataset(store, engine="zarr", cache=False)
+    (lazy.tas + 1).to_zarr(store, mode="w")
+    for _ in interrupt_each_change(store, lambda: (lazy.tas + 2).to_zarr(store, mode="w")):
+        assert read_offsets(reader.tas, SERIES.tas) <= {2}
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("encoding", [{"chunks": (1,)}, {"chunks": (1,), "shards": (2,)}])
+@pytest.mark.parametrize("dtype", ["datetime64[ns]", "object"])
+def test_killed_append_of_static_dates_or_objects_is_repeated(
+    lazy: xr.Dataset, store: str, dtype: str, encoding: Any
+) -> None:
+    earlier, new = (
+        np.array([f"{year}-01-0{day}" for day in range(1, 5)], dtype) for year in (2000, 2001)
+    )
+    first = SERIES[["tas"]].isel(time=slice(4)).assign(start=("site", earlier))
+    first.to_zarr(store, encoding={"start": encoding})
+    earlier_values = zarr.open_array(f"{store}/start", mode="r")[:]
+
+    def append_steps() -> None:
+        appended = lazy[["tas"]].isel(time=[4, 5]).assign(start=("site", new))
+        appended.to_zarr(store, append_dim="time")
+
+    for _ in interrupt_each_change(store, append_steps):
+        array, versions = zarr.open_array(f"{store}/start", mode="r"), set()
+        for index, value in enumerate(np.asarray(earlier_values)):
+            with contextlib.suppress(RuntimeError, ValueError):
+                versions.add(bool(array[index] == value))
+        assert len(versions) <= 1
+        with contextlib.suppress(hashfold.InvalidInputError):
+            append_steps()
+        expected = SERIES[["tas"]].assign(start=("site", new))
+        xr.testing.assert_equal(load_store(store, consolidated=False), expected)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(("suffix", "group"), [("/a", None), ("", "a")])
+def test_killed_rewrite_of_a_group_leaves_one_version_for_the_root(
+    lazy: xr.Dataset, store: str, zarr_format: int, suffix: str, group: Any
+) -> None:
+    def create_dataset(data: xr.Dataset, offset: int) -> xr.Dataset:
+        # The keys of a scalar have no separator. The first chunk of `counts` is absent at first.
+        variables = {"counts": (data.tas[:4] // 4).astype("int32"), "total": data.tas.sum()}
+        return xr.Dataset(variables).drop_vars(["time", "x"]) + offset
+
+    def write_group(offset: int, url: str, **options: Any) -> None:
+        encoding = {"counts": {"chunks": (2, 2)}}
+        options |= {"mode": "w", "zarr_format": zarr_format, "encoding": encoding}
+        create_dataset(lazy, offset).to_zarr(url, **options)
+
+    earlier = create_dataset(SERIES, 0)
+    # The second write gives the arrays the separator that is not the default.
+    for _ in range(2):
+        write_group(0, store, group="a")
+    separator = "." if zarr_format == 3 else "/"
+    first_key = separator.join(["c", "0", "0"] if zarr_format == 3 else ["0", "0"])
+    fsspec.filesystem("memory").rm(f"{store}/a/counts/{first_key}")
+    for _ in interrupt_each_change(store, lambda: write_group(1, store + suffix, group=group)):
+        root = zarr.open_consolidated(store, mode="r")
+        offsets = [read_offsets(root[f"a/{name}"], earlier[name]) for name in earlier]
+        assert set().union(*offsets) in (set(), {0}, {1})
+        write_group(1, store + suffix, group=group)
+        xr.testing.assert_equal(load_store(store, group="a", consolidated=True), earlier + 1)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_other_writes_are_right_after_each_rewrite(
+    lazy: xr.Dataset, store: str, zarr_format: int
+) -> None:
+    options: Any = {"mode": "w", "zarr_format": zarr_format, "encoding": CHUNK_ENCODING}
+    lazy.to_zarr(store, **options)
+    for _ in range(3):
+        # The later writes omit chunks of fill values, whose keys were placeholders.
+        lazy.isel(time=slice(2)).to_zarr(store, **options)
+        (SERIES.isel(time=slice(2, 6)) * np.nan).to_zarr(store, append_dim="time")
+        SERIES.isel(time=[2]).drop_vars("x").to_zarr(store, region="auto")
+        lazy.isel(time=[3]).drop_vars("x").to_zarr(store, region="auto")
+        expected = SERIES.where(SERIES.time < SERIES.time[4])
+        xr.testing.assert_equal(load_store(store), expected)
+        xr.testing.assert_equal(hashfold.open_dataset(store).compute(), expected)
+        SERIES.isel(time=[4, 5]).drop_vars("x").to_zarr(store, region="auto")
+        xr.testing.assert_equal(load_store(store), SERIES)

@@ -281,3 +281,24 @@ def test_rewritten_group_is_read_by_earlier_consolidated_metadata(
     (lazy + 1).to_zarr(f"s3://bucket/out{suffix}", mode="w", **common, **options)
     tree = xr.load_datatree(bucket / "out", engine="zarr", consolidated=True)
     xr.testing.assert_equal(tree["a"].to_dataset(), eager + 1)
+
+
+@pytest.mark.parametrize(
+    ("zarr_format", "encoding"),
+    [(2, {}), (3, {"compressors": None}), (3, {"chunks": (1, 1, 1), "shards": (2, 2, 2)})],
+)
+def test_reader_of_a_replaced_store_gets_an_error(
+    bucket: Path, storage_options: dict[str, Any], zarr_format: int, encoding: Any
+) -> None:
+    eager, url = write_netcdf_files(bucket, 7), "s3://bucket/out"
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format, "mode": "w"}
+    lazy.to_zarr(url, encoding={"tas": encoding}, **common)
+    # The second rewrite has fewer dimensions than the placeholders with its separator.
+    for selection in ({}, {"time": 0}, {"time": 1}):
+        reader = xr.open_zarr(url, storage_options=storage_options)
+        (lazy.isel(selection, drop=True) + 1).to_zarr(url, **common)
+        with pytest.raises((OSError, RuntimeError, ValueError)):
+            reader.tas.load()
+        reopened = hashfold.open_dataset(url, storage_options=storage_options)
+        xr.testing.assert_equal(reopened.compute(), eager.isel(selection, drop=True) + 1)

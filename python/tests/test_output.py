@@ -22,7 +22,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import planner, staging, transactions, zarr_output
+from hashfold.arrays import planner, staging, transactions, zarr_output, zarr_staging
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore, ZipStore
 
@@ -313,12 +313,21 @@ def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
     assert not written.pr.attrs["hashfold_computation"]
 
 
-def test_replaced_store_keeps_no_earlier_object(lazy: xr.Dataset, store: str) -> None:
+def test_replaced_store_keeps_no_earlier_bytes(lazy: xr.Dataset, store: str) -> None:
     lazy.to_zarr(store, encoding=CHUNK_ENCODING)
+    earlier_names = {name for name in read_files(store) if "/tas/c" in name}
     for offset in (1, 2):
         (lazy[["tas"]] + offset).to_zarr(store, mode="w")
         xr.testing.assert_equal(hashfold.open_dataset(store).compute(), SERIES[["tas"]] + offset)
-        assert len([name for name in read_files(store) if "/tas/c" in name or "/pr/" in name]) == 1
+        files = read_files(store)
+        chunk_names = {name for name in files if "/tas/c" in name or "/pr/" in name}
+        placeholder_names = {
+            name for name in chunk_names if files[name] == zarr_staging.REWRITE_PLACEHOLDER
+        }
+        assert len(chunk_names - placeholder_names) == 1
+        # Only the chunks of the array that this write replaced become placeholders.
+        assert placeholder_names == (earlier_names if "://" in store else set())
+        earlier_names = chunk_names - placeholder_names
 
 
 @pytest.mark.parametrize(

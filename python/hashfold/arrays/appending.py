@@ -173,6 +173,26 @@ def check_auxiliary_coordinate(name: Hashable, stored: xr.Variable, new: xr.Vari
         )
 
 
+def list_coordinate_names(
+    variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
+) -> set[str]:
+    owners = [attributes, *(item.attrs for item in variables.values())]
+    return {name for owner in owners for name in str(owner.get("coordinates") or "").split()}
+
+
+def list_static_names(
+    store: Any, variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
+) -> list[Hashable]:
+    """The stored data variables that an append overwrites, because they lack its dimension."""
+    names = set(store.array_keys()) - list_coordinate_names(variables, attributes)
+    return [
+        name
+        for name, item in variables.items()
+        if name in names and store._mode != "a-"
+        if store._append_dim not in item.dims and item.dims != (name,)
+    ]
+
+
 def prepare_append(
     store: Any, variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
 ) -> None:
@@ -192,10 +212,7 @@ def prepare_append(
         )
     if len(final_lengths) > 1:
         remove_incomplete_append(store, variables, lengths)
-    owners = [attributes, *(item.attrs for item in variables.values())]
-    coordinate_names = {
-        name for owner in owners for name in str(owner.get("coordinates") or "").split()
-    }
+    coordinate_names = list_coordinate_names(variables, attributes)
     for name, stored in read_counterparts(store, variables).items():
         new = variables[name]
         check_appended_variable(name, stored, new, dim)

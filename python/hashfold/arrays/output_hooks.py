@@ -272,9 +272,14 @@ def store_netcdf_variables(
 def store_zarr_variables(
     original: Original, store: Any, variables: Any, attributes: Any, *args: Any, **options: Any
 ) -> None:
-    if zarr_output.current_writer.get() is not None and store._mode != "w":
+    if (writer := zarr_output.current_writer.get()) is not None and store._mode != "w":
         appending.check_undecoded_times(store, variables)
         if store._append_dim is not None:
+            for name in appending.list_static_names(store, variables, attributes):
+                path = (store.zarr_group.store_path / str(name)).path
+                writer.store.static_paths.add(path)
+                if store._write_region is None:
+                    writer.store.whole_static_paths.add(path)
             appending.prepare_append(store, variables, attributes)
     variables = remove_inexact_computations(variables)
     existing_names = () if store._mode == "w" else store.array_keys()
@@ -296,7 +301,10 @@ def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any)
         if name in existing_names:
             continue
         defaults = writer.store.choose_key_encoding(
-            (store.zarr_group.store_path / str(name)).path, zarr_format, store._consolidate_on_close
+            (store.zarr_group.store_path / str(name)).path,
+            zarr_format,
+            store._consolidate_on_close,
+            variable.ndim,
         )
         if is_lazy(variable) and not variable.encoding.keys() & {"compressor", "compressors"}:
             defaults |= writer.choose_encoding(zarr_format)

@@ -5,6 +5,7 @@ to a `ZarrWriter`. The nodes write whole chunks to a bucket themselves. Other ch
 the client, a batch of tiles at a time. No reader sees any of it before the `StagedStore` commits.
 """
 
+import itertools
 import json
 import warnings
 from collections.abc import Collection, Iterator, Mapping
@@ -14,6 +15,7 @@ from typing import Any, NamedTuple
 
 import numcodecs
 import numpy as np
+import zarr
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
@@ -196,6 +198,22 @@ def plan_client_tiles(write: Write) -> Tiled:
     return create_tiles(expression, cut_axes(write, blocks.get_block_shape(groups)))
 
 
+def has_equal_values(staged: Any, store: Store) -> bool:
+    """Compares `staged` with its earlier version in `store`. Equal chunks may differ in bytes."""
+    earlier = zarr.Array(zarr.AsyncArray(staged.metadata, StorePath(store, staged.path)))
+    boundaries = blocks.group_chunks(staged.shape, staged.shards or staged.chunks)
+    for ranges in itertools.product(*map(itertools.pairwise, boundaries)):
+        key = tuple(slice(int(start), int(stop)) for start, stop in ranges)
+        try:
+            values, new_values = np.asarray(earlier[key]), staged[key]
+        except Exception:
+            # Each codec raises its own error type for a placeholder.
+            return False
+        if not np.array_equal(values, new_values, equal_nan=values.dtype.kind in "fcmM"):
+            return False
+    return True
+
+
 def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[StagedStore, str]:
     """The arguments are those of `to_zarr`. Also returns the path in the store that they name."""
     store = _get_mappers(storage_options=storage_options, store=store)[1]
@@ -227,6 +245,7 @@ class ZarrWriter:
         has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
         self._records_regions = records_regions and has_files
         self._writes: list[Write] = []
+        self._static_arrays: list[Any] = []
         self.writes_region = False
         # The last arguments of the `set_computation` calls that bypass the staging.
         self.attribute_changes: list[tuple[str, int, str]] = []
@@ -259,6 +278,8 @@ class ZarrWriter:
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
         self.store.prepare_array(target.path)
+        if target.path in self.store.static_paths and source.size > 0:
+            self._static_arrays.append(target)
         axes = zip(start, source.shape, target.shape, target.shards or target.chunks, strict=True)
         # Zarr pads a last chunk without reading it, which would erase a concurrent append.
         if target.path in self.store.overwritten_paths and any(
@@ -297,6 +318,11 @@ class ZarrWriter:
         self.store.merge_metadata()
         self.store.check_fixed_arrays()
         self.store.check_updated_chunks()
+        self.store.changed_static_paths.update(
+            item.path
+            for item in self._static_arrays
+            if not has_equal_values(item, self.store.target)
+        )
         for path, zarr_format, _ in self.attribute_changes:
             set_computation(self.store.target, path, zarr_format, "", self._backups)
         self.store.commit_changes(chunk_writes, write_keys)
@@ -312,7 +338,13 @@ class ZarrWriter:
 
     def _write_tiles(self, client: Client) -> dict[str, Any]:
         """Returns the chunks that are left for the nodes to write, by key."""
-        chunk_roots = [self._file_system and plan_whole_chunks(write) for write in self._writes]
+        # A static array is staged, so that `has_equal_values` can read it.
+        chunk_roots = [
+            plan_whole_chunks(write)
+            if self._file_system and write.target.path not in self.store.static_paths
+            else None
+            for write in self._writes
+        ]
         is_direct = [root is not None for root in chunk_roots]
         pairs = zip(chunk_roots, self._writes, strict=True)
         roots = [root or plan_client_tiles(write) for root, write in pairs]

@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import itertools
 import json
+import math
 import os
 import re
 import shutil
@@ -52,6 +53,8 @@ CHUNK_KEY_PATTERN = re.compile(r".+/(c|\d+)([./]\d+)*")
 REQUEST_THREAD_COUNT = 16
 # A *placeholder* starts and ends with this, so that no codec decodes it, and no shard index either.
 PLACEHOLDER_MARK = b"<hashfold: the write of this chunk was interrupted; repeat it>"
+# The placeholder under a replaced array's keys. Its length is prime, unlike most raw chunks'.
+REWRITE_PLACEHOLDER = b"<hashfold: this array was rewritten; open the store again>".ljust(107)
 
 # Writes objects to the target store without this process, given their keys.
 KeyWriter = Callable[[Collection[str]], None]
@@ -112,6 +115,15 @@ def unwrap_placeholder(key: str, value: Buffer | None) -> Buffer | None:
     return None if kind == b"absent" else create_buffer(contents[: -len(PLACEHOLDER_MARK)])
 
 
+def create_other_separator_pattern(array: Any) -> str | None:
+    """Matches the chunk keys of `array`'s encoding with the other separator, if it uses one."""
+    key = array.metadata.encode_chunk_key((0,) * array.ndim)
+    if len(key) == 1:
+        return None
+    start = "c" if key.startswith("c") else r"\d+"
+    return start + (r"(\.\d+)+" if "/" in key else r"(/\d+)+")
+
+
 def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
     """Keys of equal rank run in parallel. No call is still running when this raises."""
     with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
@@ -149,6 +161,11 @@ class StagedStore(Store):
         self._target_lock: contextlib.ExitStack | None = None
         # The existing arrays whose values this write replaces, not those that it appends to.
         self.overwritten_paths: set[str] = set()
+        # The *static* arrays, which an append rewrites because they lack its dimension.
+        self.static_paths: set[str] = set()
+        # Those whose values differ from the target's, and those not written by a region.
+        self.changed_static_paths: set[str] = set()
+        self.whole_static_paths: set[str] = set()
         # The existing arrays, as this write read them, that must not grow before its commit.
         self.fixed_arrays: dict[str, Any] = {}
 
@@ -172,6 +189,11 @@ class StagedStore(Store):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
         store = self._select_store(key)
+        if store is self.target and is_under(key, self.whole_static_paths) and not is_metadata(key):
+            # xarray reads some dates and objects of an array that a repeated append replaces.
+            chunk = await store.get(key, prototype)
+            if chunk is not None and is_placeholder(chunk):
+                return None
         value = None if store is None else await store.get(key, prototype, byte_range)
         if store is not self.target or byte_range is not None:
             return value
@@ -228,7 +250,7 @@ class StagedStore(Store):
                 yield name
 
     def choose_key_encoding(
-        self, path: str, zarr_format: Any, consolidates: bool
+        self, path: str, zarr_format: Any, consolidates: bool, ndim: int
     ) -> dict[str, Any]:
         """The encoding options of the new array `path` that keep it from the earlier one's keys."""
         return {}
@@ -306,15 +328,13 @@ class StagedStore(Store):
                 with warnings.catch_warnings(action="ignore"):
                     zarr.consolidate_metadata(self, path, 3 if name == "zarr.json" else 2)
 
-    def _select_overwritten_keys(self, keys: Iterable[str]) -> Set[str]:
-        """The chunks that need placeholders, which a single one does not.
+    def _select_overwritten_keys(self, keys: Iterable[str], paths: Set[str]) -> Set[str]:
+        """The chunks under `paths` that need placeholders, which a single one does not.
 
         Without an atomic commit, all of them become placeholders before the first gets its new
         value. So an interrupted write never leaves earlier and new values beside each other.
         """
-        chunk_keys = {
-            key for key in keys if not is_metadata(key) and is_under(key, self.overwritten_paths)
-        }
+        chunk_keys = {key for key in keys if not is_metadata(key) and is_under(key, paths)}
         return chunk_keys if len(chunk_keys) > 1 else set()
 
     def _create_placeholder(self, key: str, earlier: Buffer | None) -> Buffer:
@@ -439,7 +459,8 @@ class StagedDirectory(StagedStore):
         keys = [
             key for key in keys if read_bytes(self._staged, key) != read_bytes(self.target, key)
         ]
-        for key in self._select_overwritten_keys(keys):
+        array_paths = self.overwritten_paths | self.changed_static_paths
+        for key in self._select_overwritten_keys(keys, array_paths):
             path.write_bytes(self._create_placeholder(key, read_value(self.target, key)).to_bytes())
             self._mover.replace_path(path, self._root / key, self._directory)
 
@@ -524,10 +545,18 @@ class StagedObjectStore(StagedStore):
         self._listed_prefixes: set[str] = set()
         self._earlier_keys: set[str] = set()
         self._created_keys: set[str] = set()
+        # The earlier arrays that this write replaces with arrays of the same format, by path.
+        self._replaced_arrays: dict[str, Any] = {}
+        # Those that an ancestor's consolidated metadata still describes after this write.
+        self._described_paths: set[str] = set()
+        # Placeholders, and chunks of interrupted writes, under keys that the new arrays may use.
+        self._stale_keys: set[str] = set()
         # The keys that a commit has begun to set or delete.
         self._changed_keys: set[str] = set()
         # The overwritten chunks that may have their new values.
         self._overwritten_keys: Set[str] = set()
+        # The chunks of a replaced group that may be placeholders.
+        self._group_keys: Set[str] = set()
         self._invalidate_listings()
 
     @contextlib.contextmanager
@@ -557,7 +586,9 @@ class StagedObjectStore(StagedStore):
             self._listed_prefixes.add(prefix)
 
     def _is_new(self, key: str) -> bool:
-        return key not in self._earlier_keys and is_under(key, self._listed_prefixes)
+        """Whether `key` is absent, and not visible as the fill value by an ancestor's metadata."""
+        is_absent = key not in self._earlier_keys and is_under(key, self._listed_prefixes)
+        return is_absent and not is_under(key, self._described_paths)
 
     def _select_store(self, key: str) -> Store | None:
         return self.target if key in self._created_keys else super()._select_store(key)
@@ -590,7 +621,7 @@ class StagedObjectStore(StagedStore):
         return False
 
     def choose_key_encoding(
-        self, path: str, zarr_format: Any, consolidates: bool
+        self, path: str, zarr_format: Any, consolidates: bool, ndim: int
     ) -> dict[str, Any]:
         """With the other separator, the earlier array stays whole until the metadata is written."""
         for prefix in self._cleared_prefixes:
@@ -601,29 +632,65 @@ class StagedObjectStore(StagedStore):
         node = zarr.open(self.target, path=path, mode="r", zarr_format=zarr_format)
         if not isinstance(node, zarr.Array):
             return {}
+        self._replaced_arrays[path] = node
         earlier_key = node.metadata.encode_chunk_key((0, 0))
         group_name = "zarr.json" if zarr_format == 3 else ".zmetadata"
         if self._keeps_consolidated_metadata(path, group_name, consolidates):
+            self._described_paths.add(path)
             # Its readers would take the absent chunks of the earlier encoding for fill values.
             earlier_name = "default" if earlier_key.startswith("c") else "v2"
             return {"chunk_key_encoding": {"name": earlier_name, "separator": earlier_key[1]}}
         separator = "." if "/" in earlier_key else "/"
-        # An interrupted write may have left chunks under these keys.
         unused_keys = {
             key
             for key in self._earlier_keys
             if key.startswith(f"{path}/") and separator in key[len(path) + 1 :]
             if not is_metadata(key)
         }
-        apply_to_keys(lambda key: sync(self.target.delete(key)), unused_keys)
+        # A server that keeps objects as files cannot have both `c/0` and `c/0/0`.
+        separator_count = ndim if zarr_format == 3 else ndim - 1
+        self._stale_keys |= {
+            key for key in unused_keys if key.count(separator, len(path) + 1) == separator_count
+        }
+        self._delete_keys(unused_keys - self._stale_keys)
         self._earlier_keys -= unused_keys
         encoding_name = "default" if zarr_format == 3 else "v2"
         return {"chunk_key_encoding": {"name": encoding_name, "separator": separator}}
 
     def prepare_array(self, path: str) -> None:
         """An absent chunk of an overwritten array is visible as the fill value, so none is new."""
-        if path not in self.overwritten_paths:
+        if path not in self.overwritten_paths and path not in self.static_paths:
             self._list_earlier_keys(path)
+
+    def _delete_keys(self, keys: Iterable[str]) -> None:
+        apply_to_keys(lambda key: sync(self.target.delete(key)), keys)
+
+    def _discard_chunks(self, keys: Iterable[str]) -> None:
+        """Deletes `keys`, but leaves placeholders where only the separator has changed.
+
+        A reader of the earlier metadata would take an absent chunk for the fill value.
+        """
+        patterns = {
+            path: create_other_separator_pattern(
+                zarr.open_array(
+                    self._staged, path=path, mode="r", zarr_format=earlier.metadata.zarr_format
+                )
+            )
+            for path, earlier in self._replaced_arrays.items()
+        }
+
+        def discard_chunk(key: str) -> None:
+            for path in filter(patterns.__contains__, list_prefixes(key)):
+                if (pattern := patterns[path]) and re.fullmatch(pattern, key[len(path) + 1 :]):
+                    # A raw chunk of the same size would decode.
+                    has_size = math.prod(self._replaced_arrays[path].chunks) == len(
+                        REWRITE_PLACEHOLDER
+                    )
+                    contents = REWRITE_PLACEHOLDER + b" " * has_size
+                    return sync(self.target.set(key, create_buffer(contents)))
+            return sync(self.target.delete(key))
+
+        apply_to_keys(discard_chunk, keys)
 
     def _save_backup(self, key: str) -> None:
         if not self._is_new(key) and (value := read_value(self.target, key)) is not None:
@@ -651,6 +718,8 @@ class StagedObjectStore(StagedStore):
         """Those of existing arrays, so that an interrupted write of a region is no fill value."""
         keys = [key for key in self._staged_keys if is_manifest(key)]
         keys = [key for key in keys if not self._is_hidden(key)]
+        # The absent chunks of a static array must not count as lost before they are written.
+        keys = [key for key in keys if not is_under(key, self.static_paths)]
         apply_to_keys(self._save_backup, keys)
         self._publish_keys(keys)
         self._staged_keys.difference_update(keys)
@@ -661,34 +730,54 @@ class StagedObjectStore(StagedStore):
         new_keys = set(filter(self._is_new, direct_keys))
         self._created_keys |= new_keys
         write_keys(new_keys)
+        self._delete_keys(self._stale_keys - self._created_keys)
 
         replaced_keys = set(direct_keys) - new_keys
         cleared_keys = {key for key in self._earlier_keys if is_under(key, self._cleared_prefixes)}
         earlier_metadata = set(filter(is_metadata, cleared_keys))
         own_keys = self._staged_keys | self._deleted_keys
+        if self._described_paths:
+            # The ancestor's readers must not find the removed chunks beside the new ones.
+            own_keys |= cleared_keys - earlier_metadata - replaced_keys
         apply_to_keys(self._save_backup, own_keys | replaced_keys | earlier_metadata)
         changed_keys = {key for key in own_keys if not self._is_backup_equal(self._staged, key)}
         removed_metadata = earlier_metadata - self._staged_keys
-        if any(not is_metadata(key) for key in (changed_keys | replaced_keys) & cleared_keys):
+        keys = changed_keys | replaced_keys
+        reused_keys = {key for key in keys & cleared_keys if not is_metadata(key)}
+        # With placeholders, the earlier metadata stays, so that a repeated write keeps the keys.
+        if reused_keys and not self._described_paths:
             # No reader must decode the new chunks by the earlier metadata.
             removed_metadata, changed_keys = earlier_metadata, changed_keys | earlier_metadata
             removal_order = sorted(removed_metadata, key=rank_key, reverse=True)
             apply_to_keys(lambda key: self._copy_key(None, key), removal_order)
         overwritten_keys: Set[str] = set()
+        # These precede the metadata, after which an append could not be repeated.
+        early_keys: Set[str] = set()
         # Other stores end with the process, or have their own transactions.
         if isinstance(self.target, FsspecStore):
-            overwritten_keys = self._select_overwritten_keys(changed_keys | replaced_keys)
-        apply_to_keys(self._write_placeholder, overwritten_keys)
+            if self._described_paths or "" not in self._cleared_prefixes:
+                # An ancestor's consolidated metadata describes the earlier arrays until the end.
+                self._group_keys = reused_keys | {
+                    key
+                    for key in keys
+                    if is_under(key, self._described_paths) and not is_metadata(key)
+                }
+            overwritten_keys = self._select_overwritten_keys(keys, self.overwritten_paths)
+            overwritten_keys |= self._group_keys
+            early_keys = self._select_overwritten_keys(keys, self.changed_static_paths)
+        apply_to_keys(self._write_placeholder, overwritten_keys | early_keys)
+        self._overwritten_keys = early_keys
         self._changed_keys |= replaced_keys
         write_keys(replaced_keys - overwritten_keys)
         self._publish_keys((changed_keys | removed_metadata) - overwritten_keys)
-        self._overwritten_keys = overwritten_keys
+        self._overwritten_keys = overwritten_keys | early_keys
         write_keys(replaced_keys & overwritten_keys)
         self._publish_keys(changed_keys & overwritten_keys)
 
         unused_keys = cleared_keys - own_keys - replaced_keys - earlier_metadata
         self._created_keys, self._changed_keys, self._overwritten_keys = set(), set(), set()
-        apply_to_keys(lambda key: sync(self.target.delete(key)), unused_keys)
+        self._group_keys = set()
+        self._discard_chunks(unused_keys)
         self._invalidate_listings()
 
     def _restore_key(self, key: str) -> None:
@@ -702,10 +791,17 @@ class StagedObjectStore(StagedStore):
         keys = sorted(self._changed_keys, key=rank_key, reverse=True)
         new_metadata = [key for key in keys if is_metadata(key) and not self._has_backup(key)]
         apply_to_keys(self._restore_key, new_metadata)
-        apply_to_keys(self._restore_key, sorted(set(keys) - set(new_metadata), key=rank_key))
+        remaining_keys = set(keys) - set(new_metadata)
+        apply_to_keys(self._restore_key, sorted(remaining_keys - self._group_keys, key=rank_key))
+        # The new metadata must not describe these.
+        apply_to_keys(self._restore_key, remaining_keys & self._group_keys)
         # No metadata refers to them.
         with contextlib.suppress(Exception):
-            apply_to_keys(lambda key: sync(self.target.delete(key)), self._created_keys)
+            self._delete_keys(self._created_keys - self._stale_keys)
+            apply_to_keys(
+                lambda key: sync(self.target.set(key, create_buffer(REWRITE_PLACEHOLDER))),
+                self._created_keys & self._stale_keys,
+            )
         self._invalidate_listings()
 
     async def set(self, key: str, value: Buffer) -> None:
