@@ -313,6 +313,28 @@ def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
     assert not written.pr.attrs["hashfold_computation"]
 
 
+@pytest.mark.parametrize(
+    ("key", "options"),
+    [
+        ("tas/c/1/0", {"mask_and_scale": False}),
+        ("tas/c/1/0", {"decode_cf": False}),
+        ("region/c/0", {}),
+        ("title/c", {}),
+    ],
+)
+def test_lost_chunk_of_an_unmasked_variable_is_an_error(
+    lazy: xr.Dataset, tmp_path: Path, key: str, options: Any
+) -> None:
+    path = tmp_path / "output"
+    labeled = lazy.assign_coords(region=("x", ["north", "south"]), title="")
+    labeled.to_zarr(path, encoding=CHUNK_ENCODING)
+    assert hashfold.open_dataset(path).title == ""
+    (path / key).unlink()
+    with pytest.raises(hashfold.UnsupportedFormatError, match="a manifest lists chunk"):
+        hashfold.open_dataset(path, **options)
+    hashfold.open_dataset(path, drop_variables=key.partition("/")[0], **options)
+
+
 def test_replaced_store_keeps_no_earlier_bytes(lazy: xr.Dataset, store: str) -> None:
     lazy.to_zarr(store, encoding=CHUNK_ENCODING)
     earlier_names = {name for name in read_files(store) if "/tas/c" in name}

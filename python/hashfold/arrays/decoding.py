@@ -41,6 +41,9 @@ class Container(Protocol):
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         """For a variable that is loaded into memory. Returns `None` if there are none."""
 
+    def check_lost_chunks(self, name: str) -> None:
+        """For a variable that is not masked. Fails if a chunk that was written is absent."""
+
 
 @contextlib.contextmanager
 def name_variable(container: Container, name: Hashable) -> Iterator[None]:
@@ -209,6 +212,8 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
     for name, variable in dataset.variables.items():
         with name_variable(container, name):
             is_masked = name in masked_names
+            if not is_masked:
+                container.check_lost_chunks(str(name))
             if name not in dataset.coords and is_lazy_dtype(variable.dtype):
                 values = decode_lazily(container, str(name), variable, is_masked)
                 variable = xr.Variable(variable.dims, values, variable.attrs)

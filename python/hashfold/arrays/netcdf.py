@@ -149,6 +149,9 @@ class Hdf5Container:
         store = xr.backends.H5NetCDFStore(netcdf, group=group or None)
         self.dataset = xr.open_dataset(store, **RAW_OPTIONS)
 
+    def check_lost_chunks(self, name: str) -> None:
+        """HDF5 itself fails to read a lost chunk."""
+
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         dataset, raw = (
             find_hdf5_dataset(self._hdf5, self._group, name),
@@ -320,6 +323,9 @@ class ClassicContainer:
 
     def __init__(self, file: StoredFile, header: ClassicHeader, dataset: xr.Dataset) -> None:
         self._file, self._header, self.path, self.dataset = file, header, file.path, dataset
+
+    def check_lost_chunks(self, name: str) -> None:
+        """The format has no chunks."""
 
     def find_unwritten_elements(self, name: str) -> None:
         """The format does not record which were written."""

@@ -130,6 +130,7 @@ class ChunkListing:
         self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
         is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
         self.has_missing_chunks = bool(self.absent) and is_interrupted
+        self.lost_chunk = self._find_lost_chunk() if self.absent else None
         reason = self._find_evidence_of_loss(array) if self.absent else None
         self.ambiguity = reason and f"{self.summary}, and {reason}"
 
@@ -144,7 +145,7 @@ class ChunkListing:
         return None
 
     def _find_evidence_of_loss(self, array: Any) -> str | None:
-        if (lost := self._find_lost_chunk()) is not None:
+        if (lost := self.lost_chunk) is not None:
             return (
                 f"a manifest lists chunk {array.metadata.encode_chunk_key(lost)} as written, "
                 "so it is lost or its write was interrupted; write it again, or delete the array's "
@@ -253,6 +254,13 @@ class ZarrContainer:
 
     def index_variable(self, name: str) -> StoredArray:
         return index_zarr_array(self._store, self._group[name])
+
+    def check_lost_chunks(self, name: str) -> None:
+        listing = ChunkListing(self._store, self._group[name])
+        if listing.lost_chunk is not None:
+            raise UnsupportedFormatError(str(listing.ambiguity))
+        if listing.ambiguity:
+            warnings.warn(listing.ambiguity, stacklevel=2)
 
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         listing = ChunkListing(self._store, self._group[name])
