@@ -15,8 +15,9 @@ a group rewritten by its own URL, and otherwise the arrays whose keys have no se
 
 ## Fix
 
-Those chunks, including absent and removed ones, become placeholders. The metadata follows, and then the new chunks. A group whose arrays
-keep their keys also keeps its metadata meanwhile, so that a repeated write finds the separator that the root names.
+If the root's consolidated metadata stays, the group's chunks, including absent and removed ones, become placeholders. The metadata
+follows, and then the new chunks. The group keeps its earlier metadata meanwhile, so that a repeated write finds the separator that the
+root names. Otherwise the root's consolidated metadata [is removed first](killed-bucket-rewrite-mixes-arrays.md).
 
 ## Test
 

@@ -410,8 +410,9 @@ def test_killed_rewrite_of_a_group_leaves_one_version_for_the_root(
     first_key = separator.join(["c", "0", "0"] if zarr_format == 3 else ["0", "0"])
     fsspec.filesystem("memory").rm(f"{store}/a/counts/{first_key}")
     for _ in interrupt_each_change(store, lambda: write_group(1, store + suffix, group=group)):
-        root = zarr.open_consolidated(store, mode="r")
-        offsets = [read_offsets(root[f"a/{name}"], earlier[name]) for name in earlier]
+        root = zarr.open_group(store, mode="r")
+        names = [name for name in earlier if f"a/{name}" in root]
+        offsets = [read_offsets(root[f"a/{name}"], earlier[name]) for name in names]
         assert set().union(*offsets) in (set(), {0}, {1})
         write_group(1, store + suffix, group=group)
         xr.testing.assert_equal(load_store(store, group="a", consolidated=True), earlier + 1)
@@ -435,3 +436,37 @@ def test_other_writes_are_right_after_each_rewrite(
         xr.testing.assert_equal(hashfold.open_dataset(store).compute(), expected)
         SERIES.isel(time=[4, 5]).drop_vars("x").to_zarr(store, region="auto")
         xr.testing.assert_equal(load_store(store), SERIES)
+
+
+def check_single_version(store: str, group: str | None) -> None:
+    """Each reader gets an error, or all of `SERIES` with one offset."""
+    readers: list[Callable[[], Any]] = [
+        lambda: load_store(store, group=group),
+        lambda: load_store(store, group=group, consolidated=False),
+        lambda: hashfold.open_dataset(store, group=group).compute(),
+    ]
+    for read_store in readers:
+        with contextlib.suppress(FileNotFoundError, KeyError, ValueError, RuntimeError):
+            stored = read_store()
+            assert any(stored.equals(SERIES + offset) for offset in range(3))
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", [None, "a"])
+def test_killed_rewrite_and_its_killed_repetition_leave_one_version(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, zarr_format: int, group: Any
+) -> None:
+    def refuse_commit(_: Any) -> None:
+        raise hashfold.UnavailableError("injected failure")
+
+    options: Any = {"mode": "w", "zarr_format": zarr_format, "group": group}
+    lazy.to_zarr(store, **options)
+    for _ in interrupt_each_change(store, lambda: (lazy + 1).to_zarr(store, **options)):
+        check_single_version(store, group)
+        with monkeypatch.context() as patch:
+            patch.setattr(zarr_output.ZarrWriter, "finish_writes", refuse_commit)
+            with pytest.raises(hashfold.UnavailableError):
+                (lazy + 2).to_zarr(store, **options)
+        check_single_version(store, group)
+    xr.testing.assert_equal(load_store(store, group=group, consolidated=True), SERIES + 1)

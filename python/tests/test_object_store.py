@@ -285,6 +285,22 @@ def test_rewritten_group_is_read_by_earlier_consolidated_metadata(
 
 @pytest.mark.parametrize(
     ("zarr_format", "encoding"),
+    [(2, {}), (2, {"compressors": None}), (3, {"chunks": (1, 1, 1), "shards": (2, 2, 2)})],
+)
+def test_rewritten_group_keeps_the_layout_that_the_root_describes(
+    bucket: Path, storage_options: dict[str, Any], zarr_format: int, encoding: Any
+) -> None:
+    eager = write_netcdf_files(bucket, 8).drop_encoding()
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format}
+    eager.to_zarr("s3://bucket/out", group="a", encoding={"tas": encoding}, **common)
+    (lazy.drop_encoding() + 1).to_zarr("s3://bucket/out/a", mode="w", **common)
+    stored = xr.load_dataset(bucket / "out", engine="zarr", group="a", consolidated=True)
+    xr.testing.assert_equal(stored, eager + 1)
+
+
+@pytest.mark.parametrize(
+    ("zarr_format", "encoding"),
     [(2, {}), (3, {"compressors": None}), (3, {"chunks": (1, 1, 1), "shards": (2, 2, 2)})],
 )
 def test_reader_of_a_replaced_store_gets_an_error(

@@ -8,7 +8,7 @@ import contextlib
 import functools
 import inspect
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from pathlib import Path
@@ -294,21 +294,32 @@ def store_zarr_variables(
     original(store, variables, attributes, *args, **options)
 
 
-def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
+def choose_encodings(
+    writer: zarr_output.ZarrWriter, store: Any, variables: Any, explicit_names: Collection[Any]
+) -> None:
+    """The call's `encoding` has the variables `explicit_names`."""
     zarr_format = store.zarr_group.metadata.zarr_format
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
         if name in existing_names:
             continue
+        path = (store.zarr_group.store_path / str(name)).path
         defaults = writer.store.choose_key_encoding(
-            (store.zarr_group.store_path / str(name)).path,
-            zarr_format,
-            store._consolidate_on_close,
-            variable.ndim,
+            path, zarr_format, store._consolidate_on_close, variable.ndim
         )
-        if is_lazy(variable) and not variable.encoding.keys() & {"compressor", "compressors"}:
-            defaults |= writer.choose_encoding(zarr_format)
+        # An ancestor's readers decode the new chunks by the metadata of this array.
+        earlier = writer.store.get_described_array(path)
+        if not variable.encoding.keys() & {"compressor", "compressors"}:
+            if earlier is not None:
+                defaults["compressors"] = earlier.compressors
+            elif is_lazy(variable):
+                defaults |= writer.choose_encoding(zarr_format)
         variable.encoding = defaults | variable.encoding
+        has_layout = (variable.chunks and not is_lazy(variable)) or (
+            name in explicit_names and variable.encoding.keys() & {"chunks", "shards"}
+        )
+        if earlier is not None and earlier.shape == variable.shape and not has_layout:
+            variable.encoding |= {"chunks": earlier.chunks, "shards": earlier.shards}
 
 
 def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:
@@ -328,7 +339,12 @@ def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]
 
 @install_hook("set_variables", xr.backends.ZarrStore)
 def write_zarr_variables(
-    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+    original: Original,
+    store: Any,
+    variables: Any,
+    check_encoding_set: Collection[Any],
+    *args: Any,
+    **options: Any,
 ) -> None:
     """xarray keeps the attributes of an existing array, whose computation this write outdates."""
     group, writer = store.zarr_group, zarr_output.current_writer.get()
@@ -349,13 +365,14 @@ def write_zarr_variables(
                 writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
         if existing:
             appending.check_time_units(store, variables)
-        choose_encodings(writer, store, variables)
+        choose_encodings(writer, store, variables, check_encoding_set)
     else:
         keep_manifests_valid(store, variables, existing)
     lazy_variables = {name: item for name, item in variables.items() if is_lazy(item)}
     original(
         store,
         {name: item for name, item in variables.items() if not is_lazy(item)},
+        check_encoding_set,
         *args,
         **options,
     )
@@ -363,7 +380,7 @@ def write_zarr_variables(
         # No two writers share a chunk of these, whatever their blocks.
         checks = store._safe_chunks, store._align_chunks
         store._safe_chunks = store._align_chunks = False
-        original(store, lazy_variables, *args, **options)
+        original(store, lazy_variables, check_encoding_set, *args, **options)
         store._safe_chunks, store._align_chunks = checks
     for name in labeled_names:
         variable = variables[name]

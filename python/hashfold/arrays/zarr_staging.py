@@ -255,6 +255,10 @@ class StagedStore(Store):
         """The encoding options of the new array `path` that keep it from the earlier one's keys."""
         return {}
 
+    def get_described_array(self, path: str) -> Any:
+        """The replaced array `path` if an ancestor's metadata still describes it, or `None`."""
+        return None
+
     def prepare_array(self, path: str) -> None:
         """Called before any chunk of the array `path` is written."""
 
@@ -657,6 +661,9 @@ class StagedObjectStore(StagedStore):
         encoding_name = "default" if zarr_format == 3 else "v2"
         return {"chunk_key_encoding": {"name": encoding_name, "separator": separator}}
 
+    def get_described_array(self, path: str) -> Any:
+        return self._replaced_arrays[path] if path in self._described_paths else None
+
     def prepare_array(self, path: str) -> None:
         """An absent chunk of an overwritten array is visible as the fill value, so none is new."""
         if path not in self.overwritten_paths and path not in self.static_paths:
@@ -683,10 +690,8 @@ class StagedObjectStore(StagedStore):
             for path in filter(patterns.__contains__, list_prefixes(key)):
                 if (pattern := patterns[path]) and re.fullmatch(pattern, key[len(path) + 1 :]):
                     # A raw chunk of the same size would decode.
-                    has_size = math.prod(self._replaced_arrays[path].chunks) == len(
-                        REWRITE_PLACEHOLDER
-                    )
-                    contents = REWRITE_PLACEHOLDER + b" " * has_size
+                    chunk_size = math.prod(self._replaced_arrays[path].chunks)
+                    contents = REWRITE_PLACEHOLDER + b" " * (chunk_size == len(REWRITE_PLACEHOLDER))
                     return sync(self.target.set(key, create_buffer(contents)))
             return sync(self.target.delete(key))
 
@@ -724,6 +729,24 @@ class StagedObjectStore(StagedStore):
         self._publish_keys(keys)
         self._staged_keys.difference_update(keys)
 
+    def _remove_consolidated_metadata(self, keys: Iterable[str]) -> Set[str]:
+        """From those of `keys` that have it, as the root of a replaced group does. Returns them."""
+        documents = {
+            key: document
+            for key in filter(is_metadata, keys)
+            if (document := read_bytes(self._backups, key))
+            if has_consolidated_metadata(key, document)
+        }
+        for key, document in documents.items():
+            self._changed_keys.add(key)
+            if key.endswith(".zmetadata"):
+                sync(self.target.delete(key))
+            else:
+                group = json.loads(document)
+                del group["consolidated_metadata"]
+                sync(self.target.set(key, create_buffer(json.dumps(group).encode())))
+        return documents.keys()
+
     def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
         for prefix in self._cleared_prefixes:
             self._list_earlier_keys(prefix)
@@ -744,9 +767,14 @@ class StagedObjectStore(StagedStore):
         removed_metadata = earlier_metadata - self._staged_keys
         keys = changed_keys | replaced_keys
         reused_keys = {key for key in keys & cleared_keys if not is_metadata(key)}
-        # With placeholders, the earlier metadata stays, so that a repeated write keeps the keys.
-        if reused_keys and not self._described_paths:
-            # No reader must decode the new chunks by the earlier metadata.
+        if self._described_paths:
+            # Placeholders hide the earlier values. A repeated write needs the earlier metadata.
+            self._group_keys = reused_keys | {
+                key for key in keys if is_under(key, self._described_paths) and not is_metadata(key)
+            }
+        elif reused_keys or (earlier_metadata and isinstance(self.target, FsspecStore)):
+            # No reader must decode new chunks by earlier metadata, or find arrays of both writes.
+            changed_keys |= self._remove_consolidated_metadata(self._staged_keys - cleared_keys)
             removed_metadata, changed_keys = earlier_metadata, changed_keys | earlier_metadata
             removal_order = sorted(removed_metadata, key=rank_key, reverse=True)
             apply_to_keys(lambda key: self._copy_key(None, key), removal_order)
@@ -755,13 +783,6 @@ class StagedObjectStore(StagedStore):
         early_keys: Set[str] = set()
         # Other stores end with the process, or have their own transactions.
         if isinstance(self.target, FsspecStore):
-            if self._described_paths or "" not in self._cleared_prefixes:
-                # An ancestor's consolidated metadata describes the earlier arrays until the end.
-                self._group_keys = reused_keys | {
-                    key
-                    for key in keys
-                    if is_under(key, self._described_paths) and not is_metadata(key)
-                }
             overwritten_keys = self._select_overwritten_keys(keys, self.overwritten_paths)
             overwritten_keys |= self._group_keys
             early_keys = self._select_overwritten_keys(keys, self.changed_static_paths)
