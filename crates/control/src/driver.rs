@@ -212,10 +212,11 @@ impl Supervisor {
                     tracing::warn!("the control log is stale; joining with a new ID");
                     *shared.surveyed_membership.lock() = state.membership.clone();
                     shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    if create_relocation_check(state).has_member_moved(reporter).await {
+                    let mut survey = Survey::new(shared, disk, reporter, seeds.clone());
+                    if create_relocation_check(state).has_member_moved(reporter, &mut survey).await
+                    {
                         break;
                     }
-                    let survey = Survey::new(shared, disk, reporter, seeds.clone());
                     let membership = tokio::select! {
                         biased;
                         admission = self.wait_for_admission(random.random(), random) => {
