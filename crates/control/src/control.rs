@@ -8,6 +8,7 @@ use crate::options::REQUEST_TIMEOUT;
 use crate::record::{
     Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
 };
+use crate::rollback_markers::RollbackMarkers;
 use crate::shared::Shared;
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
@@ -73,18 +74,25 @@ impl Control {
         let (store_tasks, on_damage) = (tasks.clone(), wakeup.clone());
         let open_files = move || {
             let (log_file, mut contents) = LogFile::open(disk.clone(), local_index, &store_tasks)?;
+            let markers = RollbackMarkers::open(disk.clone())?;
             let table = LocalTable::open(disk, store_tasks, on_damage)?;
             if matches!(contents, LogContents::Empty(_)) && table.has_records() {
                 contents = LogContents::Damaged;
             }
-            Ok::<_, ControlError>((log_file, contents, table))
+            Ok::<_, ControlError>((log_file, contents, table, markers))
         };
-        let (log_file, contents, table) = tasks.run_blocking(open_files).await?;
+        let (log_file, contents, table, markers) = tasks.run_blocking(open_files).await?;
         transport.set_addresses(options.peers.iter().cloned());
         let lease_duration = options.tuning.lease_duration;
         let detector = SuspendDetector::new(options.read_suspended_time, lease_duration);
-        let shared =
-            Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup, detector));
+        let shared = Arc::new(Shared::new(
+            transport.clone(),
+            tasks.clone(),
+            table,
+            markers,
+            wakeup,
+            detector,
+        ));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let is_disk_empty = matches!(contents, LogContents::Empty(_));
@@ -102,6 +110,7 @@ impl Control {
         crate::relocation::register_handlers(&control);
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
+        tasks.spawn(control.clone().record_rollbacks());
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);
         transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));

@@ -230,6 +230,8 @@ impl Supervisor {
                         "most voters were restored from old copies; continuing with the newest \
                          copy of the control log, without what was acknowledged after the copies"
                     );
+                    let nodes = survey.list_rolled_back_nodes(&membership, &options.tuning);
+                    shared.rollback_markers.add_nodes(&shared.tasks, nodes).await;
                     driver.consensus.set_time(Instant::now());
                     driver.consensus.accept_rollback(sync_count, membership);
                 }

@@ -26,6 +26,7 @@ mod record;
 mod relocation;
 mod retention;
 mod rollback;
+mod rollback_markers;
 mod root_set;
 mod shared;
 mod snapshot;

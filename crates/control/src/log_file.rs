@@ -68,7 +68,9 @@ fn convert_record<S: DeserializeOwned + Into<State>>(
 }
 
 /// A full or failing disk only delays `operation`.
-async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(operation: impl Fn() -> F) {
+pub async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(
+    operation: impl Fn() -> F,
+) {
     let mut interval = Duration::from_millis(10);
     while let Err(error) = operation().await {
         tracing::warn!(%error, "cannot write the control log; retrying");

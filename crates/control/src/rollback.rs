@@ -3,11 +3,11 @@
 //! If half of the voters are restored from old copies, none is left to admit them. If a rollback goes
 //! unnoticed, the nodes that return later have applied entries that the cluster has lost.
 
-use crate::Command;
 use crate::consensus::Consensus;
 use crate::entry::{Payload, flatten_command};
 use crate::shared::Shared;
 use crate::state::{Membership, State};
+use crate::{Command, Tuning};
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_transport::{CallError, Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,8 @@ pub struct Survey<'a> {
     /// The peer that reported the rollback, until it has answered with a membership.
     reporter: Option<NodeIndex>,
     seeds: Vec<NodeIndex>,
+    /// The peers that no node knew to be rolled back, in the last complete round.
+    current_nodes: BTreeSet<NodeIndex>,
 }
 
 impl<'a> Survey<'a> {
@@ -82,12 +84,12 @@ impl<'a> Survey<'a> {
         reporter: NodeIndex,
         seeds: Vec<NodeIndex>,
     ) -> Self {
-        Self { shared, disk, reporter: Some(reporter), seeds }
+        Self { shared, disk, reporter: Some(reporter), seeds, current_nodes: BTreeSet::new() }
     }
 
     /// Returns the newest membership once two successive rounds have found a rolled-back majority in
     /// it. In the first, a rolled-back peer may not have learned the newest membership itself.
-    pub async fn wait_for_rolled_back_majority(mut self) -> Arc<Membership> {
+    pub async fn wait_for_rolled_back_majority(&mut self) -> Arc<Membership> {
         let mut confirmed_version = None;
         loop {
             let membership = self.find_rolled_back_majority().await;
@@ -144,8 +146,10 @@ impl<'a> Survey<'a> {
             }
             current_nodes.extend((!status.is_rolled_back).then_some(node));
         }
+        self.current_nodes = current_nodes;
         let lacks_majority = |voters: &Vec<DiskId>| {
-            let current_voters = voters.iter().filter(|(node, _)| current_nodes.contains(node));
+            let current_voters =
+                voters.iter().filter(|(node, _)| self.current_nodes.contains(node));
             !voters.is_empty() && current_voters.count() <= voters.len() / 2
         };
         Some(
@@ -153,6 +157,18 @@ impl<'a> Survey<'a> {
                 && !membership.is_retired(self.disk)
                 && voter_sets.into_iter().any(lacks_majority),
         )
+    }
+
+    /// The members of `membership` whose disks may lack data that the newest copy of the log names.
+    pub fn list_rolled_back_nodes(
+        &self,
+        membership: &Membership,
+        tuning: &Tuning,
+    ) -> BTreeSet<NodeIndex> {
+        // In a larger cluster, too few peers learn of a restart to expose every old copy.
+        let is_conclusive = membership.members.len() <= tuning.max_direct_member_count;
+        let nodes = membership.members.keys().copied();
+        nodes.filter(|node| !is_conclusive || !self.current_nodes.contains(node)).collect()
     }
 
     fn adopt_membership(&self, membership: Arc<Membership>) {

@@ -1,6 +1,7 @@
 //! What the driver publishes to the rest of the node. No reader waits for the driver.
 
 use crate::consensus::BarrierProgress;
+use crate::rollback_markers::RollbackMarkers;
 use crate::state::{Faults, Membership, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
@@ -58,6 +59,7 @@ pub struct Shared {
     pub is_rolled_back: AtomicBool,
     /// The newest that this node has heard of after a rollback. `state` may be older or empty.
     pub surveyed_membership: Mutex<Arc<Membership>>,
+    pub rollback_markers: RollbackMarkers,
     /// See [`crate::Control::is_removed`].
     pub is_removed: AtomicBool,
 }
@@ -67,6 +69,7 @@ impl Shared {
         transport: Transport,
         tasks: Tasks,
         table: LocalTable,
+        rollback_markers: RollbackMarkers,
         wakeup: Arc<Notify>,
         suspend_detector: SuspendDetector,
     ) -> Self {
@@ -88,6 +91,7 @@ impl Shared {
             wakeup,
             is_rolled_back: AtomicBool::new(false),
             surveyed_membership: Mutex::default(),
+            rollback_markers,
             is_removed: AtomicBool::new(false),
         }
     }

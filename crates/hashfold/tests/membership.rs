@@ -338,6 +338,18 @@ fn a_cluster_that_is_restored_from_backups_serves_their_data() {
             copy_directory(&get_backup_path(node), cluster.get_node(node).data_directory.as_ref());
         }
         cluster.restart();
+        if groups.len() > 1 {
+            // Uploads from between the copies could have vanished with their records.
+            let ask = || cluster.run_on_node(0, &["cluster", "ok-to-stop", "--json"]);
+            wait_until("the report of the loss", || {
+                let output = ask();
+                assert_ne!(output.status, Some(0));
+                String::from_utf8_lossy(&output.stdout).contains("lost all their holders")
+            });
+            wait_until("the acknowledgement", || {
+                cluster.run_on_node(0, &["cluster", "acknowledge-loss"]).status == Some(0)
+            });
+        }
         wait_until_ok_to_stop(&cluster);
         assert_readable(&cluster, 0, &hashes);
         assert_readable(&cluster, 4, &put_blobs(&cluster, 0, 100..105));

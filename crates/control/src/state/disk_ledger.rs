@@ -9,6 +9,9 @@ use crate::record::{Record, Records, Value, derive_disk_ledger_key};
 use hashfold_model::{Member, MemberRole, NodeIndex, Position, Set};
 use serde::{Deserialize, Serialize};
 
+/// No member has it, so such a holder counts as lost, like a replaced one.
+const ROLLED_BACK_INCARNATION: u32 = u32::MAX;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskLedger {
     /// The view in which repair was complete. 0 before the first update.
@@ -52,6 +55,10 @@ pub enum LedgerUpdate {
     Acknowledged {
         segment_count: u64,
     },
+    /// The nodes continue from old copies of their disks. Sorted.
+    RolledBack {
+        nodes: Vec<NodeIndex>,
+    },
 }
 
 impl From<&Member> for HolderDisk {
@@ -86,6 +93,12 @@ impl DiskLedger {
             }
             LedgerUpdate::Acknowledged { segment_count } => {
                 self.acknowledged_count = self.acknowledged_count.max(segment_count);
+            }
+            LedgerUpdate::RolledBack { nodes } => {
+                let disks = self.holders.iter_mut().chain(&mut self.added_holders);
+                for disk in disks.filter(|disk| nodes.binary_search(&disk.index).is_ok()) {
+                    disk.incarnation = ROLLED_BACK_INCARNATION;
+                }
             }
         }
     }
@@ -143,6 +156,10 @@ impl State {
 
 impl<R: Records> Transaction<'_, R> {
     pub(super) fn update_disk_ledger(&mut self, update: LedgerUpdate) -> Result<(), CommandError> {
+        // Only a repair in a later view may clear the rollback.
+        if matches!(update, LedgerUpdate::RolledBack { .. }) {
+            self.state.edit_membership();
+        }
         // It would forget the holders that were added since its view.
         let is_outdated = matches!(update, LedgerUpdate::Repaired { view_version, .. }
             if view_version != self.state.membership.version);

@@ -20,7 +20,7 @@ type Segment = (Position, Position);
 pub(crate) struct Losses {
     view: Arc<ClusterView>,
     ledger: DiskLedger,
-    /// The ledger's holders that were replaced or removed.
+    /// The ledger's holders that were replaced, removed or rolled back.
     pub lost_disk_count: u64,
     /// The lost segments that the ledger does not list yet. Sorted, like the next.
     new_lost_segments: Vec<Segment>,
@@ -166,8 +166,11 @@ impl HealthSurvey {
 }
 
 impl Maintenance {
-    /// `None` while the node has no view, or cannot read the ledger.
+    /// `None` while the node has no view, cannot read the ledger, or knows of a rollback that it lacks.
     pub(crate) fn find_losses(&self) -> Option<Arc<Losses>> {
+        if self.control.has_unrecorded_rollback() {
+            return None;
+        }
         let (ledger, view) = (self.control.get_disk_ledger().ok()?, self.get_view());
         if view.members().is_empty() || view.version() < ledger.view_version {
             return None;

@@ -33,6 +33,7 @@ mod release;
 mod relocation;
 mod reruns;
 mod restoration;
+mod rollbacks;
 mod sampled_checks;
 mod static_graphs;
 mod suspension;
