@@ -26,4 +26,4 @@ the earlier ones are old, and the restored nodes wait for every voter.
 ## Cost
 
 Each restart costs every voter one message and at most one sync. Clusters of more than 24 nodes avoid connections between all nodes,
-so they lack the fix.
+so they needed [another fix](large-restore-discards-newest-copy.md).

@@ -107,8 +107,16 @@ impl Consensus {
     pub(super) fn announce_first_sync(&mut self) {
         let initial_sync_count = self.stamp.initial_sync_count;
         let is_first_sync = self.stamp.sync_count == initial_sync_count + 1;
-        if is_first_sync && initial_sync_count > 0 && self.is_small_cluster() {
-            let targets = self.list_voting_peers().into_iter().map(|(node, _)| node).collect();
+        if is_first_sync && initial_sync_count > 0 {
+            let mut targets =
+                Vec::from_iter(self.list_voting_peers().iter().map(|(node, _)| *node));
+            if !self.is_small_cluster() && targets.len() > 2 {
+                // Every majority has two adjacent voters, of which the later copy exposes the other.
+                let offset = targets.partition_point(|node| *node < self.disk.0);
+                targets.rotate_left(offset);
+                targets.drain(1..targets.len() - 1);
+                targets.sort_unstable();
+            }
             let reply = PollReply { query_id: ANNOUNCEMENT_QUERY_ID, ..PollReply::default() };
             self.send_directly(targets, Body::PollReply(reply));
         }

@@ -134,7 +134,7 @@ async fn restored_majority_waits_for_the_voter_with_the_newest_log() {
 /// Each node restarts only once, and the leader last, so no election spreads the sync counts.
 #[tokio::test(start_paused = true)]
 async fn restored_followers_wait_for_the_newer_copy_of_the_leader() {
-    for (node_count, early_count) in [(3, 2), (5, 3), (5, 4), (8, 7)] {
+    for (node_count, early_count) in [(3, 2), (5, 3), (5, 4), (8, 7), (25, 13), (26, 25)] {
         for seed in 0..3 {
             let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
             cluster.wait_until_settled().await;
