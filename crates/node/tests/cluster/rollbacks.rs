@@ -1,6 +1,9 @@
 //! Disks that are restored from old copies, so that the control log and the records disagree.
 
-use crate::harness::{Cluster, create_step};
+use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
+use crate::harness::{Cluster, TENANT, create_step};
+use hashfold_model::Object;
+use hashfold_node::DeletionStatus;
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -56,5 +59,40 @@ async fn a_restored_rolling_backup_reports_its_losses() {
         assert!(has_lost_segments().await);
         maintenance.acknowledge_loss().await.unwrap();
         assert!(!has_lost_segments().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_from_epochs_that_the_log_has_lost_can_be_deleted() {
+    let objects = create_directory(&[Object::from_blob("a")]);
+    for object in &objects {
+        let mut cluster = Cluster::start(5).await;
+        (2..5).for_each(|node| cluster.crash_node(node));
+        let snapshot = cluster.get_disk(2).take_snapshot();
+        cluster.start_node(2).await;
+        sleep(Duration::from_secs(10)).await;
+        for index in 0..5 {
+            let node = cluster.get_gateway();
+            delete_object(node, put_objects(node, &[Object::from_blob(index.to_string())]).await)
+                .await;
+        }
+        put_objects(cluster.get_gateway(), &objects).await;
+        (0..3).for_each(|node| cluster.crash_node(node));
+        cluster.get_disk(2).roll_back(&snapshot);
+        // The second restart gives the shorter log the later term.
+        for nodes in [2..5, 2..5, 0..5] {
+            restart_nodes(&mut cluster, nodes).await;
+            sleep(Duration::from_secs(100)).await;
+        }
+        let (node, hash) = (cluster.get_gateway(), object.handle().hash);
+        assert_eq!(node.retention.read_removal_epoch(TENANT).await.unwrap(), 0);
+        assert!(is_readable(node, hash).await);
+        assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
+        assert!(!is_readable(node, hash).await);
+
+        // A delayed attempt of that deletion spares a later upload.
+        put_objects(node, &objects).await;
+        node.retention.delete_uploads(TENANT, vec![hash], false, Some(0)).await.unwrap();
+        assert!(is_readable(node, hash).await);
     }
 }

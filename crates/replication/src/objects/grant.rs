@@ -104,6 +104,11 @@ impl Grant {
         self.get_upload_epoch().max(self.input_epoch)
     }
 
+    /// Only a tombstone of a later epoch revokes the grant.
+    pub fn get_latest_epoch(&self) -> Option<u64> {
+        self.get_sending_epoch().max(self.root_epoch).max(self.restoration_epoch)
+    }
+
     fn get_upload_epoch(&self) -> Option<u64> {
         self.upload_epoch.or(self.version_1_counter.filter(|counter| counter % 2 == 0).map(|_| 0))
     }

@@ -248,8 +248,11 @@ impl Retention {
         };
         let no_candidates = candidates.is_empty().then_some(candidates);
         for candidates in candidates.chunks(MAX_REMOVAL_OBJECT_COUNT).chain(no_candidates) {
-            let Verdict { statuses, removable_hashes, .. } =
-                search.judge_candidates(candidates).await?;
+            let mut verdict = search.judge_candidates(candidates).await?;
+            if self.skip_lost_epochs(tenant, &mut search, &verdict.future_epochs).await? {
+                verdict = search.judge_candidates(candidates).await?;
+            }
+            let Verdict { statuses, removable_hashes, .. } = verdict;
             total.statuses.extend(statuses);
             if let Purpose::Deletion { is_recursive: false, .. } = purpose {
                 self.upload_entries(tenant, &removable_hashes, &named_hashes).await?;
@@ -263,6 +266,31 @@ impl Retention {
             }
         }
         Ok(total)
+    }
+
+    /// Records can outlive the log entries of their epochs, if a disk was restored from an old copy.
+    /// This moves the tenant past those of `epochs`, so that a tombstone can revoke their grants, and
+    /// a later upload differs from them. Returns whether there were any.
+    async fn skip_lost_epochs(
+        &self,
+        tenant: TenantId,
+        search: &mut RootSearch<'_>,
+        epochs: &[(Hash, u64)],
+    ) -> Result<bool, JobError> {
+        if epochs.is_empty() {
+            return Ok(false);
+        }
+        self.control.wait_for_read_barrier().await?;
+        let current_epoch = self.control.get_retention_status(tenant).epoch;
+        let lost_epochs = epochs.iter().copied().filter(|(_, epoch)| *epoch > current_epoch);
+        let Some(last_epoch) = lost_epochs.clone().map(|(_, epoch)| epoch).max() else {
+            return Ok(false);
+        };
+        search.lost_epochs.extend(lost_epochs);
+        while self.get_closed_epoch(tenant) <= last_epoch {
+            self.commit_removal(tenant, search, &[], Vec::new()).await?;
+        }
+        Ok(true)
     }
 
     /// Announces the removal, judges `candidates` again by the roots that precede it, and ends it.

@@ -31,6 +31,8 @@ pub(super) struct Verdict {
     pub statuses: Map<Hash, DeletionStatus>,
     pub removable_hashes: Vec<Hash>,
     pub removable_bytes: u64,
+    /// The candidates whose grants have an epoch that this node's log had not reached.
+    pub future_epochs: Vec<(Hash, u64)>,
 }
 
 pub(super) struct RootSearch<'a> {
@@ -39,6 +41,8 @@ pub(super) struct RootSearch<'a> {
     purpose: &'a Purpose,
     /// An upload of a later epoch is concurrent with this removal.
     initial_epoch: u64,
+    /// The epochs of grants from log entries that a rollback has lost. They precede this removal.
+    pub lost_epochs: Map<Hash, u64>,
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
@@ -48,10 +52,19 @@ pub(super) struct RootSearch<'a> {
 
 impl<'a> RootSearch<'a> {
     pub fn new(retention: &'a Retention, tenant: TenantId, purpose: &'a Purpose) -> Self {
-        let (needed, (given_up_trees, examined_roots)) =
+        let (needed, (lost_epochs, given_up_trees, examined_roots)) =
             (ReachedObjects::new(tenant), Default::default());
         let initial_epoch = retention.get_closed_epoch(tenant);
-        Self { retention, tenant, purpose, initial_epoch, given_up_trees, needed, examined_roots }
+        Self {
+            retention,
+            tenant,
+            purpose,
+            initial_epoch,
+            lost_epochs,
+            given_up_trees,
+            needed,
+            examined_roots,
+        }
     }
 
     /// Judges `candidates` by the roots that this node has applied. A later call may pass only
@@ -81,6 +94,8 @@ impl<'a> RootSearch<'a> {
                     continue;
                 }
             };
+            let future_epoch = object.get_grant().get_latest_epoch().filter(|e| *e > status.epoch);
+            verdict.future_epochs.extend(future_epoch.map(|epoch| (*hash, epoch)));
             let is_given_up = match *self.purpose {
                 Purpose::Release(_) | Purpose::Sweep { .. }
                     if object.may_be_upload(retention.storage.was_record_lost(hash)) =>
@@ -100,7 +115,8 @@ impl<'a> RootSearch<'a> {
                 // A tree's later upload is a root, which keeps it.
                 Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
                 Purpose::Deletion { max_epoch, .. }
-                    if object.get_grant().get_sending_epoch() > Some(max_epoch) =>
+                    if object.get_grant().get_sending_epoch()
+                        > Some(max_epoch).max(self.lost_epochs.get(hash).copied()) =>
                 {
                     false
                 }
