@@ -10,6 +10,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
   `TMPDIR`s share no lock, and the second of two writers that create one store may replace the root's attributes.
+- Two concurrent `to_zarr(mode="w")` of one bucket store use the same keys, so the one that fails may delete the other's chunks.
+- If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
+- `mask_and_scale=False` skips the refusal of a partly written NetCDF variable without a fill value.
+- In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 
 ## Hangs, refusals and costs
 
@@ -30,6 +34,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
+- A streamed `to_zarr` with `_Unsigned` in its encoding raises `AttributeError`, because a lazy array has no `itemsize`.
 - The lowest seed needs `admin-token` at every start.
 - After an upgrade, a segment of the earlier size may be too large to compact on a small disk.
 
