@@ -236,6 +236,8 @@ fn create_node_options(
             .unwrap_or(defaults.prefetch_budget_bytes),
         step_memory_bytes: configuration.memory.step_bytes,
         graph_memory_bytes: configuration.memory.graph_bytes,
+        memory_pressure_bytes: configuration.memory.pressure_bytes,
+        measure_memory_bytes: memory::measure_anonymous_bytes,
         release_freed_memory: crate::allocator::release_freed_memory,
         initialize_execution_thread: lower_thread_priority,
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),

@@ -19,6 +19,10 @@ pub struct NodeOptions {
     pub step_memory_bytes: u64,
     /// For the graphs and awaited thunks that the node coordinates. It includes `step_memory_bytes`.
     pub graph_memory_bytes: u64,
+    /// No await is aborted for lack of memory while `measure_memory_bytes` is below this.
+    pub memory_pressure_bytes: u64,
+    /// The process's resident anonymous memory, if it is known.
+    pub measure_memory_bytes: fn() -> Option<u64>,
     /// Makes the global allocator return its free memory to the kernel.
     pub release_freed_memory: fn(),
     /// Called by each execution thread as it starts.
@@ -63,6 +67,8 @@ impl NodeOptions {
             thunk_limit: 1_000_000,
             step_memory_bytes: 16 << 30,
             graph_memory_bytes: 16 << 30,
+            memory_pressure_bytes: 16 << 30,
+            measure_memory_bytes: || None,
             release_freed_memory: || {},
             initialize_execution_thread: || {},
             execution_timeout: Duration::from_secs(3600),

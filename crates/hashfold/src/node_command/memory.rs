@@ -16,6 +16,8 @@ pub struct MemoryBudget {
     pub step_bytes: u64,
     /// The limit for one graph. It includes `step_bytes`, which an idle node does not use.
     pub graph_bytes: u64,
+    /// The use from which awaits may be aborted. An abort needs the rest until it has propagated.
+    pub pressure_bytes: u64,
 }
 
 impl MemoryBudget {
@@ -33,8 +35,16 @@ impl MemoryBudget {
              {step_bytes} for steps, expected at least {MIN_STEP_BYTES}"
         );
         let graph_bytes = step_bytes + (reserved_bytes - code_cache_bytes) / 2;
-        Ok(Self { cache_bytes, code_cache_bytes, step_bytes, graph_bytes })
+        let pressure_bytes = total_bytes - total_bytes / 5;
+        Ok(Self { cache_bytes, code_cache_bytes, step_bytes, graph_bytes, pressure_bytes })
     }
+}
+
+/// The process's resident memory without mapped files, or `None` if the system does not report it.
+pub fn measure_anonymous_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 /// The machine's memory, or the limit of the process's cgroup if that is lower.

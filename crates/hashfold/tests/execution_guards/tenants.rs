@@ -1,6 +1,6 @@
 //! One tenant's steps stop neither another tenant's steps nor a node.
 
-use crate::common::graph::GraphText;
+use crate::common::graph::{GraphText, get_module_path};
 use crate::common::{Cluster, CommandOutput, get_text, hash_blob, send_request, wait_until};
 
 const MEMORY: [(&str, &str); 2] = [("HASHFOLD_MEMORY", "1GiB"), ("HASHFOLD_MEMORY_CACHE", "64MiB")];
@@ -72,6 +72,24 @@ fn steps_that_exceed_the_memory_together_take_turns() {
     submit_steps(&cluster, ("growing", "run"), command, 4).expect_status(0);
     let peak_bytes = cluster.read_peak_memory_bytes(0);
     assert!(peak_bytes < 1 << 30, "{peak_bytes}");
+}
+
+#[test]
+fn runaway_recursions_are_aborted_within_the_memory() {
+    let cluster = start_cluster("2", &MEMORY);
+    let mut graph = GraphText::new();
+    graph.add_line(serde_json::json!({"name": "recursion", "file": get_module_path("recursion")}));
+    for index in 1..=50 {
+        graph.add_step(&index.to_string(), &format!("await-nested {index}000000"), &[]);
+        graph.set_key("procedure", "recursion");
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let token = cluster.create_token("runaway", "submitter");
+    let output = cluster.run_with_token(&token, &["run", "graph.jsonl"]).expect_status(1);
+    let peak_bytes = cluster.read_peak_memory_bytes(0);
+    assert!(peak_bytes < 1 << 30, "{peak_bytes}");
+    let mut records = (1..=50).map(|index| output.find_record(&index.to_string()).to_string());
+    assert!(records.any(|record| record.contains("has for all awaits")));
 }
 
 #[test]

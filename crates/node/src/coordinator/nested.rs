@@ -4,7 +4,7 @@ use super::Coordinator;
 use super::{RunDriver, RunGoal, ThunkLimits};
 use crate::jobs::describe_step_error;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
-use crate::services::{GraphReservation, STEP_STATE_BYTES};
+use crate::services::{GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
 use crate::worker::{Hold, Stop, WorkerJob};
 use futures::future::join_all;
 use hashfold_model::{
@@ -24,6 +24,12 @@ const MIN_REPORTED_CHARGE_COUNT: usize = 64;
 /// One node may hold a thunk as the procedure's argument, an object, a step of a graph, a message,
 /// an assigned step, and the input of a hash.
 const THUNK_COPY_COUNT: u64 = 6;
+/// The state of a nested run on its coordinator and a worker, without that of its steps.
+const RUN_STATE_BYTES: u64 = 28 << 10;
+/// The state of a nested run on each other worker. This node has as much of their runs.
+const REMOTE_RUN_BYTES: u64 = 10 << 10;
+/// What remains while a finished run keeps its values live.
+const HELD_RUN_BYTES: u64 = 8 << 10;
 
 pub(crate) struct NestedRequest {
     pub context: RunContext,
@@ -189,7 +195,16 @@ impl Coordinator {
     }
 
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
-        let (thunks, _memory) = self.load_reserved_closure(&request).await?;
+        let (thunks, graph_memory) = self.load_reserved_closure(&request).await?;
+        let queue_bytes = QUEUED_APPLICATION_BYTES * thunks.len() as u64;
+        let remote_count = thunks.len().min(self.get_view().members().len().saturating_sub(1));
+        let size_bytes = RUN_STATE_BYTES
+            + REMOTE_RUN_BYTES * remote_count as u64
+            + graph_memory.size_bytes
+            + queue_bytes;
+        let mut memory = self
+            .reserve_await(&request.context, request.limits.inherited, size_bytes)
+            .map_err(Stop::Aborted)?;
         let described_limits = self.load_described_limits(&request, &thunks).await?;
         let get_limits =
             |hash: &Hash| *described_limits.get(hash).unwrap_or(&request.limits.inherited);
@@ -251,8 +266,11 @@ impl Coordinator {
             let workers = driver.progress.iterate_worker_totals().map(|(node, _)| node);
             self.transport.multicast(&NodeList::from_iter(workers), StopSteps(driver.id));
         }
-        let result =
-            result.map(|evaluated| Evaluated { hold: Some(driver.into_hold()), ..evaluated });
+        memory.set_size(HELD_RUN_BYTES + queue_bytes);
+        let result = result.map(|evaluated| {
+            let hold = Hold::from_iter([driver.into_hold(), memory.into()]);
+            Evaluated { hold: Some(hold), ..evaluated }
+        });
 
         // A budget needs a current total, and a step without an outcome passes no charges up.
         let is_urgent = request.context.budget.is_some() || result.is_err();

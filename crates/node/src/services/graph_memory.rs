@@ -5,6 +5,7 @@ use super::Services;
 use hashfold_model::{GraphSize, Map, Operation, SharedLimit, TenantId};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::Notify;
 
 // What a coordinator needs for each item of a graph, besides the decoded tables.
@@ -14,11 +15,11 @@ const OUTPUT_STATE_BYTES: u64 = 768;
 const OBJECT_STATE_BYTES: u64 = 256;
 const EDGE_STATE_BYTES: u64 = 16;
 // What a step adds on a node that both coordinates and executes it.
-const QUEUED_APPLICATION_BYTES: u64 = 560;
+pub(crate) const QUEUED_APPLICATION_BYTES: u64 = 560;
 const QUEUED_SELECTION_BYTES: u64 = 288;
 /// The description of a step with a name, a few short arguments and a few inputs.
 const TYPICAL_DESCRIPTION_BYTES: u64 = 360;
-/// A smaller graph never waits and is never refused. The limits on jobs and requests bound their sum.
+/// A smaller graph never waits. The limits on jobs, requests and awaits bound their sum.
 const MIN_RESERVATION_BYTES: u64 = 1 << 20;
 
 /// What the coordinator of a graph needs.
@@ -45,6 +46,8 @@ type Account = (TenantId, u32);
 #[derive(Default)]
 struct Ledger {
     reserved_bytes: Mutex<Map<Account, u64>>,
+    /// The sum of the accounts of depth 0, which every await reads.
+    description_bytes: AtomicU64,
     released: Notify,
 }
 
@@ -65,6 +68,9 @@ impl Drop for GraphReservation {
         *size_bytes -= self.size_bytes;
         if *size_bytes == 0 {
             reserved_bytes.remove(account);
+        }
+        if account.1 == 0 {
+            ledger.description_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
         }
         drop(reserved_bytes);
         ledger.released.notify_waiters();
@@ -91,7 +97,10 @@ impl Services {
         let sum_accounts = |is_counted: &dyn Fn(&Account) -> bool| -> u64 {
             reserved_bytes.iter().filter(|(key, _)| is_counted(key)).map(|(_, bytes)| bytes).sum()
         };
-        let fits = sum_accounts(&|_| true) + size_bytes <= capacity;
+        // Large awaits leave half of their memory to those of their thunks, which cannot wait.
+        let free_bytes = capacity.saturating_sub(self.get_description_bytes());
+        let usable_bytes = if depth == 0 { free_bytes } else { free_bytes / 2 };
+        let fits = sum_accounts(&|key| key.1 > 0) + size_bytes <= usable_bytes;
         let is_admitted = fits
             || match depth {
                 0 => {
@@ -107,6 +116,9 @@ impl Services {
             };
         is_admitted.then(|| {
             *reserved_bytes.entry((tenant, depth)).or_default() += size_bytes;
+            if depth == 0 {
+                ledger.description_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+            }
             GraphReservation { entry: Some((ledger.clone(), (tenant, depth))), size_bytes }
         })
     }
@@ -125,9 +137,13 @@ impl Services {
         }
     }
 
-    /// The part of `step_memory_bytes` that graphs leave.
+    pub(super) fn get_description_bytes(&self) -> u64 {
+        self.graph_memory.0.description_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The part of `step_memory_bytes` that graphs and awaits leave.
     pub(crate) fn compute_free_step_bytes(&self) -> u64 {
-        let reserved_bytes: u64 = self.graph_memory.0.reserved_bytes.lock().values().sum();
+        let reserved_bytes = self.get_description_bytes() + self.get_await_bytes();
         let (step_bytes, graph_bytes) =
             (self.options.step_memory_bytes, self.options.graph_memory_bytes);
         step_bytes.min(graph_bytes.max(step_bytes).saturating_sub(reserved_bytes))

@@ -1,12 +1,15 @@
 //! What every component of a node uses: its disk, network, control log and replicas.
 
+mod await_memory;
 mod connectivity;
 mod graph_memory;
 mod parts;
 mod records;
 
+pub(crate) use await_memory::AwaitReservation;
 pub(crate) use graph_memory::{
-    GraphReservation, STEP_STATE_BYTES, estimate_graph_bytes, estimate_queue_bytes,
+    GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES, estimate_graph_bytes,
+    estimate_queue_bytes,
 };
 pub(crate) use parts::PendingParts;
 
@@ -42,6 +45,7 @@ pub struct ServiceParts {
     pub(crate) view: watch::Receiver<Arc<ClusterView>>,
     pub(crate) loans: Loans,
     graph_memory: graph_memory::GraphMemory,
+    await_memory: await_memory::AwaitMemory,
     next_serial: AtomicU64,
 }
 
@@ -100,6 +104,7 @@ impl Services {
             index: transport.get_local_index(),
             start_time: Instant::now(),
             graph_memory: Default::default(),
+            await_memory: Default::default(),
             next_serial: AtomicU64::new(options.seed),
             options,
             tasks,

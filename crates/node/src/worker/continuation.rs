@@ -25,6 +25,12 @@ pub(super) const MAX_PLACEMENT_DEPTH: u32 = MAX_AWAIT_DEPTH / 2;
 const MAX_PULLED_BYTES: u64 = 1 << 20;
 /// An execution that still misses an object after this many fetches should run elsewhere.
 const MAX_FETCH_COUNT: u32 = 1000;
+/// The tasks and the queue's entry of a step that awaits.
+const SUSPENDED_STEP_BYTES: u64 = 16 << 10;
+/// What such a step keeps for each argument, object and outcome that it knows.
+const SUSPENDED_ENTRY_BYTES: u64 = 128;
+/// A thunk's entries in the store and in the request.
+const AWAITED_THUNK_BYTES: u64 = 512;
 
 /// The evaluation of awaited thunks. It continues if the awaiting instance is discarded.
 pub(super) type Evaluation = Shared<BoxFuture<'static, Arc<Result<Evaluated, Stop>>>>;
@@ -58,6 +64,13 @@ pub(super) fn requires_other_executor(task: &Task) -> bool {
 }
 
 impl Continuation {
+    fn estimate_suspended_bytes(&self, thunk_count: usize) -> u64 {
+        let entry_count = self.values.len() + self.locations.len() + self.holds.len();
+        SUSPENDED_STEP_BYTES
+            + SUSPENDED_ENTRY_BYTES * entry_count as u64
+            + AWAITED_THUNK_BYTES * thunk_count as u64
+    }
+
     pub(super) fn add_evaluation(
         &mut self,
         evaluated: &Result<Evaluated, Stop>,
@@ -116,6 +129,7 @@ impl Worker {
             preferred_worker: destination.map(|destination| destination.node),
             thunks,
         };
+        let suspended_bytes = continuation.estimate_suspended_bytes(request.thunks.len());
         let evaluation = self.tasks.spawn_with_result(async move {
             let (thunk_count, limit) = (request.thunks.len() as u64, run.context.thunk_limit);
             let is_bounded = !request.limits.inherited.is_unbounded();
@@ -129,10 +143,14 @@ impl Worker {
                 let limit = Limit::AwaitDepth(MAX_AWAIT_DEPTH.into());
                 return Err(Stop::Aborted(limit.to_string()));
             }
+            let _memory = worker
+                .reserve_await(&request.context, request.limits.inherited, suspended_bytes)
+                .map_err(Stop::Aborted)?;
             let evaluation = run.cancellation.run_until_cancelled(async {
                 let key = (run.context.job, request.context.depth, request.thunks.clone());
                 let _registration = worker.evaluations.register_or_wait(key).await;
-                worker.coordinator.evaluate_thunks(request).await
+                // Each future around this large one would otherwise have room for a copy of it.
+                Box::pin(worker.coordinator.evaluate_thunks(request)).await
             });
             let evaluated = evaluation.await.ok_or(Stop::Unable)??;
             run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);

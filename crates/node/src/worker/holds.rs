@@ -5,6 +5,7 @@
 
 use super::Worker;
 use crate::rpc::{EndRun, ReleaseLoans};
+use crate::services::AwaitReservation;
 use hashfold_model::{NodeIndex, NodeList};
 use hashfold_scheduler::{Loan, RunId};
 use hashfold_store::PinGuard;
@@ -24,6 +25,10 @@ pub(crate) struct Hold(Arc<Reason>);
 enum Reason {
     Pin(PinGuard),
     Remote(Option<Release>, mpsc::UnboundedSender<Release>),
+    /// Counts the state of a finished nested run.
+    Memory {
+        _reservation: AwaitReservation,
+    },
     /// For a value that consists of others.
     All(Vec<Hold>),
 }
@@ -54,6 +59,12 @@ impl From<PinGuard> for Hold {
     }
 }
 
+impl From<AwaitReservation> for Hold {
+    fn from(reservation: AwaitReservation) -> Self {
+        Self(Arc::new(Reason::Memory { _reservation: reservation }))
+    }
+}
+
 impl FromIterator<Hold> for Hold {
     fn from_iter<I: IntoIterator<Item = Hold>>(holds: I) -> Self {
         Self(Arc::new(Reason::All(holds.into_iter().collect())))
@@ -63,7 +74,7 @@ impl FromIterator<Hold> for Hold {
 impl Drop for Reason {
     fn drop(&mut self) {
         match self {
-            Self::Pin(_) => {}
+            Self::Pin(_) | Self::Memory { .. } => {}
             Self::Remote(release, sender) => {
                 drop(release.take().map(|release| sender.send(release)))
             }

@@ -173,6 +173,34 @@ async fn large_awaits_that_exceed_the_memory_together_are_evaluated_in_turn() {
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_awaits_that_exceed_the_memory_together_are_aborted_and_release_it() {
+    let mut cluster =
+        Cluster::start_with_options(1, |options| options.graph_memory_bytes = 3_000_000).await;
+    let module = cluster.upload_module("recursion").await;
+    let create_lines = |command| [module.clone(), create_step("step", "recursion", command, &[])];
+    for (large_command, small_command) in
+        [("await-nested 200", "await-nested 50"), ("await-each 500", "await-each 100")]
+    {
+        let report = cluster.run_lines(&create_lines(large_command)).await;
+        assert!(get_error(&report, 0).contains("the 3000000 bytes of memory"), "{report:?}");
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let report = cluster.run_checked(&create_lines(small_command)).await;
+        assert!(report.outputs[0].get_result().is_some(), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaits_above_their_estimated_limit_continue_while_the_node_has_memory() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        options.graph_memory_bytes = 1_000_000;
+        options.measure_memory_bytes = || Some(0);
+    })
+    .await;
+    let module = cluster.upload_module("recursion").await;
+    cluster.run_checked(&[module, create_step("step", "recursion", "await-nested 200", &[])]).await;
+}
+
 /// One collection of `literal_count` literals that are all the same, with `output_count` labels.
 fn create_collection_tables(literal_count: u32, output_count: usize) -> GraphTables {
     let literal = vec![1; 16 << 10];
