@@ -17,7 +17,7 @@ too few replicas to write the records.
 ## Fix
 
 A node that knows that it is cut off refuses assignments, asks no peer for steps, and drops its runs.
-[A cut-off coordinator](../open-bugs/cut-off-coordinator-keeps-jobs.md) still keeps its jobs.
+[A cut-off coordinator](cut-off-coordinator-keeps-jobs.md) was fixed later.
 
 ## Test
 

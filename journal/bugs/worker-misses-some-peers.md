@@ -14,8 +14,8 @@ After repeated misses, a step excludes its node. A pending check did not, and ke
 
 ## Fix
 
-Such a check moves to the next worker that may run it. [A coordinator that misses three peers](../open-bugs/coordinator-misses-three-holders.md)
-can still hang its job.
+Such a check moves to the next worker that may run it. [A coordinator that misses three peers](coordinator-misses-three-holders.md)
+was fixed later.
 
 ## Test
 

@@ -5,6 +5,7 @@
 
 mod blockages;
 mod detours;
+mod fallback;
 mod keepalive;
 mod monitor;
 mod relaying;
@@ -56,6 +57,8 @@ struct State {
     liveness: Liveness,
     grid: Grid,
     hubs: Vec<NodeIndex>,
+    /// The relay for each peer that is up, but has been unreachable for long.
+    fallback_relays: Map<NodeIndex, NodeIndex>,
     /// For each target of this relay, the origins to notify if it becomes unreachable.
     relayed_origins: Map<NodeIndex, BTreeSet<NodeIndex>>,
     /// Relayed requests being handled. A repetition only redirects the reply.
@@ -71,6 +74,14 @@ struct PendingCall {
     to: NodeIndex,
     completion: oneshot::Sender<CallResult>,
     relayed: Option<RelayedRequest>,
+    fallback_relay: Option<NodeIndex>,
+}
+
+impl PendingCall {
+    /// The node whose loss fails the call.
+    fn get_required_peer(&self) -> NodeIndex {
+        self.fallback_relay.unwrap_or(self.to)
+    }
 }
 
 /// Drops the handlers when the task group shuts down.
@@ -175,7 +186,7 @@ impl Core {
 
     /// The targets of pending calls.
     pub fn list_called_peers(&self) -> BTreeSet<NodeIndex> {
-        self.state.lock().calls.values().map(|call| call.to).collect()
+        self.state.lock().calls.values().map(PendingCall::get_required_peer).collect()
     }
 
     fn send_packet(&self, to: NodeIndex, lane: Lane, packet: Packet) -> Result<(), CallError> {
@@ -248,10 +259,13 @@ impl Core {
         let message = Message::Request { method, call_id: Some(call_id) };
         let (completion, receiver) = oneshot::channel();
         let mut state = self.state.lock();
-        if state.liveness.get_reachability(to) == Reachability::Silent {
-            return Err(create_silence_error(to));
-        } else if lane != Lane::Urgent && state.liveness.is_blocked(to) {
-            return Err(blockages::create_blockage_error(to));
+        let fallback_relay = state.find_fallback_relay(to, lane);
+        if fallback_relay.is_none() {
+            if state.liveness.get_reachability(to) == Reachability::Silent {
+                return Err(create_silence_error(to));
+            } else if lane != Lane::Urgent && state.liveness.is_blocked(to) {
+                return Err(blockages::create_blockage_error(to));
+            }
         }
         let relay = self.select_relay(&mut state, to, lane, &body);
         let relayed = relay.map(|relay| RelayedRequest {
@@ -261,9 +275,10 @@ impl Core {
             tick_count: 0,
             is_repeated: false,
         });
-        state.calls.insert(call_id, PendingCall { to, completion, relayed });
+        state.calls.insert(call_id, PendingCall { to, completion, relayed, fallback_relay });
         self.wake_monitor(&mut state);
         drop(state);
+        let relay = relay.or(fallback_relay);
         let header = match relay {
             Some(_) => Header::new_forward(to, message),
             None => Header::Direct(message),
@@ -320,6 +335,7 @@ impl Core {
             }
             Header::RouteFailed { target } => {
                 self.state.lock().grid.bypass_relays(target);
+                self.fail_fallback_calls(|to, relay| (to, relay) == (target, from));
                 return self.repeat_relayed_calls(|to, _| to == target);
             }
             Header::Ping => {
@@ -365,7 +381,9 @@ impl Core {
                 state.relayed_requests.insert((origin, call_id), None);
             }
         }
-        let is_probe_due = state.liveness.record_request(origin);
+        // Each request over a fallback relay would otherwise restart the detection of silence.
+        let is_probe_due = !(caller.is_relayed && state.fallback_relays.contains_key(&origin))
+            && state.liveness.record_request(origin);
         drop(state);
         if is_probe_due {
             self.send_ping(origin);

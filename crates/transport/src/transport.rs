@@ -4,7 +4,7 @@ use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
 use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
-use hashfold_model::{DiskId, NodeIndex, wire};
+use hashfold_model::{DiskId, Map, NodeIndex, wire};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -158,6 +158,12 @@ impl Transport {
     /// Sends the small messages of the next 30 s straight to `node`, which needs a connection.
     pub fn bypass_relays(&self, node: NodeIndex) {
         self.core.bypass_relays(node);
+    }
+
+    /// `relays` maps a peer to the node that passes calls on while the peer is unreachable. Urgent
+    /// calls and one-way messages do not use it. A pending call fails if its entry is removed.
+    pub fn set_fallback_relays(&self, relays: Map<NodeIndex, NodeIndex>) {
+        self.core.set_fallback_relays(relays);
     }
 
     pub fn has_relays(&self) -> bool {

@@ -141,6 +141,43 @@ async fn grid_carries_calls_without_a_direct_link() {
     assert_eq!(nodes[12].call(87, create_echo(0), TIMEOUT).await.unwrap().0, 12);
 }
 
+/// Node 0 has found node 1 silent, and has node 2 as its fallback relay.
+async fn start_cluster_with_fallback_relay() -> Cluster {
+    let cluster = start_cluster(1, 3);
+    cluster.network.partition(&[0], &[1]);
+    assert_unreachable_within(&cluster.nodes[0], 1, 1050).await;
+    cluster.nodes[0].set_fallback_relays([(1, 2)].into_iter().collect());
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_relay_carries_all_but_urgent_calls_to_an_unreachable_peer() {
+    let Cluster { nodes, .. } = start_cluster_with_fallback_relay().await;
+    assert_eq!(nodes[0].call(1, create_echo(30_000), TIMEOUT).await.unwrap().0, 0);
+    let request = Echo::<BULK> { payload: vec![1; 4 << 20].into(), ..Echo::default() };
+    assert_eq!(nodes[0].call(1, request, TIMEOUT).await.unwrap().1.len(), 4 << 20);
+    assert!(nodes[0].call(1, Echo::<URGENT>::default(), TIMEOUT).await.is_err());
+    assert!(!nodes[0].is_reachable(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn call_over_a_fallback_relay_fails_with_its_route() {
+    let faults: [fn(&Cluster); 4] = [
+        |cluster| cluster.tasks[1].shut_down(),
+        |cluster| cluster.tasks[2].shut_down(),
+        |cluster| cluster.tasks[2].pause(),
+        |cluster| cluster.nodes[0].set_fallback_relays(Default::default()),
+    ];
+    for inject_fault in faults {
+        let cluster = start_cluster_with_fallback_relay().await;
+        let injecting = async {
+            sleep(Duration::from_secs(5)).await;
+            inject_fault(&cluster);
+        };
+        tokio::join!(assert_unreachable_within(&cluster.nodes[0], 1, 6500), injecting);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn relayed_call_survives_any_relay_failure() {
     let faults: [fn(&Cluster); 4] = [

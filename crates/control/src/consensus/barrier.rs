@@ -2,8 +2,8 @@
 //!
 //! A committed entry is in the log of a member of any majority. So once the local log is as up to
 //! date as the logs of a majority, it holds that entry. This needs no leader, and up to 8 voters
-//! always do it. More ask the leader first, a large cluster asks it while there is one, and above
-//! 64 voters a barrier waits for one.
+//! always try it first. More ask the leader first, a large cluster asks it while there is one, and
+//! above 64 voters a barrier waits for one.
 //!
 //! Callers take increasing tickets, and one query serves every ticket taken before it started.
 
@@ -23,6 +23,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(1);
 /// Polling a majority costs each node messages in proportion to the voters. With more than these, a
 /// query goes to the leader first.
 const MAX_POLLING_VOTER_COUNT: usize = 8;
+/// If no poll succeeds for this long, a query asks the leader as well. A cut-off node that the cluster
+/// does not need has been marked down by then.
+const POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// With more voters, a query waits for a leader. The connections between all pairs of nodes would
 /// take longer than the election, and delay it.
 const MAX_LEADERLESS_VOTER_COUNT: usize = 64;
@@ -60,6 +63,8 @@ pub struct Barrier {
     /// Tickets that are complete once their position is applied. Oldest first.
     unapplied_tickets: VecDeque<(u64, Position)>,
     preferred_peers: Vec<NodeIndex>,
+    /// The time of the first poll since the last one that succeeded.
+    first_poll_at: Option<Instant>,
     /// The earliest time for a query that only renews the lease.
     next_renewal_at: Option<Instant>,
 }
@@ -190,6 +195,11 @@ impl Consensus {
                 query.retry_at = now + backoff.min(self.timeouts.election);
             }
             self.send_directly(targets, Body::LastPosition { query_id });
+            // This node may miss a majority that the leader reaches.
+            let first_poll_at = *self.barrier.first_poll_at.get_or_insert(now);
+            if let Some(leader) = leader.filter(|_| now > first_poll_at + POLL_TIMEOUT) {
+                self.send_message(leader, Body::ReadIndex { query_id });
+            }
         }
         query.attempt_count += 1;
         self.barrier.query = Some(query);
@@ -218,6 +228,7 @@ impl Consensus {
         let barrier = &mut self.barrier;
         let query = barrier.query.take().expect("a position was found for the query");
         self.lease.add_renewal(position, query.started_at);
+        barrier.first_poll_at.take_if(|_| query.read_index.is_none());
         barrier.unapplied_tickets.truncate(MAX_TAIL_LENGTH);
         barrier.unapplied_tickets.push_back((query.ticket, position));
         let peers = query.last_positions.keys().filter(|disk| **disk != self.disk);

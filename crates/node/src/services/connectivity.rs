@@ -1,4 +1,5 @@
-//! Has the leader mark this node down while it reaches too few members.
+//! Has the leader mark this node down while it reaches too few members, or else relay its calls to
+//! the members that it misses.
 //!
 //! Heartbeats test only the link to the leader. Every role (coordinator, worker, accountant and
 //! maintainer) goes to a node that is up, so being marked down gives up all of them at once. Only the
@@ -6,7 +7,7 @@
 //! would then mark every node down.
 
 use super::Services;
-use hashfold_model::{ClusterView, NodeIndex, REPLICA_COUNT};
+use hashfold_model::{ClusterView, Map, NodeIndex, REPLICA_COUNT};
 use hashfold_replication::is_development_cluster;
 use std::time::Duration;
 
@@ -15,14 +16,17 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKS_PER_IDLE_PROBE: usize = 5;
 /// Checks are counted instead of seconds, so that a pause of this node does not count.
 const MAX_FAILED_CHECK_COUNT: u32 = 10;
+/// Longer than it takes to mark either end down, which costs the leader less than relaying.
+const FALLBACK_CHECK_COUNT: u32 = 15;
 const MAX_SAMPLE_SIZE: usize = 8;
 
 impl Services {
     pub(crate) async fn monitor_connectivity(self) {
-        let mut failed_check_count = 0;
+        let (mut failed_check_count, mut miss_counts) = (0, Map::default());
         for turn in 1_usize.. {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let view = self.get_view();
+            self.update_fallback_relays(&view, &mut miss_counts);
             let sample = self.sample_peers(&view);
             let is_reachable = |node| self.transport.is_reachable(node);
             // Without a lease the view may be old, and nothing can be marked down.
@@ -47,6 +51,20 @@ impl Services {
                 self.transport.probe_peer(up_peers[turn / CHECKS_PER_IDLE_PROBE % up_peers.len()]);
             }
         }
+    }
+
+    /// Roles and replicas go to every member that is up, so each pair of them needs a route, and the
+    /// leader reaches both ends. `miss_counts` has the consecutive failed checks of each peer.
+    fn update_fallback_relays(&self, view: &ClusterView, miss_counts: &mut Map<NodeIndex, u32>) {
+        let up_nodes = view.members().iter().filter(|m| m.is_up).map(|member| member.index);
+        *miss_counts = (up_nodes.filter(|node| !self.transport.is_reachable(*node)))
+            .map(|node| (node, miss_counts.get(&node).map_or(1, |count| count.saturating_add(1))))
+            .collect();
+        let leader = (self.control.get_status().leader)
+            .filter(|leader| *leader != self.index && view.is_up(self.index));
+        let missed_peers = miss_counts.iter().filter(|(_, count)| **count >= FALLBACK_CHECK_COUNT);
+        let relays = missed_peers.filter_map(|(node, _)| Some((*node, leader?)));
+        self.transport.set_fallback_relays(relays.collect());
     }
 
     /// Members that are up, spread over the indexes, and then others if those are few. In a large

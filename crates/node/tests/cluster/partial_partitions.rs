@@ -46,6 +46,22 @@ async fn job_leaves_a_coordinator_that_reaches_only_the_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn job_finishes_on_a_cut_off_coordinator_that_a_majority_needs() {
+    let mut cluster = start_cluster(5).await;
+    let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    [3, 4].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(DETECTION_TIME).await;
+    let (job, description) = (hashfold_model::JobId([1; 16]), parse_graph(&lines).encode());
+    let jobs = &cluster.nodes[&1].jobs;
+    jobs.submit_job(TENANT, job, description.into(), JobOptions::default()).await.unwrap();
+    cluster.network.partition(&[1], &[2]);
+    let report = cluster.wait_for_report(job).await;
+    cluster.assert_answers(&lines, &report);
+    assert_eq!(report.status.coordinator, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn steps_leave_a_worker_that_reaches_only_the_leader() {
     let mut cluster = start_cluster(5).await;
     let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
@@ -213,16 +229,12 @@ async fn checks_leave_a_worker_that_cannot_reach_their_inputs() {
     execute_twice_across_cut(&[1, 2], &[3]).await;
 }
 
-/// An expected failure: `journal/open-bugs/job-hangs-between-two-pairs.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "timeout")]
 async fn job_finishes_while_two_pairs_of_workers_miss_each_other() {
     execute_twice_across_cut(&[1, 2], &[3, 4]).await;
 }
 
-/// An expected failure: `journal/open-bugs/coordinator-misses-three-holders.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node stays up without access to a record")]
 async fn node_that_misses_all_holders_of_a_record_reads_it_or_is_marked_down() {
     let cluster = start_cluster(9).await;
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();

@@ -45,8 +45,12 @@ impl Core {
     }
 
     pub(super) fn fail_calls(&self, node: NodeIndex, error: &CallError) {
-        let calls: Vec<_> =
-            self.state.lock().calls.extract_if(.., |_, call| call.to == node).collect();
+        let calls: Vec<_> = self
+            .state
+            .lock()
+            .calls
+            .extract_if(.., |_, call| call.get_required_peer() == node)
+            .collect();
         for (_, call) in calls {
             let _ = call.completion.send(Err(error.clone()));
         }
@@ -76,7 +80,8 @@ impl Core {
         let mut state = self.state.lock();
         let State { calls, liveness, grid, is_monitor_running, .. } = &mut *state;
         for call in calls.values() {
-            liveness.expect_response(call.relayed.as_ref().map_or(call.to, |call| call.relay));
+            let relay = call.relayed.as_ref().map(|request| request.relay);
+            liveness.expect_response(relay.unwrap_or(call.get_required_peer()));
         }
         if liveness.is_idle() {
             *is_monitor_running = false;
