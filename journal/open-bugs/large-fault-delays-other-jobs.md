@@ -11,3 +11,10 @@ should keep a worker from starting a step whose resolved key is faulted, except 
 only when the count of faults changes, so it misses the keys that a run resolves later.
 
 In a fifth run, the slowest small job took 25.0 s.
+
+## An attempt that was left out
+
+A worker reported a described step as faulted, without a lookup or a record, if its resolved key was faulted. In a cluster test, 100 steps
+then added no parent to that key, instead of 95. But the job reported faults for computation hashes that the control log did not list.
+Such a report apparently overtakes those of the step's inputs, so `announce_faults` cannot compute the resolved key, and no edge leads to
+the step. The report must carry the faulted key, or wait for the inputs' records. The effect on the delay was not measured.
