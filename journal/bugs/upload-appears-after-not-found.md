@@ -2,7 +2,8 @@
 
 ## Found by
 
-Simulation seed 24001141, on a7966a4.
+Simulation seed 24001141, on a7966a4. Seed 31016767 on 7084543, with the changes of 7963fb7, 391e413 and 26727bf, showed it too, and
+passes once this fix is added.
 
 ## Symptom
 

@@ -36,6 +36,21 @@ impl Dispute {
     }
 }
 
+/// Evidence that no execution's record supplied names a run's coordinator, so this replaces its node
+/// with a known executor of its outcome.
+fn attribute_to_executor(evidence: Evidence, record: &StepRecord) -> Evidence {
+    let checksum = evidence.outcome.compute_checksum();
+    let mut witnesses = record.witnesses.iter().copied();
+    let witness = (record.find_witness(&evidence))
+        .or_else(|| witnesses.find(|w| w.is_self_contained && w.outcome_checksum == checksum));
+    Evidence { node: witness.map_or(evidence.node, |witness| witness.executor), ..evidence }
+}
+
+fn has_witness(record: &StepRecord, evidence: &Evidence) -> bool {
+    let checksum = evidence.outcome.compute_checksum();
+    record.witnesses.iter().any(|witness| witness.outcome_checksum == checksum)
+}
+
 /// What an arbitration has proven about an execution that the third node contradicts.
 enum Finding {
     Culprit(NodeIndex),
@@ -142,9 +157,15 @@ impl Coordinator {
                 continue;
             }
             let (record, conclusion) = self.search_disputed_record(&dispute).await;
+            // The nodes that are doubted without a witness need not include the executor.
+            let may_miss_witness = conclusion.is_err()
+                && (record.as_ref())
+                    .is_none_or(|record| !dispute.evidence.iter().all(|e| has_witness(record, e)));
             match self.arbitrate_dispute(inputs, &dispute, record).await {
                 None if conclusion.is_err() => undecided_disputes.push((dispute, Vec::new())),
-                Some(nodes) if !nodes.is_empty() => undecided_disputes.push((dispute, nodes)),
+                Some(nodes) if !nodes.is_empty() || may_miss_witness => {
+                    undecided_disputes.push((dispute, nodes))
+                }
                 _ => {}
             }
         }
@@ -223,8 +244,9 @@ impl Coordinator {
         dispute: &Dispute,
         record: Option<StepRecord>,
     ) -> Option<Vec<NodeIndex>> {
-        let (view, nodes) = (self.get_view(), dispute.evidence.map(|evidence| evidence.node));
         let record = record.unwrap_or_default();
+        let evidence = dispute.evidence.map(|evidence| attribute_to_executor(evidence, &record));
+        let (view, nodes) = (self.get_view(), evidence.map(|evidence| evidence.node));
         let faults = self.get_faults();
         // A node that is only doubted still executes, and must be able to become suspect.
         let has_suspect = |witness: &Witness| {
@@ -243,13 +265,13 @@ impl Coordinator {
         if nodes.contains(&third.executor) {
             return None;
         }
-        let mut mismatches = dispute.evidence.iter().filter(|known| known.outcome != expected);
+        let mut mismatches = evidence.iter().filter(|known| known.outcome != expected);
         let candidates = match (mismatches.next(), mismatches.next()) {
             (Some(mismatch), None) => vec![(mismatch, record.find_witness(mismatch))],
             _ if dispute.has_thunks() => {
                 let find_witness =
                     |node| record.witnesses.iter().copied().find(|w| w.executor == node);
-                dispute.evidence.iter().map(|known| (known, find_witness(known.node))).collect()
+                evidence.iter().map(|known| (known, find_witness(known.node))).collect()
             }
             _ => return None,
         };
@@ -294,9 +316,11 @@ impl Coordinator {
         for (mismatch, witness) in candidates {
             // With equal inputs, the executor or its code is at fault even if neither repeats it.
             // An outcome of format 1 has no witness, and any earlier suspect has put it in doubt.
-            let checksum = mismatch.outcome.compute_checksum();
+            // If the record has only the other outcome, `mismatch` names the node that published it.
             let is_format_1 = faults.suspects().is_empty()
-                && record.witnesses.iter().all(|witness| witness.outcome_checksum != checksum);
+                && !has_witness(&record, mismatch)
+                && (record.evidence.is_empty()
+                    || record.evidence.iter().any(|known| known.outcome == mismatch.outcome));
             let has_equal_inputs =
                 witness.as_ref().map_or(dispute.is_resolved_key && is_format_1, has_trusted_inputs);
             if culprit.is_none() && (has_equal_inputs || dispute.has_thunks()) {

@@ -33,6 +33,13 @@ pub struct FaultyEngine {
 pub async fn start_faulty_cluster(
     configure: fn(&mut NodeOptions),
 ) -> (Cluster, Vec<Arc<FaultyEngine>>) {
+    start_faulty_nodes(5, configure).await
+}
+
+pub async fn start_faulty_nodes(
+    node_count: u32,
+    configure: fn(&mut NodeOptions),
+) -> (Cluster, Vec<Arc<FaultyEngine>>) {
     let create_engine = |node| {
         Arc::new(FaultyEngine {
             node,
@@ -44,7 +51,7 @@ pub async fn start_faulty_cluster(
             has_executed: AtomicBool::new(false),
         })
     };
-    let engines: Vec<_> = (0..5).map(create_engine).collect();
+    let engines: Vec<_> = (0..node_count).map(create_engine).collect();
     let node_engines = engines.iter().map(|engine| engine.clone() as _).collect();
     (Cluster::start_nodes(node_engines, configure).await, engines)
 }

@@ -4,10 +4,12 @@ use crate::doubts::{
     assert_wrong_answers_are_faulted, count_wrong_answers, disable_checks, is_faulted,
     look_up_again, restart_nodes, wait_for_faults, wait_until,
 };
-use crate::faulty_engine::{COMPILER, set_corruption, set_refusal, start_faulty_cluster};
+use crate::faulty_engine::{
+    COMPILER, set_corruption, set_refusal, start_faulty_cluster, start_faulty_nodes,
+};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::{Command, NO_NODE, ReviewCommand};
-use hashfold_model::{Answer, CodeVariant, Evidence, NodeIndex, StepRecord};
+use hashfold_model::{Answer, CodeVariant, Evidence, NodeIndex, Object, Outcome, StepRecord};
 use hashfold_node::AnswerStatus;
 use hashfold_replication::Effort;
 use serde_json::{Value, json};
@@ -363,4 +365,63 @@ async fn arbitration_that_a_restart_ends_is_resumed() {
         );
         wait_until(|| cluster.get_gateway().control().list_sampled_jobs().is_empty()).await;
     }
+}
+
+/// Publishes `bytes` as the result of `answer` through `node`, as a run that missed its record would.
+/// Only a run arbitrates, so the caller must start one.
+async fn publish_conflict(cluster: &Cluster, node: NodeIndex, answer: &Answer, bytes: String) {
+    let entries = vec![(answer.computation, Outcome::Value(Object::from_blob(bytes).handle()))];
+    let command = Command::Publish { tenant: TENANT, last_fault_count: 0, entries };
+    let applied = cluster.nodes[&node].control().propose(command).await.unwrap();
+    assert_eq!(applied.faulted_keys, [answer.computation]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflict_of_publications_makes_the_executor_suspect() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let lines = create_leaves(&mut cluster, 0..200).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    let wrong = answers.iter().find(|a| count_wrong_answers(std::slice::from_ref(a)) > 0).unwrap();
+    publish_conflict(&cluster, 2, wrong, wrong.name.clone().unwrap()).await;
+    cluster.run_lines(&lines).await;
+    wait_for_faults(&cluster, |faults| !faults.suspects().is_empty() && !faults.needs_review())
+        .await;
+    assert_eq!(list_suspect_members(&cluster), [4]);
+    assert_wrong_answers_are_faulted(&answers, &look_up_again(&cluster, TENANT, &answers).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn publisher_of_an_outcome_that_the_record_lacks_is_not_doubted() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    let lines = create_leaves(&mut cluster, 0..1).await;
+    let answers = cluster.run_checked(&lines).await.outputs;
+    publish_conflict(&cluster, 2, &answers[0], WRONG_BYTES.into()).await;
+    assert!(is_faulted(&cluster.run_lines(&lines).await.outputs[0]));
+    let control = cluster.get_gateway().control();
+    wait_until(|| engines.iter().map(|e| e.count_completions("sum")).sum::<usize>() > 1).await;
+    wait_until(|| control.list_sampled_jobs().is_empty()).await;
+    assert_eq!(control.subscribe_faults().borrow().suspects(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn executor_whose_witness_was_unreachable_becomes_suspect_when_the_holders_return() {
+    let (mut cluster, engines) = start_faulty_nodes(7, disable_checks).await;
+    set_corruption(&engines[3..4], |_| true);
+    let lines = create_leaves(&mut cluster, 0..1000).await;
+    let answers = cluster.run_lines(&lines).await.outputs;
+    set_corruption(&engines, |_| false);
+    (4..7).for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(10)).await;
+    let mut wrong = answers.clone();
+    wrong.retain(|answer| count_wrong_answers(std::slice::from_ref(answer)) > 0);
+    let (node, keys) = (cluster.get_gateway(), Vec::from_iter(wrong.iter().map(|a| a.computation)));
+    let records = node.replication().read_step_records(&keys, Effort::Thorough).await;
+    let key = keys[records.iter().position(Option::is_none).expect("a record is unreachable")];
+    assert!(is_faulted(&node.jobs.verify_step(TENANT, key, false).await.unwrap()));
+    sleep(Duration::from_secs(30)).await;
+    for node in 4..7 {
+        cluster.start_node(node).await;
+    }
+    wait_until(|| list_suspect_members(&cluster) == [3]).await;
 }
