@@ -224,11 +224,15 @@ pub struct ReadInventory {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The tenant's total, once the replies are merged.
+    #[serde(skip)]
     pub stored_bytes: u64,
-    /// The hash's prefix and the size of each object that `stored_bytes` of no node includes.
+    /// The first position and the stored bytes of each segment that the receiver holds.
+    pub segment_sums: Vec<(Position, u64)>,
+    /// The hash's prefix and the size of each object that `segment_sums` of no node includes.
     pub unsummed_objects: Vec<(u64, u64)>,
-    /// The same for the records that the receiver has as a substitute, and that their summing node
-    /// may or may not have.
+    /// The same for the records that the receiver has as a substitute, and that their holders may
+    /// or may not have.
     pub stray_objects: Vec<(u64, u64)>,
     /// Every tree that the receiver's records show as the tenant's upload.
     pub trees: Vec<Hash>,

@@ -1,9 +1,9 @@
 //! What each tenant stores, summed over the object records.
 //!
-//! Each node sums the segments of which it is the first stable, responsive holder that has held them
-//! in every unconfirmed view, so every object counts once.
-//! If a segment has no such holder, all nodes list their objects in it. A record on
-//! a substitute may be missing from that holder, so a second round lists those objects too.
+//! Each holder sums a segment, and the greatest sum counts, since one holder may have missed writes.
+//! That needs a stable, responsive holder that has held the segment in every unconfirmed view.
+//! If a segment has none, all nodes list their objects in it. A record on
+//! a substitute may be missing from any holder, so a second round lists those objects too.
 //! Nothing is maintained on the write path; a node scans its table when it is asked.
 
 use super::ObjectRecord;
@@ -16,7 +16,7 @@ use futures::future::join_all;
 use hashfold_model::{
     ClusterView, Hash, Kind, Map, Member, NodeIndex, Position, REPLICA_COUNT, Set, TenantId,
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 const PAGE_RECORD_COUNT: usize = 32_768;
 /// A round is repeated after a failed call, and after a reply from a damaged table.
@@ -84,7 +84,7 @@ impl State {
                 join_all(nodes.iter().map(|node| self.call(*node, request.clone(), size_bytes)))
                     .await;
             if replies.iter().all(Option::is_some) && !replies.is_empty() {
-                // A node with a damaged table lists its records, but must not sum a segment.
+                // A node with a damaged table lists its records, but does not suffice for a sum.
                 let known_count = damaged_nodes.len();
                 for (node, reply) in nodes.iter().zip(replies.iter().flatten()) {
                     if reply.is_incomplete
@@ -111,14 +111,17 @@ impl State {
                 {
                     return Err(Unavailable);
                 }
-                let mut total = Inventory::default();
+                let (mut total, mut segment_sums) = (Inventory::default(), Map::default());
                 for reply in replies.into_iter().flatten() {
-                    total.stored_bytes += reply.stored_bytes;
+                    for (segment, size_bytes) in reply.segment_sums {
+                        let max_bytes = segment_sums.entry(segment).or_insert(0);
+                        *max_bytes = size_bytes.max(*max_bytes);
+                    }
                     total.trees.extend(reply.trees);
                     total.stray_objects.extend(reply.stray_objects);
                     sizes.extend(reply.unsummed_objects);
                 }
-                total.stored_bytes += sizes.values().sum::<u64>();
+                total.stored_bytes = segment_sums.values().chain(sizes.values()).sum();
                 return Ok(total);
             }
             if self.get_view().version() == view.version() {
@@ -134,39 +137,35 @@ impl State {
         let is_summing = |node: &NodeIndex| {
             request.stability.is_stable(*node) && !request.excluded_nodes.contains(node)
         };
-        let mut summing_nodes = SegmentCache::new(&view, |position: Position| {
+        let mut segments = SegmentCache::new(&view, |position: Position| {
             // A node that took the position over from a changed member may not have its records yet.
             let mut holders = view.select_nodes(position, REPLICA_COUNT, |member| {
                 member.can_hold_replicas() || !request.stability.is_stable(member.index)
             });
             let current_holders = view.select_holders(position);
             holders.retain(|node| current_holders.contains(node));
-            (holders.iter().copied().find(is_summing), !holders.contains(&self.local_index))
+            let (segment, _) = view.get_segment_bounds(position);
+            (segment, holders.iter().any(is_summing), !holders.contains(&self.local_index))
         });
         let is_incomplete = self.is_incomplete(&self.object_table);
         let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
-        let mut next_key = Some(Hash::default());
+        let (mut next_key, mut segment_sums) = (Some(Hash::default()), BTreeMap::new());
         while let Some(start) = next_key {
             let page = log_storage_error(self.object_table.table.scan(start, PAGE_RECORD_COUNT))?;
             for (hash, value) in &page {
-                // Trees are listed by every replica, since a missed one would lose its entries.
-                let (summing_node, is_stray) = *summing_nodes.get(hash.get_prefix());
-                let is_counted = summing_node.is_none_or(|node| node == self.local_index);
-                let record = (is_counted || is_stray || request.lists_trees)
-                    .then(|| ObjectRecord::decode(value))
-                    .flatten();
-                let Some(record) = record else { continue };
+                let (segment, is_summed, is_stray) = *segments.get(hash.get_prefix());
+                let Some(record) = ObjectRecord::decode(value) else { continue };
                 let object = self.find_granted_object(request.tenant, *hash, record).ok()?;
                 let Some(object) = object else { continue };
                 let entry @ (prefix, size_bytes) = (hash.get_prefix(), object.get_stored_bytes());
-                if summing_node.is_none() || request.listed_prefixes.binary_search(&prefix).is_ok()
-                {
+                if !is_summed || request.listed_prefixes.binary_search(&prefix).is_ok() {
                     inventory.unsummed_objects.push(entry);
-                } else if is_counted {
-                    inventory.stored_bytes += size_bytes;
-                } else if is_stray && !request.lists_trees {
+                } else if !is_stray {
+                    *segment_sums.entry(segment).or_default() += size_bytes;
+                } else if !request.lists_trees {
                     inventory.stray_objects.push(entry);
                 }
+                // Trees are listed by every replica, since a missed one would lose its entries.
                 let is_tree = object.record.kind == Kind::Tree;
                 if request.lists_trees && is_tree && object.may_be_upload(false) {
                     inventory.trees.push(*hash);
@@ -175,7 +174,7 @@ impl State {
             let last_entry = page.last().filter(|_| page.len() == PAGE_RECORD_COUNT);
             next_key = last_entry.and_then(|(key, _)| key.get_successor());
         }
-        Some(inventory)
+        Some(Inventory { segment_sums: Vec::from_iter(segment_sums), ..inventory })
     }
 }
 

@@ -11,7 +11,8 @@ use crate::messages::{ReleaseStorage, ReserveStorage, UploadId};
 use crate::{QuotaError, UploadContents, state::State};
 use hashfold_model::{ClusterView, Hash, Kind, Map, NodeIndex, Set, TenantId};
 use parking_lot::Mutex;
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::collections::{VecDeque, hash_map::Entry};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// Results are never refused and reserve nothing, so they count at most this late.
@@ -36,8 +37,16 @@ pub struct Accounts {
 struct Account {
     /// Locked during an admission.
     bound: tokio::sync::Mutex<Option<Bound>>,
-    /// Each upload in progress, and when it was last renewed.
-    reservations: Mutex<Map<UploadId, (UploadContents, Instant)>>,
+    reservations: Mutex<Map<UploadId, Reservation>>,
+}
+
+/// An upload in progress.
+struct Reservation {
+    contents: UploadContents,
+    renewed_at: Instant,
+    /// The view in which this node found room for it. `None` if a renewal created the reservation,
+    /// which may have arrived after the end of its lease.
+    admission_view_version: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -218,8 +227,8 @@ impl Account {
     /// The unhashed bytes and the distinct objects of the uploads in progress.
     fn merge_reservations(&self) -> (u64, ObjectSet) {
         let mut reservations = self.reservations.lock();
-        reservations.retain(|_, (_, renewed_at)| renewed_at.elapsed() < RESERVATION_LIFETIME);
-        let uploads = reservations.values().map(|(contents, _)| contents);
+        reservations.retain(|_, entry| entry.renewed_at.elapsed() < RESERVATION_LIFETIME);
+        let uploads = reservations.values().map(|entry| &entry.contents);
         let unhashed_sizes = uploads.clone().map(|contents| contents.unhashed_bytes);
         let objects = uploads.flat_map(|contents| contents.objects.iter().copied());
         (unhashed_sizes.fold(0, u64::saturating_add), objects.collect())
@@ -231,37 +240,51 @@ pub async fn handle_reserve_storage(
     _sender: NodeIndex,
     request: ReserveStorage,
 ) -> Option<Result<(), QuotaError>> {
-    let tenant = request.tenant;
-    if request.limit_bytes.is_some() && !state.has_taken_over_account(tenant) {
+    let (tenant, is_admission) = (request.tenant, request.limit_bytes.is_some());
+    let view_version = state.get_view().version();
+    if is_admission && !state.has_taken_over_account(tenant) {
         return None;
     }
-    let result = update_reservation(&state, request).await?;
+    let result = update_reservation(&state, request, view_version).await?;
     // No lease may start after the view that names a successor.
     let is_accountant = state.wait_for_read_barrier().await
         && select_accountant(&state.get_view(), tenant) == Some(state.local_index);
-    is_accountant.then_some(result)
+    // The barrier may reveal views in which another accountant admitted uploads.
+    let is_stale = is_admission && state.get_view().version() != view_version;
+    (is_accountant && !is_stale).then_some(result)
 }
 
 async fn update_reservation(
     state: &Arc<State>,
     ReserveStorage { tenant, id, limit_bytes, contents }: ReserveStorage,
+    view_version: u64,
 ) -> Option<Result<(), QuotaError>> {
     let account = state.get_account(tenant);
     let Some(limit_bytes) = limit_bytes else {
-        let is_new = account.reservations.lock().insert(id, (contents, Instant::now())).is_none();
-        if is_new {
-            *account.bound.lock().await = None;
+        let renewed_at = Instant::now();
+        match account.reservations.lock().entry(id) {
+            Entry::Occupied(mut entry) => {
+                entry.get_mut().renewed_at = renewed_at;
+                return Some(Ok(()));
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(Reservation { contents, renewed_at, admission_view_version: None });
+            }
         }
+        *account.bound.lock().await = None;
         return Some(Ok(()));
     };
     let received_at = Instant::now();
     let mut last_bound = account.bound.lock().await;
-    // The bound already counts an upload whose admission is repeated.
-    if let Some((_, renewed_at)) = account.reservations.lock().get_mut(&id)
-        && renewed_at.elapsed() < RESERVATION_LIFETIME
-    {
-        *renewed_at = Instant::now();
-        return Some(Ok(()));
+    if let Entry::Occupied(mut entry) = account.reservations.lock().entry(id) {
+        // Every admission since its own has counted it, since this view has no other accountant.
+        if entry.get().admission_view_version == Some(view_version) {
+            entry.get_mut().renewed_at = Instant::now();
+            return Some(Ok(()));
+        }
+        // Other uploads may have taken its room. The new measurement must not count it twice.
+        entry.remove();
+        *last_bound = None;
     }
     let mut size_bytes = sum_sizes(contents.unhashed_bytes, &contents.objects);
     let has_room =
@@ -290,7 +313,9 @@ async fn update_reservation(
         return Some(Err(QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes }));
     }
     *last_bound = Some(Bound { size_bytes: bound.size_bytes + size_bytes, ..bound });
-    account.reservations.lock().insert(id, (contents, Instant::now()));
+    let (renewed_at, admission_view_version) = (Instant::now(), Some(view_version));
+    let reservation = Reservation { contents, renewed_at, admission_view_version };
+    account.reservations.lock().insert(id, reservation);
     Some(Ok(()))
 }
 

@@ -1,10 +1,10 @@
 use super::cluster::*;
 use super::collection::TombstoneLog;
-use crate::{Grant, QuotaError, UploadContents};
+use crate::{Grant, QuotaError, ReadBarrier, UploadContents};
 use futures::{StreamExt, future::join_all, stream};
 use hashfold_model::ClusterView;
-use std::time::Duration;
-use tokio::time::sleep;
+use std::{pin::pin, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
 
 /// Uploads blob `seed`, of 100 bytes, under a quota of 1000 bytes.
 async fn upload_blob(cluster: &TestCluster, seed: u64, delay_s: u64) -> Result<(), QuotaError> {
@@ -63,7 +63,7 @@ async fn slow_uploads_count_until_they_end() {
 async fn a_cancelled_upload_returns_its_reservation() {
     let cluster = TestCluster::start(5);
     let uploads = join_all((0..10).map(|seed| upload_blob(&cluster, seed, 60)));
-    tokio::time::timeout(Duration::from_secs(1), uploads).await.unwrap_err();
+    timeout(Duration::from_secs(1), uploads).await.unwrap_err();
     assert_eq!(upload_blob(&cluster, 99, 0).await, Ok(()));
 }
 
@@ -285,4 +285,105 @@ async fn a_repeated_admission_does_not_count_the_upload_twice() {
     let replication = cluster.get_replication(holders[1]);
     let upload = replication.run_within_quota(TENANT, 1000, 600, sleep(Duration::from_secs(20)));
     assert_eq!(tokio::join!(upload, partition).0, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_include_the_records_that_a_holder_missed_while_their_substitute_is_down() {
+    let mut cluster = TestCluster::start(5);
+    cluster.crash_node(4);
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..100)).await.unwrap();
+    cluster.crash_node(3);
+    cluster.restart_node(4);
+    let request = crate::messages::CheckSpace { size_bytes: 0 };
+    replication.state.transport.call(4, request, Duration::from_secs(5)).await.ok();
+    assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(10_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_bytes_include_the_records_that_an_unnoticed_rollback_removed_from_a_holder() {
+    let mut cluster = TestCluster::start(5);
+    let snapshot = cluster.get_node(4).disk.take_snapshot();
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..100)).await.unwrap();
+    cluster.crash_node(4);
+    cluster.get_node(4).disk.roll_back(&snapshot);
+    cluster.restart_node(4);
+    assert_eq!(cluster.get_replication(4).measure_stored_bytes(TENANT).await, Ok(10_000));
+}
+
+/// An upload through the accountant needs the whole quota, and is not polled while `fill_quota` runs.
+async fn resume_paused_upload(
+    fill_quota: impl AsyncFn(&TestCluster, u32),
+) -> Result<(), QuotaError> {
+    let cluster = TestCluster::start(5);
+    let accountant = select_accountant(&cluster);
+    let body = sleep(Duration::from_secs(60));
+    let mut upload =
+        pin!(cluster.get_replication(accountant).run_within_quota(TENANT, 1000, 1000, body));
+    timeout(Duration::from_millis(500), &mut upload).await.unwrap_err();
+    fill_quota(&cluster, accountant).await;
+    upload.await
+}
+
+fn select_accountant(cluster: &TestCluster) -> u32 {
+    cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0))[0]
+}
+
+/// Has the successor of `accountant` admit an upload, while `accountant` is marked down.
+async fn upload_through_successor(cluster: &TestCluster, accountant: u32) {
+    cluster.set_up(accountant, false);
+    upload_blob(cluster, select_accountant(cluster).into(), 0).await.unwrap();
+    cluster.set_up(accountant, true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_after_the_end_of_a_reservation_does_not_admit_its_upload() {
+    let result = resume_paused_upload(async |cluster, _| {
+        sleep(Duration::from_secs(11)).await;
+        upload_blob(cluster, 0, 0).await.unwrap();
+    });
+    assert_eq!(result.await, Err(QuotaError::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_from_before_another_accountant_does_not_admit_its_upload() {
+    let result = resume_paused_upload(upload_through_successor).await;
+    assert_eq!(result, Err(QuotaError::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_upload_that_still_fits_resumes_after_a_change_of_the_view() {
+    let result = resume_paused_upload(async |cluster, accountant| {
+        cluster.set_up((accountant + 1) % 5, false);
+        sleep(Duration::from_secs(6)).await;
+    });
+    assert_eq!(result.await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_admission_is_repeated_if_another_accountant_served_during_its_read_barrier() {
+    let barrier_lock = Arc::new(tokio::sync::Mutex::new(()));
+    let (mut cluster, shared_lock) = (TestCluster::start(5), barrier_lock.clone());
+    let accountant = select_accountant(&cluster);
+    cluster.options.read_barrier = Some(ReadBarrier::new(move || {
+        let lock = shared_lock.clone();
+        Box::pin(async move {
+            drop(lock.lock().await);
+            true
+        })
+    }));
+    cluster.restart_node(accountant);
+    let replication = cluster.get_replication(accountant);
+    // Leaves a measurement, so that the next admission needs only its final barrier.
+    replication.run_within_quota(TENANT, 1000, 0, async {}).await.unwrap();
+    let barrier_guard = barrier_lock.lock().await;
+    let partition = async {
+        sleep(Duration::from_millis(100)).await;
+        upload_through_successor(&cluster, accountant).await;
+        drop(barrier_guard);
+    };
+    let (result, ()) =
+        tokio::join!(replication.run_within_quota(TENANT, 1000, 1000, async {}), partition);
+    assert!(matches!(result, Err(QuotaError::Exceeded { .. })), "{result:?}");
 }
