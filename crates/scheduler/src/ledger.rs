@@ -454,6 +454,12 @@ impl Ledger {
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
     }
 
+    /// Whether settling the statements would take the job's price beyond its budget. That happens if
+    /// a payment of an earlier run commits after this ledger has claimed keys.
+    pub fn is_overdrawn(&self) -> bool {
+        self.price > 0 && self.budget.is_some_and(|budget| self.price() > budget)
+    }
+
     /// Whether the step is paid for once the job's statements are settled.
     pub fn covers_step(&self, computation: &Hash) -> bool {
         let index = self.entries.get_index_of(computation);

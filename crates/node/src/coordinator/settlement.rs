@@ -69,6 +69,9 @@ impl RunDriver {
     pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
         let RunContext { job, tenant, .. } = *self.progress.context();
         let ledger = self.progress.ledger_mut();
+        if ledger.is_overdrawn() {
+            return Err(JobError::Unavailable("an earlier run has spent the budget".into()));
+        }
         let (statements, rivals) = ledger.seal_statements();
         let mut payment = create_payment(ledger.compute_open_bill());
         if payment.items.len() > MAX_ITEMS_BYTES {

@@ -34,6 +34,8 @@ enum Restart {
     MissingCost,
     /// Outcomes that the run may have used were doubted after it began.
     NewDoubt,
+    /// A late payment of an earlier run leaves too little of the budget for the run's claims.
+    LatePayment,
 }
 
 /// Runs `future` until `timeout` after the job's cancellation.
@@ -70,7 +72,7 @@ impl Jobs {
                     () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
                     result = self.run_job(&entry, live, requires_whole_costs) => match result {
                         Ok(()) => return,
-                        Err(Restart::NewDoubt) => {}
+                        Err(Restart::NewDoubt | Restart::LatePayment) => {}
                         Err(Restart::MissingCost) => {
                             tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
                             requires_whole_costs = true;
@@ -238,6 +240,9 @@ impl Jobs {
             }
             if !self.knows_all_suspects(&driver.progress) {
                 return Err(Restart::NewDoubt);
+            }
+            if driver.progress.ledger().is_overdrawn() {
+                return Err(Restart::LatePayment);
             }
             tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
             live.status.lock().waiting_for = Some(format!("publication: {error}"));

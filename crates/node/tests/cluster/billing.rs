@@ -2,8 +2,8 @@
 
 use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::{Attachment, Command, Lookup};
-use hashfold_model::{JobId, NodeIndex, Object, TenantId};
+use hashfold_control::{Attachment, Command, Lookup, Settlement};
+use hashfold_model::{JobId, NodeIndex, Object, StatementId, TenantId};
 use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState, Node};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -175,6 +175,33 @@ async fn jobs_that_stop_at_their_budgets_leave_the_rest_to_later_ones() {
         let remainder = expected.0 - sum_bills(&cluster, tenant).await.0;
         cluster.assert_answers(&lines, &run_as(&cluster, tenant, &lines, Some(remainder)).await);
         assert_eq!(sum_bills(&cluster, tenant).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_payment_of_an_earlier_run_counts_toward_the_budget() {
+    for (is_cancelled, expected_state) in [(false, JobState::Failed), (true, JobState::Cancelled)] {
+        let (cluster, modules) = start_cluster(5).await;
+        let lines = create_mixed_graph(&modules);
+        let budget = compute_expected_bill(&lines).await.0;
+        let (job, gateway) = (
+            submit_lines(&cluster, (0, TENANT), &lines, Some(budget)).await,
+            cluster.get_gateway(),
+        );
+        while gateway.jobs.get_job_status(TENANT, job).await.unwrap().totals.price < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // A run that a new suspect has ended may have proposed this.
+        let mut settlement = Settlement::create_guard(job, 0);
+        (settlement.statements, settlement.payment.price) = (vec![StatementId(1)], budget - 1);
+        gateway.control().propose(Command::Settle(settlement)).await.unwrap();
+        if is_cancelled {
+            gateway.jobs.cancel_job(TENANT, job).await.unwrap();
+        }
+        let status = cluster.wait_for_report(job).await.status;
+        assert!(status.totals.price <= budget, "budget = {budget}: {status:?}");
+        assert_eq!(status.state, expected_state);
+        assert_eq!(sum_bills(&cluster, TENANT).await.0, status.totals.price);
     }
 }
 
