@@ -8,7 +8,7 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::next_night::{keep_every_base, run_changes};
 use crate::release::wait_until_indexed;
 use hashfold_control::{Attachment, Command, EndState, JobEnd, Lookup, RetentionCommand};
-use hashfold_model::{Handle, Hash, JobId, Object, Outcome};
+use hashfold_model::{Handle, Hash, JobId, Object, Outcome, Set};
 use hashfold_node::{JobOptions, Node};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -199,4 +199,48 @@ async fn no_part_of_a_large_publication_follows_the_end_of_its_job() {
     sleep(Duration::from_secs(5)).await;
     let lookups = control.lookup_publications(TENANT, &list_output_keys(&lines)).await;
     assert_eq!(lookups.unwrap().iter().filter(|lookup| **lookup != Lookup::NotFound).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removed_report_of_a_failed_job_is_stored_again() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        create_step("slow", "toolbox", "spin 500000000 sum 777", &[]),
+        create_step("failing", "toolbox", "sum invalid", &[]),
+    ];
+    lines
+        .extend((0..200).map(|i| create_step(&i.to_string(), "toolbox", &format!("sum {i}"), &[])));
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    let node = cluster.get_gateway();
+    let list_large_objects = || {
+        let stores = cluster.nodes.values().map(|node| node.store());
+        let copies = stores.flat_map(|store| store.list_replicas(Hash::default(), 1000).unwrap());
+        Set::from_iter(copies.filter(|copy| copy.handle.size > 1000).map(|copy| copy.handle.hash))
+    };
+    let inputs = list_large_objects();
+    // The job stores its report, and then waits for this removal of an output.
+    let begin_removal = |last_epoch, hash| {
+        let command =
+            RetentionCommand::BeginRemoval { id: REMOVAL_ID, last_epoch, hashes: vec![hash] };
+        Command::Retention(TENANT, command)
+    };
+    let end_removal = |hashes| {
+        let command = RetentionCommand::EndRemoval { id: REMOVAL_ID, hashes, jobs: Vec::new() };
+        Command::Retention(TENANT, command)
+    };
+    node.control().propose(begin_removal(0, Object::from_blob("777").handle().hash)).await.unwrap();
+    let find_report = || list_large_objects().difference(&inputs).next().copied();
+    wait_until("the report is stored", || find_report().is_some()).await;
+    let hash = find_report().unwrap();
+    assert!(!has_ended(node, job));
+    // The sweep does this to a report whose job is slow to finish.
+    let commands = vec![end_removal(Vec::new()), begin_removal(1, hash), end_removal(vec![hash])];
+    node.control().propose(Command::Batch(commands)).await.unwrap();
+
+    wait_until("the job has ended", || has_ended(node, job)).await;
+    let end = node.control().get_job(job).unwrap().unwrap().end.unwrap();
+    assert_eq!(end.state, EndState::Failed);
+    let Attachment::Stored(report) = end.report else { panic!("the report is inline") };
+    assert!(is_readable(node, report.hash).await);
 }

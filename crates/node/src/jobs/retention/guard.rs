@@ -52,6 +52,20 @@ pub(super) fn create_contention_error() -> JobError {
     create_unavailable_error(format!("removals overtook the request {MAX_ATTEMPT_COUNT} times"))
 }
 
+/// The hashes of the stored reports and provisional charges in `commands`, nested batches included.
+fn list_attachments(commands: &[Command]) -> Vec<Hash> {
+    let list_hashes = |command: &Command| match command {
+        Command::Batch(commands) => list_attachments(commands),
+        Command::Finish { end, .. } => Vec::from_iter(find_stored_hash(&end.report)),
+        Command::Settle(settlement) => {
+            let charges = settlement.verification.provisional_charges.as_ref();
+            Vec::from_iter(charges.and_then(find_stored_hash))
+        }
+        _ => Vec::new(),
+    };
+    commands.iter().flat_map(list_hashes).collect()
+}
+
 impl Retention {
     /// Compares `hashes` with what was announced after the guard's epoch. It sends no message unless
     /// something was.
@@ -226,15 +240,8 @@ impl Retention {
         if !reached.unread_hashes.is_empty() {
             return Err(JobError::UnknownObjects(Vec::from_iter(reached.unread_hashes)));
         }
-        let attachments = commands.iter().filter_map(|command| match command {
-            Command::Finish { end, .. } => find_stored_hash(&end.report),
-            Command::Settle(settlement) => {
-                find_stored_hash(settlement.verification.provisional_charges.as_ref()?)
-            }
-            _ => None,
-        });
         let mut hashes = reached.hashes;
-        hashes.extend(blobs.iter().map(|blob| blob.hash).chain(attachments));
+        hashes.extend(blobs.iter().map(|blob| blob.hash).chain(list_attachments(&commands)));
         self.check_tombstones(tenant, &hashes).await?;
         self.propose_root(guard, &hashes, commands).await
     }
