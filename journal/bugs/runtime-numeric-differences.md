@@ -25,7 +25,7 @@ names `int32` or gets one, it runs again with wrapping, and the outputs must agr
 `functions/float_errors.py` infers each floating-point error from the operands and the result, once a step asks for errors.
 
 Compiled code cannot be checked. WebAssembly's arithmetic wraps without a trap or a flag, and an intermediate value in a C or
-Cython loop never reaches Python. Only a 64-bit build of the libraries would end that. That includes the casts inside other compiled functions, such as `np.put`.
+Cython loop never reaches Python. Only a 64-bit build of the libraries would end that. `compiled-code-truncates-integers` is its expected failure.
 
 ## Test
 

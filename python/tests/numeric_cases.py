@@ -138,6 +138,15 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "selected exponents": lambda x: np.power(2, [-1, 3], np.zeros(2, int), where=[False, True])[1],
     "selected terms": lambda x: np.full(3, 2**30).sum(out=np.zeros((), int), where=x[:3] == 0),
     "extremes": lambda x: x.max() - x[None].min(1, keepdims=True, initial=-1)[0, 0] + x.any(),
+    "ufunc with dtype": lambda x: np.floor_divide((x * 1e12).astype("i8"), 1, dtype=int).max(),
+    "floats with dtype": lambda x: np.multiply(x * 1e12, 2, dtype=int, casting="unsafe").max(),
+    "require": lambda x: np.require(x * 1e12, int).max() + np.require(x * 1e12, int, "C").max(),
+    "multi_dot": lambda x: np.linalg.multi_dot([np.full((2, 2), 2000)] * 3).max(),
+    "range": lambda x: np.arange(0, 4 * 10**9, 10**9, dtype=int)[-1],
+    "choose": lambda x: np.choose([0, 1], [0, 9 * 10**9]).max(),
+    "concatenate": lambda x: np.concatenate([(x * 1e12).astype("i8"), [1]], dtype=int).max(),
+    "stack": lambda x: np.stack([x * 1e12, x], dtype=int, casting="unsafe").max(),
+    "unselected value": lambda x: write_large_value(x, lambda a, v: v.take([0, 0], out=a)),
     "diagonal": lambda x: np.eye(3, dtype=int).sum() + np.diag(np.arange(4)).T.flat[5],
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
@@ -163,5 +172,12 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
         x, lambda a, v: v[None].astype("u8").sum(0, out=a)
     ),
     "two outputs": lambda x: write_large_value(x, lambda a, v: np.divmod(v, 1, a, a.copy())),
+    "float factor": lambda x: np.multiply(
+        np.arange(2), 3e9, out=np.zeros(2, int), casting="unsafe"
+    ).max(),
+    "take": lambda x: write_large_value(x, lambda a, v: np.take(v, [0, 1], out=a)),
+    "compress": lambda x: write_large_value(x, lambda a, v: v.compress([1, 1], 0, a)),
+    "choose": lambda x: write_large_value(x, lambda a, v: np.choose([0, 0], [v], out=a)),
+    "concatenate": lambda x: write_large_value(x, lambda a, v: np.concatenate([v], out=a)),
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
 }

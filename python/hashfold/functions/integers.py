@@ -133,7 +133,7 @@ def create_wide_output(output: Any) -> Any:
 
 
 def is_wide(value: Any) -> bool:
-    is_array = isinstance(value, (np.ndarray, np.generic, list, tuple, range))
+    is_array = isinstance(value, (np.ndarray, np.generic, list, tuple, range, float))
     return is_array and not np.can_cast(np.asarray(value).dtype, np.int32)
 
 
@@ -146,7 +146,8 @@ def wrap_call(original: Any) -> Any:
         elif ufunc.nin < len(arguments) <= ufunc.nargs:
             outputs = arguments[ufunc.nin :] + (None,) * (ufunc.nargs - len(arguments))
             arguments, options = arguments[: ufunc.nin], options | {"out": outputs}
-        if ufunc not in ufuncs or (arguments and is_float(arguments[0])):
+        is_narrowing = "dtype" in options and np.dtype(options["dtype"]).char in "il"
+        if not is_narrowing and (ufunc not in ufuncs or (arguments and is_float(arguments[0]))):
             if "out" in options:
                 return call_with_output(functools.partial(original, ufunc), arguments, options)
             return original(ufunc, *arguments, **options)
@@ -260,6 +261,62 @@ def wrap_conversion(original: Any) -> Any:
     return convert_array
 
 
+def wrap_range(original: Any) -> Any:
+    def create_range(*arguments: Any, **options: Any) -> Any:
+        result = original(*arguments, **options)
+        if is_int32(result) and len(result) > 2:
+            first, second = result[:2].tolist()
+            if not -(2**31) <= first + (second - first) * (len(result) - 1) < 2**31:
+                wide = original(*arguments[:3], **options | {"dtype": np.int64})
+                return choose_result(result, wide, is_ambiguous=True)
+        return result
+
+    return create_range
+
+
+def wrap_concatenation(original: Any) -> Any:
+    def concatenate_arrays(arrays: Any, /, *arguments: Any, **options: Any) -> Any:
+        result = original(arrays, *arguments, **options)
+        if options.get("dtype") is None or not is_int32(result):
+            return result
+        wide = original(arrays, *arguments, **options | {"dtype": np.int64})
+        return choose_result(result, wide, is_ambiguous=options["dtype"] is not int)
+
+    return concatenate_arrays
+
+
+def wrap_choice(original: Any) -> Any:
+    """The original casts a Python integer to the default integer without a check."""
+
+    def choose_elements(indexes: Any, /, *choices: Any, **options: Any) -> Any:
+        result = original(indexes, *choices, **options)
+        if not is_int32(result) or options.get("out") is not None:
+            return result
+        items = choices[0] if len(choices) == 1 else choices
+        wide = original(indexes, [np.asarray(item, np.int64) for item in items], **options)
+        return choose_result(result, wide, is_ambiguous=True)
+
+    return choose_elements
+
+
+def wrap_selection(output_index: int, original: Any) -> Any:
+    """For a function that casts the elements that it selects to the type of `out`."""
+
+    def select_elements(*arguments: Any, **options: Any) -> Any:
+        is_positional = len(arguments) > output_index
+        if is_int32(arguments[output_index] if is_positional else options.get("out")):
+            if is_positional:
+                rest = arguments[output_index + 1 :]
+                selected = original(*arguments[:output_index], None, *rest, **options)
+            else:
+                selected = original(*arguments, **options | {"out": None})
+            if is_truncated(selected):
+                raise_overflow("an operation in place or with `out`")
+        return original(*arguments, **options)
+
+    return select_elements
+
+
 def check_assignment(array: Any, value: Any, count: int | None = None) -> None:
     """Only the first `count` elements of `value` are assigned."""
     is_suspect = array.dtype.char == "l" and type(value) is not int and is_truncated(value)
@@ -362,6 +419,18 @@ def install_checks() -> None:
         wrap_attribute(np, name, wrap_conversion)
     # `numpy.insert` converts its values by this.
     wrap_attribute(sys.modules["numpy.lib._function_base_impl"], "array", wrap_conversion)
+    wrap_attribute(np, "arange", wrap_range)
+    wrap_attribute(np, "concatenate", wrap_concatenation)
+    wrap_attribute(np, "concatenate", functools.partial(wrap_selection, 2))
+    wrap_attribute(np.ndarray, "choose", wrap_choice)
+    # `choose` takes `out` only by keyword.
+    for name, output_index in (("take", 3), ("compress", 3), ("choose", sys.maxsize)):
+        wrap_attribute(np.ndarray, name, functools.partial(wrap_selection, output_index))
+    # `numpy.require`, `numpy.stack` and `numpy.linalg.multi_dot` call these.
+    vars(sys.modules["numpy._core._asarray"]).update(array=np.array, asanyarray=np.asanyarray)
+    vars(sys.modules["numpy._core.numeric"]).update(concatenate=np.concatenate)
+    vars(sys.modules["numpy.linalg._linalg"]).update(dot=np.dot)
+    vars(np).update(concat=np.concatenate)
 
 
 def run_function(function: Callable[[], None], names_int32: bool) -> None:
