@@ -1,6 +1,7 @@
 //! Decides whether a job that lacks disk space waits for it, or is too large for this node.
 
 use super::{Worker, WorkerJob};
+use hashfold_model::{Hash, JobId, Set};
 use hashfold_store::CacheSpace;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -17,6 +18,14 @@ pub(super) struct DiskShortage {
 }
 
 impl Worker {
+    /// Whether other jobs' live values take a quarter of the cache's space, so that `job` should wait
+    /// for their end. It is false for the job with the most, so jobs never wait for each other.
+    pub(super) fn is_disk_held_by_other_jobs(&self, job: JobId) -> bool {
+        let hashes: Set<Hash> = self.store.list_pinned_objects().into_iter().collect();
+        let size_bytes = self.state.lock().queue.sum_other_jobs_bytes(job, |h| hashes.contains(h));
+        size_bytes > self.store.compute_cache_capacity_bytes() / 4
+    }
+
     /// Records that the disk has refused a value of `job`. Returns whether the job is the cause.
     pub(super) fn record_disk_shortage(&self, job: &WorkerJob) -> bool {
         match self.store.classify_cache_space() {

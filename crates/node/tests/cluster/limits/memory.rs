@@ -1,5 +1,6 @@
 //! Graphs and live values that would take a node beyond its memory.
 
+use crate::faulty_engine::{set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use hashfold_model::{JobId, Kind, StepRecord};
 use hashfold_node::{JobError, JobOptions, NodeOptions};
@@ -190,4 +191,27 @@ async fn job_waits_while_another_file_fills_the_disk() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_waits_while_the_live_values_of_another_job_fill_the_disk() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| {
+        limit_memory(options);
+        if options.control.descriptor.address != "node-0:1" {
+            (options.slot_count, options.control.descriptor.slot_count) = (0, 0);
+        }
+    })
+    .await;
+    set_refusal(&engines, |request| request.application.args[0] == "checksum");
+    let first_lines = create_fan_in(&mut cluster, 24, 2 << 20).await;
+    let mut lines = vec![first_lines[0].clone()];
+    lines.push(create_step("part", "toolbox", &format!("generate {} 99", 30 << 20), &[]));
+    lines.push(create_step("length", "toolbox", "length", &["part"]));
+    cluster.get_disk(0).set_capacity(Some(64 << 20));
+    cluster.submit_graph(&parse_graph(&first_lines), JobOptions::default()).await;
+    sleep(Duration::from_secs(5)).await;
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    sleep(Duration::from_secs(60)).await;
+    set_refusal(&engines, |_| false);
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
