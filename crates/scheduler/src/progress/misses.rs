@@ -69,10 +69,11 @@ impl Progress {
     fn retry_later_elsewhere(&mut self, step: StepIndex, node: NodeIndex, delay_count: u8) {
         self.attempts.delay_step(step, self.dispatcher.now, delay_count);
         if self.checks.is_pending(step) {
-            // A check's exclusions are the nodes that may not run it, so it rotates through the others.
+            // A check rotates through all nodes that may run it, also those that it would avoid.
             let nodes = self.dispatcher.capacities().iter().map(|worker| worker.node);
             let others = nodes.filter(|n| *n != node && self.checks.allows_node(step, *n));
             if let Some(next_node) = others.min_by_key(|other| other.wrapping_sub(node)) {
+                self.attempts.open_attempt(step).excluded_nodes.retain(|n| *n != next_node);
                 self.prefer_worker(step, next_node);
                 self.dispatcher.open_outbox(node).revoked.push(step);
             }

@@ -1,7 +1,7 @@
 //! What follows when a worker cannot fetch an object.
 
 use super::*;
-use crate::{Lender, MissingInput, ValueId};
+use crate::{CheckPurpose, Lender, MissingInput, ValueId};
 
 fn start_single_step() -> Progress {
     let mut scenario = Scenario::default();
@@ -29,6 +29,27 @@ fn step_that_keeps_missing_one_object_is_retried_once_a_second() {
         }
     }
     assert!((60..75).contains(&attempt_count), "attempt_count = {attempt_count}");
+}
+
+#[test]
+fn check_that_keeps_missing_an_object_also_tries_the_node_that_it_avoids() {
+    let mut progress = start_single_step();
+    let executor = progress.get_assignee(0);
+    progress.report_execution(executor, 0);
+    assert!(progress.request_check(0, CheckPurpose::Requested, &[]));
+    let compiler = (executor + 1) % 3;
+    progress.attempts.open_attempt(0).excluded_nodes.push(compiler);
+    let mut assignees = Vec::new();
+    for elapsed_s in 0..20 {
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.release_delayed_steps();
+        progress.update_plan();
+        if let Some(node) = progress.dispatcher.find_worker(0) {
+            assignees.push(node);
+            report_miss(&mut progress, "unreachable");
+        }
+    }
+    assert!(assignees.contains(&compiler) && !assignees.contains(&executor), "{assignees:?}");
 }
 
 #[test]
