@@ -18,8 +18,8 @@ pub(super) struct Attempt {
     /// How often the step could not fetch each object.
     pub miss_counts: Map<Hash, u8>,
     pub timeout_count: u8,
-    /// How often a node had too little memory for the step.
-    pub memory_failure_count: u8,
+    /// Since when and how often nodes had too little memory for the step, and no larger one took it.
+    pub memory_failures: Option<(Duration, u8)>,
     /// It reads more on its first worker than its arguments show.
     pub is_immovable: bool,
     /// See [`crate::AssignedStep::requires_bytes`].

@@ -24,6 +24,13 @@ pub(super) struct FullDisks {
     step_failures: Map<StepIndex, (Duration, Set<NodeIndex>)>,
 }
 
+impl FullDisks {
+    /// Whether `node` refuses steps until other data leaves its disk.
+    pub fn is_filled_by_other_data(&self, node: NodeIndex) -> bool {
+        self.refusals.get(&node) == Some(&false)
+    }
+}
+
 impl Progress {
     /// Takes the reason of a failed assignment, or `None` after one that succeeded.
     pub fn record_refusal(&mut self, node: NodeIndex, refusal: Option<Refusal>) {

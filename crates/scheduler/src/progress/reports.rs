@@ -3,11 +3,14 @@
 use super::{Progress, StepError};
 use crate::{FinishedStep, StepReport, StepResult};
 use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
+use std::time::Duration;
 
 /// If the compiler fails on this many nodes, the cause is the module and not a machine.
 const MAX_COMPILER_FAILURE_COUNT: usize = 3;
 /// The run may be unable to use any larger worker, such as the executor of a checked step.
 const MAX_MEMORY_FAILURE_COUNT: u8 = 8;
+/// In this time, a larger worker that the run can use may restart.
+const MEMORY_FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Progress {
     pub(super) fn handle_step_report(&mut self, node: NodeIndex, report: StepReport) {
@@ -64,13 +67,23 @@ impl Progress {
     ) {
         let attempt = self.attempts.open_attempt(step);
         attempt.preferred_worker = Some(larger_worker);
+        let now = self.dispatcher.now;
+        let (first_time, failure_count) = attempt.memory_failures.get_or_insert((now, 0));
+        if self.full_disks.is_filled_by_other_data(larger_worker)
+            && self.checks.allows_node(step, larger_worker)
+        {
+            *first_time = now;
+        }
         // A worker that has returned the step once may be the only one with enough memory.
         if attempt.excluded_nodes.contains(&larger_worker)
             && larger_worker != node
             && self.checks.allows_node(step, larger_worker)
         {
             attempt.excluded_nodes.retain(|excluded| *excluded != larger_worker);
-        } else if attempt.memory_failure_count == MAX_MEMORY_FAILURE_COUNT {
+            attempt.memory_failures = None;
+        } else if *failure_count >= MAX_MEMORY_FAILURE_COUNT
+            && now >= *first_time + MEMORY_FAILURE_TIMEOUT
+        {
             if self.checks.allows_node(step, larger_worker) {
                 return self.abort_step(step, message);
             }
@@ -80,10 +93,10 @@ impl Progress {
             );
             return self.abort_step(step, &message);
         } else {
-            attempt.memory_failure_count += 1;
+            *failure_count = failure_count.saturating_add(1);
             // The retries must outlast a failed call to `larger_worker`, and the survey that names it.
-            if let Some(delay_count) = attempt.memory_failure_count.checked_sub(2) {
-                self.attempts.delay_step(step, self.dispatcher.now, delay_count);
+            if let Some(delay_count) = failure_count.checked_sub(2) {
+                self.attempts.delay_step(step, now, delay_count);
             }
         }
         self.retry_on_other_node(step, node);

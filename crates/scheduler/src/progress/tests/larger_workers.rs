@@ -1,6 +1,7 @@
 //! Steps that only one worker has the memory for.
 
 use super::*;
+use crate::Refusal;
 use std::time::Duration;
 
 const STEP: StepIndex = 0;
@@ -29,6 +30,11 @@ fn create_refusal(larger_worker: NodeIndex) -> StepResult {
     StepResult::ExceedsMemory { larger_worker, message: "too large".into() }
 }
 
+/// Names a larger worker that the run cannot use, for about 200 s.
+fn refuse_until_aborted(progress: &mut Progress) -> bool {
+    (0..200).any(|_| report_and_replan(progress, create_refusal(WORKER_COUNT)).is_none())
+}
+
 #[test]
 fn step_returns_to_the_larger_worker_after_each_retry_elsewhere() {
     for result in [StepResult::Unable, StepResult::TimedOut] {
@@ -46,10 +52,17 @@ fn step_returns_to_the_larger_worker_after_each_retry_elsewhere() {
 #[test]
 fn step_is_aborted_only_if_the_larger_worker_stays_unusable() {
     let mut progress = start_single_step();
-    assert!(
-        (0..20).any(|_| report_and_replan(&mut progress, create_refusal(WORKER_COUNT)).is_none())
-    );
+    assert!(refuse_until_aborted(&mut progress));
     assert!(progress.find_abort().is_some());
-    // The leader's survey can name a worker for a second after that has stopped.
-    assert!(progress.dispatcher.now > Duration::from_secs(2));
+    // A second large worker may be restarting.
+    assert!((60..62).contains(&progress.dispatcher.now.as_secs()));
+}
+
+#[test]
+fn step_waits_for_a_larger_worker_whose_disk_other_data_has_filled() {
+    for is_caused_by_job in [false, true] {
+        let mut progress = start_single_step();
+        progress.record_refusal(WORKER_COUNT, Some(Refusal::DiskFull { is_caused_by_job }));
+        assert_eq!(refuse_until_aborted(&mut progress), is_caused_by_job);
+    }
 }
