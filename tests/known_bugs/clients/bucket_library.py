@@ -21,13 +21,14 @@ def is_listening(port):
 
 
 @contextlib.contextmanager
-def serve_bucket(directory):
+def serve_bucket(directory, is_authenticated=True):
     """Yields a lazy dataset, and the keyword arguments for `s3://bucket`."""
     (directory / "server/bucket").mkdir(parents=True)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     command = ["rclone", "serve", "s3", directory / "server", f"--addr=127.0.0.1:{port}"]
-    with subprocess.Popen([*command, "--auth-key=test,test", "--config=", "-q"]) as process:
+    command += ["--auth-key=test,test"] * is_authenticated
+    with subprocess.Popen([*command, "--config=", "-q"]) as process:
         try:
             assert wait_until(lambda: is_listening(port), 30), "rclone does not listen"
             source = xr.Dataset({"days": (("lat", "lon"), VALUES)})

@@ -32,7 +32,8 @@ async fn count_published(cluster: &Cluster, numbers: Range<u64>) -> Vec<usize> {
 }
 
 /// Nodes 0 to 2 commit entries, and then nodes 2 to 4 commit others, with an old copy of disk 2.
-async fn check_divergence(seed: u64, entry_counts: [u64; 2], restart_counts: [u32; 2]) {
+/// Returns how many publications are lost.
+async fn check_divergence(seed: u64, entry_counts: [u64; 2], restart_counts: [u32; 2]) -> usize {
     let case = format!("seed {seed}, entries {entry_counts:?}, restarts {restart_counts:?}");
     let checkpoint_interval_bytes = if seed.is_multiple_of(2) { 8 << 10 } else { 16 << 20 };
     let tuning = Tuning { checkpoint_interval_bytes, ..Tuning::default() };
@@ -72,6 +73,14 @@ async fn check_divergence(seed: u64, entry_counts: [u64; 2], restart_counts: [u3
     assert!(outcomes.iter().any(|outcome| counts == *outcome), "{case}: {counts:?}");
     cluster.restart_all_nodes().await;
     assert_eq!(read_counts(&cluster).await, counts, "{case}");
+    earlier_count + later_count - counts[0][0] - counts[1][0]
+}
+
+/// An expected failure: see "Old copies" in `docs/control-log.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "committed entries are lost")]
+async fn committed_entries_survive_an_unnoticed_rollback() {
+    assert_eq!(check_divergence(0, [2, 2], [0, 0]).await, 0, "committed entries are lost");
 }
 
 #[tokio::test(start_paused = true)]
