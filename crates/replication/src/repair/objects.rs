@@ -11,7 +11,9 @@ use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
 use crate::quorum::split_by_size;
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
-use hashfold_model::{Handle, Hash, Map, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use hashfold_model::{
+    Handle, Hash, Map, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
+};
 use hashfold_store::Replica;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -206,13 +208,24 @@ impl<'a> Pass<'a> {
         loop {
             let revoked_hashes = self.revoked_replicas.iter().map(|replica| replica.handle.hash);
             self.state.collect_objects(revoked_hashes.collect()).await;
-            // A revoked copy that stays was granted again.
-            let replicas = self.revoked_replicas.drain(..).chain(self.failed_replicas.drain(..));
+            // A revoked copy that stays was granted again, or its collection was inconclusive.
             let find_replica =
                 |replica: Replica| self.state.store.find_replica(&replica.handle.hash);
-            let replicas: Vec<Replica> = replicas.filter_map(find_replica).collect();
-            // A handoff works only on misplaced copies, so its next pass is the retry.
-            let can_retry = !self.drops_copies && !replicas.is_empty() && !self.is_view_outdated();
+            let mut replicas =
+                Vec::from_iter(self.revoked_replicas.drain(..).filter_map(find_replica));
+            let failed_replicas = self.failed_replicas.drain(..).filter_map(find_replica);
+            // A handoff works only on misplaced copies, so its next pass is the retry. Only a draining
+            // node cannot keep revoked copies until their collection succeeds.
+            if self.drops_copies {
+                self.failure_count += failed_replicas.count() as u64;
+            } else {
+                replicas.extend(failed_replicas);
+            }
+            let member = self.router.view().find_member(self.state.local_index);
+            let is_draining = member.is_some_and(|member| member.role == MemberRole::Draining);
+            let can_retry = (!self.drops_copies || is_draining)
+                && !replicas.is_empty()
+                && !self.is_view_outdated();
             let Some(delay) = retry_delays.next().filter(|_| can_retry) else {
                 self.failure_count += replicas.len() as u64;
                 return;

@@ -3,10 +3,10 @@ use crate::objects::{ObjectRecord, Offer};
 use crate::records::Record;
 use crate::{Grant, GrantState, LocateError, ReplicationOptions, Tombstones, Unavailable};
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, Kind, Map, Object, TenantId, wire};
+use hashfold_model::{ClusterView, Hash, Kind, Map, MemberRole, Object, TenantId, wire};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Stands in for the control log. All tenants share its epoch.
 #[derive(Debug, Default)]
@@ -238,6 +238,21 @@ async fn repair_ends_although_revoked_copies_cannot_be_collected() {
         (0..4).all(|node| cluster.get_replication(node).get_health().pending_repair_count == 0)
     };
     cluster.wait_until("repair ends", is_repaired).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_although_revoked_copies_cannot_be_collected() {
+    let (cluster, log) = TombstoneLog::start_cluster(9);
+    let objects = create_placed_blobs(0..50);
+    cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+    log.add_tombstones(TENANT, &list_hashes(&objects));
+    for node in 6..9 {
+        cluster.crash_node(node);
+        cluster.set_up(node, false);
+    }
+    cluster.update_member(1, |member| member.role = MemberRole::Draining);
+    let draining = cluster.get_replication(1).wait_until_drained();
+    timeout(Duration::from_secs(600), draining).await.expect("the drain ends");
 }
 
 /// Stores copies of `blob` without a record, and has the sweep abandon and collect them. Returns the
