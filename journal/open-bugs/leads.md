@@ -5,7 +5,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 ## Possible wrong answers
 
 - In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
-  two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none.
+  two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
 - Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
@@ -35,8 +35,11 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
 - A streamed `to_zarr` with `_Unsigned` in its encoding raises `AttributeError`, because a lazy array has no `itemsize`.
+- The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - The lowest seed needs `admin-token` at every start.
-- After an upgrade, a segment of the earlier size may be too large to compact on a small disk.
+- A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
+  release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
+- Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
 
 ## Not tested
 

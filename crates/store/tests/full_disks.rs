@@ -94,6 +94,21 @@ async fn removing_a_part_of_each_segment_frees_space_on_a_full_disk() {
     }
 }
 
+/// An expected failure: `journal/open-bugs/upgraded-disk-frees-no-space.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no space is freed")]
+async fn removal_frees_space_in_a_segment_that_is_larger_than_the_reserve() {
+    let process = Process::new(0);
+    let store = open_store(&process, "objects");
+    let objects = Vec::from_iter(generate_blobs(0, SMALL_BYTES).take(750));
+    store.insert_durable(objects.iter().map(|object| (object.clone(), 0)).collect()).await.unwrap();
+    process.disk.set_capacity(Some(CAPACITY_BYTES));
+    let removed = objects.iter().enumerate().filter(|(index, _)| index % 3 > 0);
+    store.remove_objects(&Vec::from_iter(removed.map(|(_, object)| object.handle().hash))).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+    assert!(get_free_bytes(&process) > CAPACITY_BYTES / 2, "no space is freed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_cache_is_evicted_when_another_file_takes_the_reserve() {
     let process = create_process();
