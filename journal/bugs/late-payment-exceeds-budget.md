@@ -2,7 +2,7 @@
 
 ## Found by
 
-Simulation seed 41002257 on ce44c10.
+Simulation seeds 41002257, 41009431 and 41012368 on ce44c10.
 
 ## Symptom
 

@@ -40,6 +40,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
   release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
 - Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
+- `upload` may skip a directory whose entry was once removed, was stored again, and then lost its record but not its last copy. It uses
+  the confirmation that [misled `wait`](../bugs/wait-misses-entry-with-tombstone.md).
 
 ## Not tested
 

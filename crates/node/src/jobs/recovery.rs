@@ -77,7 +77,10 @@ impl Jobs {
         }
         let (computations, hashes): (Set<Hash>, Vec<Hash>) = iterate_values(&report).unzip();
         let stored_hashes = self.replication.find_stored_objects(tenant, &hashes, true).await;
-        if hashes.iter().all(|hash| stored_hashes.contains(hash)) {
+        // The confirmation does not restore the lost grant of an entry that has a tombstone.
+        if hashes.iter().all(|hash| stored_hashes.contains(hash))
+            && self.replication.are_closures_readable(tenant, &hashes).await
+        {
             return Ok(report);
         }
         let Description { graph, hashes } = match description {

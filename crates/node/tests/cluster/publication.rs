@@ -244,3 +244,17 @@ async fn the_removed_report_of_a_failed_job_is_stored_again() {
     let Attachment::Stored(report) = end.report else { panic!("the report is inline") };
     assert!(is_readable(node, report.hash).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn wait_stores_an_entry_again_that_has_a_tombstone_and_no_later_grant() {
+    let mut cluster = Cluster::start(5).await;
+    let (_, shared, mut lines) = run_earlier_job(&mut cluster).await;
+    lines.push(create_directory_step());
+    let job = cluster.run_checked(&lines).await.status.job;
+    let node = cluster.get_gateway();
+    // This is the state of an entry that was removed, was stored again, and then lost its record.
+    commit_unchecked_removal(node, shared.hash, Vec::new(), async {}).await;
+    assert!(!is_readable(node, shared.hash).await);
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    assert!(is_readable(node, shared.hash).await);
+}
