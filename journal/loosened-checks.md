@@ -29,7 +29,6 @@ The simulation also keeps the lost nodes running while it checks reclamation.
 | Without packs, a finished job's outputs are not required after a disk change and a minority's loss. | The two together can take all three replicas. Seed 23001192 lost three of five disks that way. |
 | With packs, they are not required if the lost and the unrepaired disks are half of the voters or more. | Packs survive a minority. Seed 25001723 lost three of seven nodes 1 s after a fourth disk was emptied. |
 | A cluster with fewer than five founders gets no fault until the ledger lists every node. | It starts as a development cluster, whose records may have one copy. Without the wait, 2 of 1,500 seeds lost the founder, and a deleted object stayed `unavailable`. |
-| A finished job's outputs are required only once the lost nodes are marked down or admitted again. | Recovery starts then. In seed 23005085, `wait` preceded that by 17 ms and recomputed nothing. A later `wait` does. |
 | Reclamation waits for abandoned requests. | An upload without a reply may take effect at any time. |
 | The client uploads again if a deletion takes an input or an entry. | A concurrent deletion may refuse a job or a tree. The checker rejects the refusal of an object that had to be readable. |
 | A disk is rolled back only while the other nodes are reachable. | No protocol survives otherwise, as [the limits](../docs/guarantees.md#limits) say. |

@@ -17,7 +17,6 @@ use hashfold_oracle::{Expectation, Interval};
 use std::sync::Arc;
 use std::time::Duration;
 
-const DETECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the audit waits for a report that no promise covers.
 const UNPROMISED_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -170,14 +169,6 @@ impl Audit {
         let finished_at = self.cluster.convert_timestamp(finished_at_ms);
         let is_intact = self.keeps_replicas() || is_new || finished_at > self.loss.detected_at;
         if is_intact || is_covered {
-            if !is_intact {
-                // Recovery starts once the lost nodes are marked down. A full disk may never be.
-                wait_until(DETECTION_TIMEOUT, || self.is_detected(&self.loss.lost_nodes)).await;
-                // An emptied disk is noticed when its node is admitted again.
-                if self.loss.is_replaced {
-                    self.injector.wait_for_members().await;
-                }
-            }
             for answer in self.client.wait_for_outputs(job).await.map_err(create_violation)? {
                 let is_released = self.cluster.checker.may_be_released(tenant, id);
                 if let (AnswerStatus::Ok(handle), false) = (answer.status, is_released) {
