@@ -107,7 +107,6 @@ impl Control {
         crate::rollback::register_handlers(&shared);
 
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
-        crate::relocation::register_handlers(&control);
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
         tasks.spawn(control.clone().record_rollbacks());

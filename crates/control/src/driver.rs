@@ -212,11 +212,10 @@ impl Supervisor {
                     tracing::warn!("the control log is stale; joining with a new ID");
                     *shared.surveyed_membership.lock() = state.membership.clone();
                     shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    let mut survey = Survey::new(shared, disk, reporter, seeds.clone());
-                    if create_relocation_check(state).has_member_moved(reporter, &mut survey).await
-                    {
+                    if create_relocation_check(state).has_member_moved(reporter).await {
                         break;
                     }
+                    let mut survey = Survey::new(shared, disk, reporter, seeds.clone());
                     let membership = tokio::select! {
                         biased;
                         admission = self.wait_for_admission(random.random(), random) => {

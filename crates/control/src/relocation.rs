@@ -3,38 +3,16 @@
 //! Both have the same incarnation, so peers cannot tell them apart, and send their consensus messages
 //! to only one. The outdated machine therefore asks for its member's address with calls.
 
-use crate::Control;
-use crate::rollback::{Survey, fetch_rollback_status};
+use crate::rollback::fetch_rollback_status;
 use crate::shared::Shared;
 use crate::state::Membership;
 use hashfold_model::NodeIndex;
-use hashfold_transport::{Lane, Rpc};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::{future::pending, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
-const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Asks a peer to complete a read barrier. Its lease can outlast its majority.
-#[derive(Serialize, Deserialize)]
-struct ConfirmMajority;
-
-impl Rpc for ConfirmMajority {
-    const METHOD: u16 = 105;
-    const LANE: Lane = Lane::Small;
-    type Reply = bool;
-}
-
-pub fn register_handlers(control: &Control) {
-    let node = control.clone();
-    control.shared.transport.register(move |_, _: ConfirmMajority| {
-        let node = node.clone();
-        async move { node.wait_for_read_barrier().await.is_ok() }
-    });
-}
 
 pub struct RelocationCheck<'a> {
     shared: &'a Shared,
@@ -92,41 +70,20 @@ impl<'a> RelocationCheck<'a> {
         pending().await
     }
 
-    /// Whether the member has left this machine since its outdated disk was written, and the cluster
-    /// can do without that disk. Otherwise the disk counts as a restored backup. `reporter` is the
-    /// peer that found it outdated.
-    pub async fn has_member_moved(mut self, reporter: NodeIndex, survey: &mut Survey<'_>) -> bool {
+    /// Whether the member has left this machine since its outdated disk was written. Otherwise that
+    /// disk is a restored backup. `reporter` is the peer that found it outdated.
+    pub async fn has_member_moved(mut self, reporter: NodeIndex) -> bool {
         if self.peers.is_empty() || self.find_other_address(&self.membership).is_some() {
             return false;
         }
         self.peers.push_front(reporter);
-        let (transport, mut has_successor) = (&self.shared.transport, false);
-        loop {
-            let mut probed_addresses = BTreeSet::new();
-            for node in self.peers.clone() {
-                match self.query_next_peer().await {
-                    Some((Some(address), has_lease)) => {
-                        has_successor = true;
-                        if probed_addresses.insert(address.clone())
-                            && transport.has_duplicate_process(address).await
-                            || has_lease && self.confirm_majority(node).await
-                        {
-                            return true;
-                        }
-                    }
-                    Some((None, true)) => return false,
-                    _ => {}
-                }
+        for _ in 0..self.peers.len() {
+            match self.query_next_peer().await {
+                Some((Some(_), _)) => return true,
+                Some((None, true)) => break,
+                _ => {}
             }
-            // A majority that is only down must not admit this disk in place of its successor.
-            if !has_successor || survey.find_rolled_back_majority().await.is_some() {
-                return false;
-            }
-            sleep(MAJORITY_TIMEOUT).await;
         }
-    }
-
-    async fn confirm_majority(&self, node: NodeIndex) -> bool {
-        self.shared.transport.call(node, ConfirmMajority, MAJORITY_TIMEOUT).await.unwrap_or(false)
+        false
     }
 }

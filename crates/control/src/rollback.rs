@@ -92,23 +92,13 @@ impl<'a> Survey<'a> {
     pub async fn wait_for_rolled_back_majority(&mut self) -> Arc<Membership> {
         let mut confirmed_version = None;
         loop {
-            let membership = self.find_rolled_back_majority().await;
-            let version = membership.as_ref().map(|membership| membership.version);
-            if let Some(membership) = membership.filter(|_| version == confirmed_version) {
+            let membership = self.shared.surveyed_membership.lock().clone();
+            let Some(is_confirmed) = self.run_round(&membership).await else { continue };
+            if is_confirmed && confirmed_version == Some(membership.version) {
                 return membership;
             }
-            confirmed_version = version;
+            confirmed_version = is_confirmed.then_some(membership.version);
             tokio::time::sleep(SURVEY_INTERVAL).await;
-        }
-    }
-
-    /// Returns the newest membership if one round finds a rolled-back majority in it.
-    pub async fn find_rolled_back_majority(&mut self) -> Option<Arc<Membership>> {
-        loop {
-            let membership = self.shared.surveyed_membership.lock().clone();
-            if let Some(is_confirmed) = self.run_round(&membership).await {
-                return is_confirmed.then_some(membership);
-            }
         }
     }
 

@@ -140,62 +140,6 @@ fn a_replaced_machine_does_not_take_its_index_back_while_the_replacement_is_down
     assert_eq!(incarnations, [1, 1]);
 }
 
-/// Continues a node on another machine, and leaves its data directory behind.
-fn move_node(cluster: &Cluster, index: u32) -> OtherMachine {
-    wait_until_ok_to_stop(cluster);
-    cluster.kill_nodes(&[index as _]);
-    let copy = cluster.workspace.get_path(format!("other-machine-{index}"));
-    copy_directory(cluster.get_node(index as _).data_directory.as_ref(), &copy);
-    let successor = OtherMachine::start(cluster, index);
-    successor.wait_until_ready();
-    wait_until("the new address", || {
-        find_member(cluster, index.into()).unwrap()["endpoint"] == successor.get_endpoint()
-    });
-    successor
-}
-
-fn spawn_launcher(cluster: &Cluster, index: &str) -> Child {
-    let mut command = cluster.create_command(&["cluster", "start-node", index]);
-    command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
-}
-
-#[test]
-fn old_machines_restore_a_majority_whose_successors_are_lost() {
-    let cluster = Cluster::start(3);
-    let mut hashes = put_blobs(&cluster, 0, 0..10);
-    let successors = [2, 1].map(|index| move_node(&cluster, index));
-    hashes.extend(put_blobs(&cluster, 0, 10..20));
-    wait_until_ok_to_stop(&cluster);
-    drop(successors);
-    // Node 0 still has its lease.
-    for mut launcher in ["1", "2"].map(|index| spawn_launcher(&cluster, index)) {
-        assert!(launcher.wait().unwrap().success());
-    }
-    wait_until_ok_to_stop(&cluster);
-    assert_readable(&cluster, 0, &hashes);
-}
-
-#[test]
-fn an_old_machine_stays_out_if_the_majority_returns_without_its_successor() {
-    let cluster = Cluster::start(3);
-    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
-    let successor = move_node(&cluster, 2);
-    wait_until_ok_to_stop(&cluster);
-    drop(successor);
-    cluster.kill_nodes(&[1]);
-    let mut launcher = spawn_launcher(&cluster, "2");
-    let has_logged =
-        |text| std::fs::read_to_string(directory.get_log_path(2)).unwrap().contains(text);
-    let is_retired = || has_logged("has continued at another address");
-    wait_until("the survey", || has_logged("a voter does not answer") || is_retired());
-    assert!(!is_retired());
-    cluster.expect_success(&["cluster", "start-node", "1"]);
-    let get_incarnation = || find_member(&cluster, 2).unwrap()["incarnation"].clone();
-    wait_until("the retirement or the admission", || is_retired() || get_incarnation() != 0);
-    launcher.kill().and_then(|()| launcher.wait()).unwrap();
-    assert_eq!(get_incarnation(), 0);
-}
-
 #[test]
 fn an_old_machine_stays_out_after_its_data_directory_has_moved() {
     for is_successor_running in [true, false] {
@@ -230,6 +174,54 @@ fn an_old_machine_stays_out_after_its_data_directory_has_moved() {
         wait_until_ok_to_stop(&cluster);
         assert_eq!(get_member()["endpoint"], endpoint);
     }
+}
+
+/// Continues a node on another machine, and leaves its data directory behind.
+fn move_node(cluster: &Cluster, index: u32) -> OtherMachine {
+    wait_until_ok_to_stop(cluster);
+    cluster.kill_nodes(&[index as _]);
+    let copy = cluster.workspace.get_path(format!("other-machine-{index}"));
+    copy_directory(cluster.get_node(index as _).data_directory.as_ref(), &copy);
+    let successor = OtherMachine::start(cluster, index);
+    successor.wait_until_ready();
+    wait_until("the new address", || {
+        find_member(cluster, index.into()).unwrap()["endpoint"] == successor.get_endpoint()
+    });
+    successor
+}
+
+#[test]
+fn old_machines_do_not_displace_stopped_successors() {
+    let cluster = Cluster::start(3);
+    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    let has_logged =
+        |node, text| std::fs::read_to_string(directory.get_log_path(node)).unwrap().contains(text);
+    let successors = [1, 2].map(|index| move_node(&cluster, index));
+    cluster.create_token("tenant", "submitter");
+    let hashes = put_blobs(&cluster, 0, 0..10);
+    wait_until_ok_to_stop(&cluster);
+    drop(successors);
+
+    let launchers = [1, 2].map(|node| {
+        let mut command = cluster.create_command(&["cluster", "start-node", &node.to_string()]);
+        let launcher = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("the report of the old disk", || has_logged(node, "the control log is stale"));
+        launcher
+    });
+    let is_retired = |node| has_logged(node, "has continued at another address");
+    let is_restored = |node| has_logged(node, "restored from old copies");
+    wait_until("the old machines to retire their disks or to continue with them", || {
+        [1, 2].into_iter().all(is_retired) || [1, 2].into_iter().any(is_restored)
+    });
+    for mut launcher in launchers {
+        launcher.kill().and_then(|()| launcher.wait()).unwrap();
+    }
+    assert_eq!([1, 2].map(is_restored), [false, false]);
+
+    let successors = [1, 2].map(|index| OtherMachine::start(&cluster, index));
+    successors.iter().for_each(OtherMachine::wait_until_ready);
+    wait_until_ok_to_stop(&cluster);
+    assert_readable(&cluster, 0, &hashes);
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {
