@@ -14,12 +14,12 @@ The output was renamed over the path, and the descriptor kept the earlier inode.
 
 ## Fix
 
-If the writing process has the file open for writing, and HDF5 holds no lock on it, the earlier inode gets a copy of the published output
-and is renamed back. The path names a whole file throughout.
+If the writing process has the file open for writing, [it is empty](netcdf-write-overwrites-open-file.md), and HDF5 holds no lock on it,
+the earlier inode gets a copy of the published output and is renamed back. The path names a whole file throughout.
 
 ## Test
 
-`test_open_temporary_file_has_each_netcdf_output` in `python/tests/test_output.py`.
+`test_empty_temporary_file_has_the_netcdf_output` in `python/tests/test_output.py`.
 
 ## Cost
 

@@ -189,22 +189,40 @@ def test_netcdf_write_keeps_links_modes_and_variables(lazy: xr.Dataset, tmp_path
     xr.testing.assert_equal(xr.load_dataset(path), SERIES)
 
 
-def test_open_temporary_file_has_each_netcdf_output(lazy: xr.Dataset, tmp_path: Path) -> None:
+def test_empty_temporary_file_has_the_netcdf_output(lazy: xr.Dataset, tmp_path: Path) -> None:
     with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
-        writes: Any = [("tas", "w", ["tas"]), ("pr", "a", ["tas", "pr"]), ("pr", "w", ["pr"])]
-        for name, mode, names in writes:
-            lazy[[name]].to_netcdf(file.name, mode=mode)
-            file.seek(0)
-            assert file.read() == Path(file.name).read_bytes()
-            xr.testing.assert_equal(xr.load_dataset(file.name), SERIES[names])
         with pytest.raises(ValueError, match="unexpected encoding"):
             lazy.to_netcdf(file.name, encoding={"tas": {"unknown": 1}})
+        lazy.to_netcdf(file.name)
+        assert file.read() == Path(file.name).read_bytes()
         assert os.path.samestat(os.fstat(file.fileno()), os.stat(file.name))
+        xr.testing.assert_equal(xr.load_dataset(file.name), SERIES)
         # A reader's file is not overwritten.
         with netCDF4.Dataset(file.name) as reader:
             (lazy[["pr"]] + 1).to_netcdf(file.name)
             np.testing.assert_array_equal(reader["pr"][:], SERIES.pr)
     assert not list(tmp_path.iterdir())
+
+
+def test_earlier_netcdf_writer_does_not_change_the_output(lazy: xr.Dataset, tmp_path: Path) -> None:
+    # The classic format takes no file lock.
+    options: Any = {"path": tmp_path / "output.nc", "format": "NETCDF3_64BIT", "engine": "netcdf4"}
+    lazy.to_netcdf(**options)
+    with netCDF4.Dataset(options["path"], "a") as writer:
+        writer["tas"][0] = 99
+        (lazy + 1).to_netcdf(**options)
+    xr.testing.assert_equal(xr.load_dataset(options["path"]), SERIES + 1)
+
+
+@pytest.mark.parametrize("contents", [b"", b"earlier"])
+def test_hard_link_of_an_open_file_keeps_its_contents(
+    lazy: xr.Dataset, tmp_path: Path, contents: bytes
+) -> None:
+    (path := tmp_path / "output.nc").write_bytes(contents)
+    os.link(path, tmp_path / "link")
+    with path.open("r+b"):
+        lazy.to_netcdf(path)
+    assert (tmp_path / "link").read_bytes() == contents
 
 
 @pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])

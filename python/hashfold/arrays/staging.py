@@ -170,10 +170,13 @@ def read_file_identity(path: Path) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def has_writable_descriptor(path: Path) -> bool:
-    """Whether this process has the file `path` open for writing, and HDF5 does not use it."""
+def is_open_empty_file(path: Path) -> bool:
+    """Whether `path` is empty, has one link, and is open for writing here, but not by HDF5."""
     with contextlib.suppress(OSError), path.open("rb") as stream:
         status = os.fstat(stream.fileno())
+        # A reader or a writer of earlier contents need not hold a lock.
+        if status.st_size > 0 or status.st_nlink > 1:
+            return False
         for descriptor in map(int, os.listdir("/dev/fd")):
             with contextlib.suppress(OSError):
                 access_mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
@@ -207,7 +210,7 @@ def keep_inode(path: Path) -> Iterator[None]:
 def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
     """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
     with lock_output(path), contextlib.ExitStack() as stack:
-        if has_writable_descriptor(path):
+        if is_open_empty_file(path):
             stack.enter_context(keep_inode(path))
         if keeps_contents and path.exists():
             try:
