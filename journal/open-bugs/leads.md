@@ -10,7 +10,9 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
   `TMPDIR`s share no lock, and the second of two writers that create one store may replace the root's attributes.
-- Two concurrent `to_zarr(mode="w")` of one bucket store use the same keys, so the one that fails may delete the other's chunks.
+- Two writers that create or replace one array in a bucket use the same keys, so they may mix values, and one that fails may delete the
+  other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
+  and its group named by different URLs, or a new variable with `mode="a"`.
 - If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
 - `mask_and_scale=False` skips the refusal of a partly written NetCDF variable without a fill value.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.

@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 import errno
+import fcntl
 import itertools
 import shutil
 import threading
@@ -410,8 +411,10 @@ def test_killed_rewrite_of_a_group_leaves_one_version_for_the_root(
     first_key = separator.join(["c", "0", "0"] if zarr_format == 3 else ["0", "0"])
     fsspec.filesystem("memory").rm(f"{store}/a/counts/{first_key}")
     for _ in interrupt_each_change(store, lambda: write_group(1, store + suffix, group=group)):
-        root = zarr.open_group(store, mode="r")
-        names = [name for name in earlier if f"a/{name}" in root]
+        root = zarr.open_group(store, mode="r", use_consolidated=True if suffix else None)
+        # Only a write by the root's URL removes its consolidated metadata, and then the arrays.
+        is_consolidated = root.metadata.consolidated_metadata is not None
+        names = [name for name in earlier if is_consolidated or f"a/{name}" in root]
         offsets = [read_offsets(root[f"a/{name}"], earlier[name]) for name in names]
         assert set().union(*offsets) in (set(), {0}, {1})
         write_group(1, store + suffix, group=group)
@@ -470,3 +473,35 @@ def test_killed_rewrite_and_its_killed_repetition_leave_one_version(
                 (lazy + 2).to_zarr(store, **options)
         check_single_version(store, group)
     xr.testing.assert_equal(load_store(store, group=group, consolidated=True), SERIES + 1)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("mode", ["w", "w-", None])
+def test_failed_write_keeps_the_chunks_of_a_concurrent_one(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, mode: Any
+) -> None:
+    finish_writes, flock = zarr_output.ZarrWriter.finish_writes, fcntl.flock
+    is_blocked_or_done, futures = threading.Event(), []
+
+    def report_blocked_lock(stream: Any, operation: int) -> None:
+        try:
+            flock(stream, operation | fcntl.LOCK_NB)
+        except BlockingIOError:
+            is_blocked_or_done.set()
+            flock(stream, operation)
+
+    def fail_after_other_write(_: Any) -> None:
+        monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", finish_writes)
+        futures.append(pool.submit(lambda: (lazy + 1).to_zarr(store, mode=mode)))
+        futures[0].add_done_callback(lambda _: is_blocked_or_done.set())
+        assert is_blocked_or_done.wait(timeout=300)
+        raise hashfold.UnavailableError("injected failure")
+
+    if mode == "w":
+        lazy.to_zarr(store)
+    monkeypatch.setattr(fcntl, "flock", report_blocked_lock)
+    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", fail_after_other_write)
+    with ThreadPoolExecutor(1) as pool, pytest.raises(hashfold.UnavailableError):
+        (lazy + 2).to_zarr(store, mode=mode)
+    futures[0].result()
+    xr.testing.assert_equal(load_store(store), SERIES + 1)

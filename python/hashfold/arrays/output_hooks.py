@@ -441,6 +441,7 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
         storage_options,
         url if is_streamed else None,
         writes_all_chunks,
+        options.get("mode") in ("w", "w-", None) and options.get("region") is None,
     )
     # An append's chunks depend on the store's length.
     if options.get("append_dim") is None:
@@ -455,13 +456,15 @@ def write_staged_store(
     storage_options: Any,
     direct_url: str | None,
     writes_all_chunks: bool,
+    creates_group: bool,
     holds_lock: bool,
 ) -> Any:
-    """Without `holds_lock`, other writers are excluded only from the commit."""
+    """Without `holds_lock`, other writers may be excluded only from the commit."""
     store, path = zarr_output.stage_store(target, storage_options)
     writer = None
     try:
-        if holds_lock:
+        # Two writers that create one group in a bucket would write and delete the same keys.
+        if holds_lock or (creates_group and store.writes_chunks_early):
             store.lock_target()
         writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
         with set_variable(zarr_output.current_writer, writer):

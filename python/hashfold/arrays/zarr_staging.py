@@ -145,6 +145,8 @@ class StagedStore(Store):
     """Reads as `target` would after the changes. `directory` holds them, and the backups."""
 
     supports_writes = supports_deletes = supports_listing = True
+    # Whether new chunks reach a target that other processes share before the commit.
+    writes_chunks_early = False
 
     def __init__(self, target: Store, directory: Path) -> None:
         super().__init__()
@@ -544,6 +546,7 @@ class StagedObjectStore(StagedStore):
 
     def __init__(self, target: Store) -> None:
         super().__init__(target, Path(tempfile.mkdtemp(prefix="hashfold-")))
+        self.writes_chunks_early = isinstance(target, FsspecStore)
         self._backups = sync(LocalStore.open(self._directory / "earlier"))
         # The keys that the target had under `_listed_prefixes`.
         self._listed_prefixes: set[str] = set()
