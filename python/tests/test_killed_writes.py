@@ -6,6 +6,7 @@ import errno
 import fcntl
 import itertools
 import shutil
+import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +21,7 @@ import pytest
 import test_output
 import xarray as xr
 import zarr
-from hashfold.arrays import staging, transactions, zarr_output
+from hashfold.arrays import staging, transactions, zarr_output, zarr_staging
 from test_output import (
     CHUNK_ENCODING,
     SERIES,
@@ -505,3 +506,29 @@ def test_failed_write_keeps_the_chunks_of_a_concurrent_one(
         (lazy + 2).to_zarr(store, mode=mode)
     futures[0].result()
     xr.testing.assert_equal(load_store(store), SERIES + 1)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, is_failing: bool
+) -> None:
+    states, publish_keys = [], zarr_staging.StagedObjectStore._publish_keys
+
+    def signal_and_publish(staged_store: Any, keys: Any) -> None:
+        if "zarr.json" in keys:
+            signal.raise_signal(signal.SIGTERM)
+            if is_failing:
+                raise hashfold.UnavailableError("injected failure")
+        publish_keys(staged_store, keys)
+
+    lazy.to_zarr(store)
+    monkeypatch.setattr(zarr_staging.StagedObjectStore, "_publish_keys", signal_and_publish)
+    handler = signal.signal(signal.SIGTERM, lambda *_: states.append(load_store(store)))
+    try:
+        with contextlib.suppress(hashfold.UnavailableError):
+            (lazy + 1).to_zarr(store, mode="w")
+    finally:
+        signal.signal(signal.SIGTERM, handler)
+    assert len(states) == 1
+    xr.testing.assert_equal(states[0], SERIES if is_failing else SERIES + 1)

@@ -564,6 +564,8 @@ class StagedObjectStore(StagedStore):
         self._overwritten_keys: Set[str] = set()
         # The chunks of a replaced group that may be placeholders.
         self._group_keys: Set[str] = set()
+        # Open from the removal of the earlier metadata until the commit or the undo is complete.
+        self._signal_deferral = contextlib.ExitStack()
         self._invalidate_listings()
 
     @contextlib.contextmanager
@@ -776,6 +778,7 @@ class StagedObjectStore(StagedStore):
                 key for key in keys if is_under(key, self._described_paths) and not is_metadata(key)
             }
         elif reused_keys or (earlier_metadata and isinstance(self.target, FsspecStore)):
+            self._signal_deferral.enter_context(defer_termination())
             # No reader must decode new chunks by earlier metadata, or find arrays of both writes.
             changed_keys |= self._remove_consolidated_metadata(self._staged_keys - cleared_keys)
             removed_metadata, changed_keys = earlier_metadata, changed_keys | earlier_metadata
@@ -801,8 +804,13 @@ class StagedObjectStore(StagedStore):
         unused_keys = cleared_keys - own_keys - replaced_keys - earlier_metadata
         self._created_keys, self._changed_keys, self._overwritten_keys = set(), set(), set()
         self._group_keys = set()
+        self._signal_deferral.close()
         self._discard_chunks(unused_keys)
         self._invalidate_listings()
+
+    def abort_changes(self) -> None:
+        with self._signal_deferral:
+            super().abort_changes()
 
     def _restore_key(self, key: str) -> None:
         if not self._is_backup_equal(self.target, key):
