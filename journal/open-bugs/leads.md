@@ -13,6 +13,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Two writers that create or replace one array in a bucket use the same keys, so they may mix values, and one that fails may delete the
   other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
   and its group named by different URLs, or a new variable with `mode="a"`.
+- A killed append can leave a wholly new static variable beside the earlier length.
+- A download replaces a file that has the ACL `group::---, mask::rw-` with one of mode 0660 and no ACL, so its group may write.
 - If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
 - `mask_and_scale=False` skips the refusal of a partly written NetCDF variable without a fill value.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
@@ -38,6 +40,11 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
 - A streamed `to_zarr` with `_Unsigned` in its encoding raises `AttributeError`, because a lazy array has no `itemsize`.
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
+- In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
+  `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.
+- After zarr-python sets a whole chunk of strings to `""`, opening the store is refused until its manifest is deleted.
+- `to_zarr` to a bucket raises after its commit if it cannot discard the earlier chunks. On rclone, a rewrite with fewer dimensions can
+  fail with a 500, probably because the keys `0` and `0/0` conflict.
 - The lowest seed needs `admin-token` at every start.
 - A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
   release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
