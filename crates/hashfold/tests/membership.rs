@@ -336,7 +336,13 @@ fn a_cluster_that_is_restored_from_backups_serves_their_data() {
             wait_until("the report of the loss", || {
                 let output = ask();
                 assert_ne!(output.status, Some(0));
-                String::from_utf8_lossy(&output.stdout).contains("lost all their holders")
+                let Some(verdict) = output.parse_records().pop() else { return false };
+                let reasons = verdict["reasons"].as_array().unwrap();
+                let has_reason = |text| reasons.iter().any(|r| r.to_string().contains(text));
+                // Missing objects are counted after the repair, so no other reason may remain.
+                let is_settled = reasons.iter().all(|r| r.to_string().contains("acknowledge-loss"));
+                assert!(!(is_settled && has_reason("no copy")), "{verdict}");
+                is_settled && has_reason("lost all their holders")
             });
             wait_until("the acknowledgement", || {
                 cluster.run_on_node(0, &["cluster", "acknowledge-loss"]).status == Some(0)
