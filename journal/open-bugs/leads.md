@@ -18,6 +18,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
 - `mask_and_scale=False` skips the refusal of a partly written NetCDF variable without a fill value.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
+- After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
+  ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 
 ## Hangs, refusals and costs
 
@@ -51,6 +53,11 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
 - `upload` may skip a directory whose entry was once removed, was stored again, and then lost its record but not its last copy. It uses
   the confirmation that [misled `wait`](../bugs/wait-misses-entry-with-tombstone.md).
+- After a rolling restore, a node that is killed with its rollback markers and returns after `acknowledge-loss` causes a second loss
+  report (2 of 2 runs, cause not isolated).
+- With 1,500 lost epochs, 7 of 16 parallel deletions got 503 "removals overtook the request 256 times", and their retries succeeded.
+  Deletions that share an `?epoch=` from before the first skip of lost epochs report `kept` until they use a new one.
+- In one of two runs, a node had not rejoined two moved nodes 40 s after a partition ended, while their retired old machines ran.
 
 ## Not tested
 

@@ -62,28 +62,32 @@ async fn a_restored_rolling_backup_reports_its_losses() {
     }
 }
 
+/// Uploads `objects` after five removals, which an unnoticed rollback then takes from the log.
+async fn upload_in_lost_epoch(cluster: &mut Cluster, objects: &[Object]) {
+    (2..5).for_each(|node| cluster.crash_node(node));
+    let snapshot = cluster.get_disk(2).take_snapshot();
+    cluster.start_node(2).await;
+    sleep(Duration::from_secs(10)).await;
+    for index in 0..5 {
+        let node = cluster.get_gateway();
+        delete_object(node, put_objects(node, &[Object::from_blob(index.to_string())]).await).await;
+    }
+    put_objects(cluster.get_gateway(), objects).await;
+    (0..3).for_each(|node| cluster.crash_node(node));
+    cluster.get_disk(2).roll_back(&snapshot);
+    // The second restart gives the shorter log the later term.
+    for nodes in [2..5, 2..5, 0..5] {
+        restart_nodes(cluster, nodes).await;
+        sleep(Duration::from_secs(100)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn uploads_from_epochs_that_the_log_has_lost_can_be_deleted() {
     let objects = create_directory(&[Object::from_blob("a")]);
     for object in &objects {
         let mut cluster = Cluster::start(5).await;
-        (2..5).for_each(|node| cluster.crash_node(node));
-        let snapshot = cluster.get_disk(2).take_snapshot();
-        cluster.start_node(2).await;
-        sleep(Duration::from_secs(10)).await;
-        for index in 0..5 {
-            let node = cluster.get_gateway();
-            delete_object(node, put_objects(node, &[Object::from_blob(index.to_string())]).await)
-                .await;
-        }
-        put_objects(cluster.get_gateway(), &objects).await;
-        (0..3).for_each(|node| cluster.crash_node(node));
-        cluster.get_disk(2).roll_back(&snapshot);
-        // The second restart gives the shorter log the later term.
-        for nodes in [2..5, 2..5, 0..5] {
-            restart_nodes(&mut cluster, nodes).await;
-            sleep(Duration::from_secs(100)).await;
-        }
+        upload_in_lost_epoch(&mut cluster, &objects).await;
         let (node, hash) = (cluster.get_gateway(), object.handle().hash);
         assert_eq!(node.retention.read_removal_epoch(TENANT).await.unwrap(), 0);
         assert!(is_readable(node, hash).await);
@@ -94,5 +98,28 @@ async fn uploads_from_epochs_that_the_log_has_lost_can_be_deleted() {
         put_objects(node, &objects).await;
         node.retention.delete_uploads(TENANT, vec![hash], false, Some(0)).await.unwrap();
         assert!(is_readable(node, hash).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_deletion_spares_an_upload_from_an_epoch_that_the_log_has_lost() {
+    let objects = [Object::from_blob("a")];
+    let hash = objects[0].handle().hash;
+    // The deletion of an absent object leaves no tombstone.
+    for is_present in [true, false] {
+        let mut cluster = Cluster::start(5).await;
+        let node = cluster.get_gateway();
+        if is_present {
+            put_objects(node, &objects).await;
+        }
+        node.retention.delete_uploads(TENANT, vec![hash], false, Some(0)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        upload_in_lost_epoch(&mut cluster, &objects).await;
+        let node = cluster.get_gateway();
+        assert_eq!(node.retention.read_removal_epoch(TENANT).await.unwrap(), 1);
+        put_objects(node, &objects).await;
+        node.retention.delete_uploads(TENANT, vec![hash], false, Some(0)).await.unwrap();
+        assert!(is_readable(node, hash).await);
+        assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
     }
 }

@@ -41,7 +41,7 @@ pub(super) struct RootSearch<'a> {
     purpose: &'a Purpose,
     /// An upload of a later epoch is concurrent with this removal.
     initial_epoch: u64,
-    /// The epochs of grants from log entries that a rollback has lost. They precede this removal.
+    /// The epochs of grants from log entries that a rollback has lost. They precede this attempt.
     pub lost_epochs: Map<Hash, u64>,
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
@@ -116,7 +116,7 @@ impl<'a> RootSearch<'a> {
                 Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
                 Purpose::Deletion { max_epoch, .. }
                     if object.get_grant().get_sending_epoch()
-                        > Some(max_epoch).max(self.lost_epochs.get(hash).copied()) =>
+                        > Some(self.get_max_deletable_epoch(hash, max_epoch)) =>
                 {
                     false
                 }
@@ -179,6 +179,15 @@ impl<'a> RootSearch<'a> {
             }
         }
         Ok(verdict)
+    }
+
+    /// The latest upload of `hash` that a deletion gives up. Once `max_epoch` has ended, another
+    /// attempt may have been confirmed, and an upload of a lost epoch may have followed it.
+    fn get_max_deletable_epoch(&self, hash: &Hash, max_epoch: u64) -> u64 {
+        match self.lost_epochs.get(hash) {
+            Some(lost_epoch) if max_epoch >= self.initial_epoch => max_epoch.max(*lost_epoch),
+            _ => max_epoch,
+        }
     }
 
     /// Whether a silent node may have the record of a failed upload, which this deletion must revoke.
