@@ -26,3 +26,4 @@ The cases "ufunc with dtype" to "stack" and "float factor" to "concatenate" in `
 
 These functions take one or two more Python calls, and are computed twice if they produce 32-bit integers by a cast. Every function's
 steps are executed once more, unless earlier kernels are pinned.
+An array class whose `__array_function__` tests `func is np.concatenate` no longer matches, and fails the step.

@@ -146,6 +146,9 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "choose": lambda x: np.choose([0, 1], [0, 9 * 10**9]).max(),
     "concatenate": lambda x: np.concatenate([(x * 1e12).astype("i8"), [1]], dtype=int).max(),
     "stack": lambda x: np.stack([x * 1e12, x], dtype=int, casting="unsafe").max(),
+    "small divmod": lambda x: write_large_value(
+        x, lambda a, v: np.divmod([7, 9], 2, out=(a, a.copy()), dtype=int)
+    ),
     "unselected value": lambda x: write_large_value(x, lambda a, v: v.take([0, 0], out=a)),
     "diagonal": lambda x: np.eye(3, dtype=int).sum() + np.diag(np.arange(4)).T.flat[5],
 }
@@ -175,6 +178,7 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "float factor": lambda x: np.multiply(
         np.arange(2), 3e9, out=np.zeros(2, int), casting="unsafe"
     ).max(),
+    "divmod with dtype": lambda x: np.divmod((x * 1e12).astype("i8"), 1, dtype=int)[0].max(),
     "take": lambda x: write_large_value(x, lambda a, v: np.take(v, [0, 1], out=a)),
     "compress": lambda x: write_large_value(x, lambda a, v: v.compress([1, 1], 0, a)),
     "choose": lambda x: write_large_value(x, lambda a, v: np.choose([0, 0], [v], out=a)),

@@ -1,6 +1,7 @@
 """Checks of a function's results, which run in the sandbox. Any edit changes users' hashes."""
 
 import hashlib
+import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -21,9 +22,10 @@ def convert_result(result: Any, dtype: np.dtype[Any], casting: Any) -> NDArray[A
     values = np.ma.filled(result, 0) if has_mask else np.asarray(result)
     converted = values
     if values.dtype != dtype:
-        # `astype` would widen an `int32` that overflows, but this function is not wrapped.
+        # `astype` would widen an `int32` that overflows, but this module's function is not wrapped.
+        concatenate = sys.modules["numpy._core.multiarray"].concatenate
         with np.errstate(all="ignore"):
-            converted = np.concatenate([values.ravel()], dtype=dtype, casting=casting)
+            converted = concatenate([values.ravel()], dtype=dtype, casting=casting)
         converted = converted.reshape(values.shape)
         if dtype.kind == "b":
             # A count's truth value is exact, but a missing value has none.

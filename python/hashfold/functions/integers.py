@@ -147,6 +147,10 @@ def wrap_call(original: Any) -> Any:
             outputs = arguments[ufunc.nin :] + (None,) * (ufunc.nargs - len(arguments))
             arguments, options = arguments[: ufunc.nin], options | {"out": outputs}
         is_narrowing = "dtype" in options and np.dtype(options["dtype"]).char in "il"
+        if is_narrowing and ufunc.nout > 1:
+            if any(map(is_truncated, arguments)):
+                raise_overflow(f"{ufunc.__name__} with `dtype`")
+            is_narrowing = False
         if not is_narrowing and (ufunc not in ufuncs or (arguments and is_float(arguments[0]))):
             if "out" in options:
                 return call_with_output(functools.partial(original, ufunc), arguments, options)
