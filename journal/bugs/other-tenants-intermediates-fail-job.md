@@ -24,4 +24,4 @@ the most never waits for that reason, so jobs cannot wait for each other.
 
 ## Cost
 
-A step whose result fits on no disk fails only after such jobs have freed their values.
+A step whose result fits on no disk fails only after such jobs have freed their values, or after 5 minutes.

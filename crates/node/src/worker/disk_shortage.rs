@@ -18,8 +18,8 @@ pub(super) struct DiskShortage {
 }
 
 impl Worker {
-    /// Whether other jobs' live values take a quarter of the cache's space, so that `job` should wait
-    /// for their end. It is false for the job with the most, so jobs never wait for each other.
+    /// Whether other jobs' live values take a quarter of the cache's space, and `job` does not have
+    /// the most.
     pub(super) fn is_disk_held_by_other_jobs(&self, job: JobId) -> bool {
         let hashes: Set<Hash> = self.store.list_pinned_objects().into_iter().collect();
         let size_bytes = self.state.lock().queue.sum_other_jobs_bytes(job, |h| hashes.contains(h));
@@ -27,11 +27,12 @@ impl Worker {
     }
 
     /// Records that the disk has refused a value of `job`. Returns whether the job is the cause.
-    pub(super) fn record_disk_shortage(&self, job: &WorkerJob) -> bool {
+    /// A wait for other jobs has a limit too, since they may wait for this one on other workers.
+    pub(super) fn record_disk_shortage(&self, job: &WorkerJob, is_held_by_others: bool) -> bool {
         match self.store.classify_cache_space() {
             CacheSpace::Exhausted => false,
-            CacheSpace::MostOfDisk => true,
-            CacheSpace::Reduced => {
+            CacheSpace::MostOfDisk if !is_held_by_others => true,
+            CacheSpace::MostOfDisk | CacheSpace::Reduced => {
                 let (mut shortage, now) = (job.disk_shortage.lock(), Instant::now());
                 let last_time = shortage.last_failure_time.replace(now).unwrap_or(now);
                 shortage.duration += (now - last_time).min(MAX_FAILURE_INTERVAL);

@@ -20,6 +20,8 @@ pub(super) struct Attempt {
     pub timeout_count: u8,
     /// Since when and how often nodes had too little memory for the step, and no larger one took it.
     pub memory_failures: Option<(Duration, u8)>,
+    /// Some workers have too little memory for it, so they never show whether its result fits.
+    pub exceeds_small_workers: bool,
     /// It reads more on its first worker than its arguments show.
     pub is_immovable: bool,
     /// See [`crate::AssignedStep::requires_bytes`].

@@ -69,17 +69,23 @@ impl Progress {
         }
     }
 
-    pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex) {
+    /// A full worker refuses calls, which can take the step from it before its report arrives.
+    pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex, is_assignee: bool) {
+        let state = &self.steps[step];
+        if !is_assignee && (state.cause.is_some() || state.is_settled() && !state.is_lost()) {
+            return;
+        }
         let (FullDisks { refusals, step_failures, .. }, now) =
             (&mut self.full_disks, self.dispatcher.now);
         let (first_time, nodes) = step_failures.entry(step).or_insert((now, Set::default()));
-        nodes.insert(node);
+        let is_repeated = !nodes.insert(node);
         let mut workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
         let is_exhausted = nodes.len() >= MAX_FAILED_WORKER_COUNT
+            || is_repeated && self.attempts.get(step).is_some_and(|a| a.exceeds_small_workers)
             || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));
         if is_exhausted && now >= *first_time + FULL_DISK_TIMEOUT {
             self.abort_step(step, FULL_DISK_MESSAGE);
-        } else {
+        } else if is_assignee {
             self.retry_on_other_node(step, node);
         }
     }

@@ -29,6 +29,7 @@ impl Progress {
                 self.record_disagreement(step, key_prefix, &location);
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
+            StepResult::DiskFull => self.handle_full_disk(node, step, is_assignee),
             _ if !is_assignee => {}
             StepResult::Aborted(message, spending) => {
                 self.add_spending(step, spending);
@@ -43,7 +44,6 @@ impl Progress {
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
             StepResult::Unable => self.retry_on_other_node(step, node),
-            StepResult::DiskFull => self.handle_full_disk(node, step),
             StepResult::ExceedsMemory { larger_worker, message } => {
                 self.move_to_larger_worker(step, (node, larger_worker), &message);
             }
@@ -66,7 +66,7 @@ impl Progress {
         message: &str,
     ) {
         let attempt = self.attempts.open_attempt(step);
-        attempt.preferred_worker = Some(larger_worker);
+        (attempt.preferred_worker, attempt.exceeds_small_workers) = (Some(larger_worker), true);
         let now = self.dispatcher.now;
         let (first_time, failure_count) = attempt.memory_failures.get_or_insert((now, 0));
         if self.full_disks.is_filled_by_other_data(larger_worker)

@@ -59,6 +59,34 @@ fn step_is_aborted_only_if_the_larger_worker_stays_unusable() {
 }
 
 #[test]
+fn step_is_aborted_if_its_result_never_fits_on_the_larger_worker() {
+    let mut progress = start_single_step();
+    let larger_worker = progress.get_assignee(STEP);
+    let is_aborted = (0..100).any(|_| {
+        progress.set_time(progress.dispatcher.now + Duration::from_secs(1));
+        let is_large = progress.get_assignee(STEP) == larger_worker;
+        let result = if is_large { StepResult::DiskFull } else { create_refusal(larger_worker) };
+        report_and_replan(&mut progress, result).is_none()
+    });
+    assert!(is_aborted && progress.find_abort().is_some());
+}
+
+#[test]
+fn full_disk_counts_although_the_worker_has_lost_the_step_by_a_refusal() {
+    let mut scenario = Scenario::default();
+    scenario.add_step("large", &[]);
+    let mut progress = scenario.start_run(1);
+    for elapsed_s in [0, 20] {
+        assert!(progress.find_abort().is_none());
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.update_plan();
+        progress.dispatcher.unassign_step(STEP, Some(0));
+        progress.report_step(0, (STEP, Binding::default()), StepResult::DiskFull);
+    }
+    assert!(progress.find_abort().is_some());
+}
+
+#[test]
 fn step_waits_for_a_larger_worker_whose_disk_other_data_has_filled() {
     for is_caused_by_job in [false, true] {
         let mut progress = start_single_step();
