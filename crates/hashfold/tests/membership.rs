@@ -173,6 +173,7 @@ fn an_old_machine_stays_out_after_its_data_directory_has_moved() {
         successor.wait_until_ready();
         wait_until_ok_to_stop(&cluster);
         assert_eq!(get_member()["endpoint"], endpoint);
+        cluster.expect_success(&["cluster", "down"]);
     }
 }
 
@@ -222,6 +223,7 @@ fn old_machines_do_not_displace_stopped_successors() {
     successors.iter().for_each(OtherMachine::wait_until_ready);
     wait_until_ok_to_stop(&cluster);
     assert_readable(&cluster, 0, &hashes);
+    cluster.expect_success(&["cluster", "down"]);
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {
