@@ -22,6 +22,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 - In one of five load runs with cut links, the request for a job's report answered "was released or has expired", and the checker
   objected. Its history was not kept, and two repetitions passed. It may have raced with a release.
+- An old machine of a moved data directory that returns at a third address counts as a restored backup (`has_member_moved`). If a
+  majority does so while the successors are down, it rolls the cluster back. A test whose ports were taken showed that once.
 
 ## Hangs, refusals and costs
 
