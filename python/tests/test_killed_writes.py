@@ -532,3 +532,26 @@ def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
         signal.signal(signal.SIGTERM, handler)
     assert len(states) == 1
     xr.testing.assert_equal(states[0], SERIES if is_failing else SERIES + 1)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+def test_interrupted_rewrite_deletes_the_chunks_of_a_removed_variable(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    publish_keys = zarr_staging.StagedObjectStore._publish_keys
+
+    def signal_and_publish(staged_store: Any, keys: Any) -> None:
+        if "zarr.json" in keys:
+            signal.raise_signal(signal.SIGINT)
+        publish_keys(staged_store, keys)
+
+    lazy.assign(removed=("cell", [1.0, 2.0])).to_zarr(store)
+    monkeypatch.setattr(zarr_staging.StagedObjectStore, "_publish_keys", signal_and_publish)
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            (lazy + 1).to_zarr(store, mode="w")
+    finally:
+        signal.signal(signal.SIGINT, handler)
+    filesystem, path = fsspec.url_to_fs(store)
+    assert [key for key in filesystem.find(path) if "/removed/" in key] == []

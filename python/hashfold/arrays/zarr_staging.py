@@ -804,9 +804,10 @@ class StagedObjectStore(StagedStore):
         unused_keys = cleared_keys - own_keys - replaced_keys - earlier_metadata
         self._created_keys, self._changed_keys, self._overwritten_keys = set(), set(), set()
         self._group_keys = set()
-        self._signal_deferral.close()
-        self._discard_chunks(unused_keys)
-        self._invalidate_listings()
+        # A later array of a removed one's name would adopt any chunks that a signal left.
+        with self._signal_deferral:
+            self._discard_chunks(unused_keys)
+            self._invalidate_listings()
 
     def abort_changes(self) -> None:
         with self._signal_deferral:
