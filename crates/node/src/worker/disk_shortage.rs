@@ -35,7 +35,10 @@ impl Worker {
             CacheSpace::MostOfDisk | CacheSpace::Reduced => {
                 let (mut shortage, now) = (job.disk_shortage.lock(), Instant::now());
                 let last_time = shortage.last_failure_time.replace(now).unwrap_or(now);
-                shortage.duration += (now - last_time).min(MAX_FAILURE_INTERVAL);
+                // Jobs that wait for each other return to a worker only every few minutes.
+                let max_interval =
+                    if is_held_by_others { SHORTAGE_TIMEOUT } else { MAX_FAILURE_INTERVAL };
+                shortage.duration += (now - last_time).min(max_interval);
                 shortage.duration >= SHORTAGE_TIMEOUT
             }
         }
