@@ -1,8 +1,8 @@
 # What the fixes cost
 
-This compares the release 437c4ec with c19ca60, which adds the correctness fixes. A one-step job takes about 0.9 ms (19%) longer, and
-every timed run of it was slower than every run of the release. The medians of `audit` are 4% higher for the first run, 9% for the upload,
-15% for the next night and 20% for the unchanged graph. Their ranges overlap, but the last three medians lie above the release's range.
+This compares the release 437c4ec with bb58cb4, which adds the correctness fixes. A one-step job takes about 0.9 ms (17%) longer, and
+every timed run of it was slower than every run of the release. The medians of `audit` are 4% higher for the first run, 6% for the upload,
+15% for the next night and 24% for the unchanged graph. Their ranges overlap.
 
 ## Method
 
@@ -20,6 +20,23 @@ The commits alternated, 437c4ec first, for one warm-up round and five timed roun
 ## Results
 
 Each figure is the median of the five timed runs, with the minimum and maximum. `audit` has 200,000 steps, and a run of `latency` has 300 jobs.
+
+| case | 437c4ec | bb58cb4 | change | ranges overlap |
+| --- | --- | --- | --- | --- |
+| `audit`, first run, s | 1.480 (1.408 to 1.508) | 1.537 (1.494 to 1.638) | +4% | yes |
+| `audit`, unchanged, s | 0.084 (0.077 to 0.106) | 0.104 (0.093 to 0.115) | +24% | yes |
+| `audit`, next night, s | 0.194 (0.185 to 0.237) | 0.223 (0.209 to 0.292) | +15% | yes |
+| `audit`, upload of 1.1 GB, s | 3.202 (3.125 to 3.287) | 3.382 (3.269 to 3.551) | +6% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.130 (0.129 to 0.163) | 0.132 (0.125 to 0.157) | +2% | yes |
+| `latency`, p50, ms | 5.04 (4.86 to 5.22) | 5.91 (5.59 to 6.26) | +17% | no |
+| `latency`, p99, ms | 8.43 (8.03 to 10.18) | 9.98 (7.88 to 11.15) | +18% | yes |
+
+In the warm-up round, 437c4ec and bb58cb4 took 1.489 and 1.480 s for the first run, 0.185 and 0.219 s for the next night, 4.488 and
+2.981 s for the upload, and 4.91 and 5.55 ms for the one-step job at p50.
+
+## The measurement of c19ca60
+
+That commit lacks the later fixes, and was timed by the same method. The changes are about the same.
 
 | case | 437c4ec | c19ca60 | change | ranges overlap |
 | --- | --- | --- | --- | --- |
@@ -42,7 +59,7 @@ That counter includes sampled checks. The cause of the difference was not invest
 Five runs cannot separate a difference of a few percent from noise. No cost was attributed to a particular fix, and no other
 workload was timed.
 
-## The earlier measurement
+## The measurement of 954c010
 
 954c010 has only the earlier fixes. It was timed by the same method, with three timed rounds. These are the medians:
 

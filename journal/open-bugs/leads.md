@@ -13,6 +13,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Two writers that create or replace one array in a bucket use the same keys, so they may mix values, and one that fails may delete the
   other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
   and its group named by different URLs, or a new variable with `mode="a"`.
+- `SIGKILL` after a rewrite's commit can leave a removed variable's chunks in a bucket, which a later template of that name adopts.
+- In a user's function, `np.divmod(-2**31, -1, dtype=int)` wraps.
 - A killed append can leave a wholly new static variable beside the earlier length.
 - A download replaces a file that has the ACL `group::---, mask::rw-` with one of mode 0660 and no ACL, so its group may write.
 - If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
@@ -27,6 +29,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
+- A Dask task that writes another group of a bucket's store from its own thread waits for ever for the lock of the enclosing write. That
+  lock's name ignores the endpoint, so a stuck write also blocks one to the same path on another server.
 - `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A resumed job can wait for graph memory on one node while others have room.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
