@@ -74,6 +74,12 @@ fn find_segments(ledger: &DiskLedger, is_absent: impl Fn(&HolderDisk) -> bool) -
         .collect()
 }
 
+/// `segments` must be sorted and disjoint.
+fn contains_position(segments: &[Segment], position: Position) -> bool {
+    let segment = segments.get(segments.partition_point(|(_, last)| *last < position));
+    segment.is_some_and(|(first, _)| *first <= position)
+}
+
 impl Losses {
     fn new(view: Arc<ClusterView>, ledger: DiskLedger) -> Self {
         let is_lost = |disk: &HolderDisk| {
@@ -113,9 +119,12 @@ impl Losses {
     /// Whether a record at `position` may be on a node that is down, or may still be restored by
     /// the repair that is in progress.
     pub fn is_unreachable(&self, position: Position) -> bool {
-        let segments = &self.unreachable_segments;
-        let segment = segments.get(segments.partition_point(|(_, last)| *last < position));
-        segment.is_some_and(|(first, _)| *first <= position)
+        contains_position(&self.unreachable_segments, position)
+    }
+
+    /// Whether all holders of `position` are lost, and the ledger does not list that yet.
+    pub fn is_newly_lost(&self, position: Position) -> bool {
+        contains_position(&self.new_lost_segments, position)
     }
 
     /// Whether all holders of `position` were lost at some time.

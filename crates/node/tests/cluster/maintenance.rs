@@ -299,8 +299,7 @@ async fn a_node_that_waited_long_for_its_first_view_proves_absence() {
     assert_eq!(results, [Err(LocateError::NotFound)]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost() {
+async fn check_deletion_after_record_loss(waits_for_repair: bool) {
     let mut cluster = Cluster::start(7).await;
     let (input, hash) = upload_inputs(&mut cluster, 1).await.remove(0);
     let step = create_step("a", "toolbox", "length", &["input-0"]);
@@ -319,9 +318,32 @@ async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost(
     wait_until_ok_to_stop(&cluster, None).await;
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     replace_disks(&mut cluster, &view.select_holders(hash.get_prefix())).await;
-    wait_until_repaired(&cluster).await;
+    // A node that is not up yet would make the search for the record inconclusive.
+    wait_until("the new disks hold replicas", async || {
+        cluster.nodes.values().all(|node| {
+            let view = node.control().subscribe_view().borrow().clone();
+            let holders = view.members().iter().filter(|member| member.can_hold_replicas());
+            holders.filter(|member| member.incarnation > 0).count() == 3
+        })
+    })
+    .await;
+    if waits_for_repair {
+        wait_until_repaired(&cluster).await;
+    }
     upload_inputs(&mut cluster, 1).await;
     assert_eq!(delete_input(&cluster).await, expected);
+    let ledger = cluster.get_gateway().control().get_disk_ledger().unwrap();
+    assert!(waits_for_repair || ledger.lost_segments.is_empty(), "the repair ended too early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost() {
+    check_deletion_after_record_loss(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_an_input_whose_lost_record_the_ledger_does_not_list_yet() {
+    check_deletion_after_record_loss(false).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,7 @@ impl<'a> RootSearch<'a> {
             verdict.future_epochs.extend(future_epoch.map(|epoch| (*hash, epoch)));
             let is_given_up = match *self.purpose {
                 Purpose::Release(_) | Purpose::Sweep { .. }
-                    if object.may_be_upload(retention.storage.was_record_lost(hash)) =>
+                    if object.may_be_upload(retention.storage.may_have_lost_record(hash)) =>
                 {
                     false
                 }
@@ -145,7 +145,7 @@ impl<'a> RootSearch<'a> {
         for object in &objects {
             // A record that was written again after its loss lacks the pins of earlier roots.
             let has_all_pins =
-                object.is_complete && !retention.storage.was_record_lost(&object.hash);
+                object.is_complete && !retention.storage.may_have_lost_record(&object.hash);
             let pins = if has_all_pins { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
             pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
         }
