@@ -17,7 +17,7 @@ refused the coordinator's next call before a large step had ended, so it was no 
 
 ## Fix
 
-A report of a full disk counts from any worker. If small workers have refused the step, a large one's repeated report ends it after the
+A report of a full disk counts from any worker, and the step avoids that worker. If small workers have refused the step, a large one's repeated report ends it after the
 usual 15 s.
 
 ## Test

@@ -372,10 +372,7 @@ impl Worker {
                 Ending::Stopped(Stop::CompilerFailure(abort.to_string()))
             }
             (Err(Abort::DiskFull), None) => {
-                let is_caused_by_job = self.record_disk_shortage(
-                    &task.run.job,
-                    self.is_disk_held_by_other_jobs(task.run.context.job),
-                );
+                let is_caused_by_job = self.record_disk_shortage(&task.run.job);
                 Ending::Stopped(if is_caused_by_job { Stop::DiskFull } else { Stop::Unable })
             }
             (Err(abort), None) => {

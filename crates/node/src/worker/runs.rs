@@ -82,7 +82,7 @@ impl Worker {
             let is_caused_by_job = self.find_stalled_occupant() == Some(request.context.job)
                 && self
                     .find_worker_job(&request.context)
-                    .is_some_and(|job| self.record_disk_shortage(&job, false));
+                    .is_some_and(|job| self.record_disk_shortage(&job));
             return Err(Refusal::DiskFull { is_caused_by_job });
         }
         // The coordinator of a nested run may not have applied the suspicion yet.

@@ -87,6 +87,8 @@ impl Progress {
             self.abort_step(step, FULL_DISK_MESSAGE);
         } else if is_assignee {
             self.retry_on_other_node(step, node);
+        } else {
+            self.exclude_node(step, node);
         }
     }
 }

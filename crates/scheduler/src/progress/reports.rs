@@ -102,11 +102,15 @@ impl Progress {
         self.retry_on_other_node(step, node);
     }
 
-    pub(super) fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
+    pub(super) fn exclude_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
         let exclusions = &mut self.attempts.open_attempt(step).excluded_nodes;
         if !exclusions.contains(&failed_node) {
             exclusions.push(failed_node);
         }
+    }
+
+    pub(super) fn retry_on_other_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
+        self.exclude_node(step, failed_node);
         self.dispatcher.unassign_step(step, Some(failed_node));
         self.needs_replanning = true;
     }

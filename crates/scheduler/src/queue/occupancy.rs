@@ -9,21 +9,6 @@ impl<D: QueueData> Queue<D> {
     /// The job with the most bytes in intermediates for which `is_pinned` holds, unless it has a step
     /// here that runs or can start. It takes time linear in the runs.
     pub fn find_stalled_occupant(&self, is_pinned: impl Fn(&Hash) -> bool) -> Option<JobId> {
-        let jobs = self.measure_occupancy(is_pinned);
-        let (job, (size_bytes, is_active)) = jobs.into_iter().max_by_key(|(_, usage)| *usage)?;
-        (size_bytes > 0 && !is_active).then_some(job)
-    }
-
-    /// The bytes in such intermediates of all jobs but `job`, or 0 if none has more than `job`.
-    pub fn sum_other_jobs_bytes(&self, job: JobId, is_pinned: impl Fn(&Hash) -> bool) -> u64 {
-        let mut jobs = self.measure_occupancy(is_pinned);
-        let (own_bytes, _) = jobs.remove(&job).unwrap_or_default();
-        let sizes = jobs.values().map(|(size_bytes, _)| *size_bytes);
-        if sizes.clone().max() > Some(own_bytes) { sizes.fold(0, u64::saturating_add) } else { 0 }
-    }
-
-    /// Each job's bytes in pinned intermediates, and whether it has a step that runs or can start.
-    fn measure_occupancy(&self, is_pinned: impl Fn(&Hash) -> bool) -> BTreeMap<JobId, (u64, bool)> {
         let mut jobs: BTreeMap<JobId, (u64, bool)> = BTreeMap::new();
         for run in self.runs.values() {
             let Some((context, _)) = &run.header else { continue };
@@ -36,6 +21,7 @@ impl<D: QueueData> Queue<D> {
                 *size_bytes = size_bytes.saturating_add(location.handle.size);
             }
         }
-        jobs
+        let (job, (size_bytes, is_active)) = jobs.into_iter().max_by_key(|(_, usage)| *usage)?;
+        (size_bytes > 0 && !is_active).then_some(job)
     }
 }

@@ -23,18 +23,13 @@ pub enum CacheSpace {
 impl ObjectStore {
     pub fn classify_cache_space(&self) -> CacheSpace {
         let Some(space) = self.shared.disk.get_space() else { return CacheSpace::Reduced };
-        match self.compute_cache_capacity_bytes() {
+        let mapped_bytes = self.shared.lifetimes.table.read().sum_mapped_bytes();
+        let cache_bytes = self.get_usage().disk_cache_bytes + mapped_bytes;
+        match space.free_bytes.saturating_add(cache_bytes) {
             bytes if bytes < space.get_reserve_bytes() / 2 * 3 => CacheSpace::Exhausted,
             bytes if bytes < space.total_bytes / 2 => CacheSpace::Reduced,
             _ => CacheSpace::MostOfDisk,
         }
-    }
-
-    /// The disk's free space if the cache were empty. It takes time linear in the pinned objects.
-    pub fn compute_cache_capacity_bytes(&self) -> u64 {
-        let free_bytes = self.shared.disk.get_space().map_or(0, |space| space.free_bytes);
-        let mapped_bytes = self.shared.lifetimes.table.read().sum_mapped_bytes();
-        free_bytes.saturating_add(self.get_usage().disk_cache_bytes + mapped_bytes)
     }
 
     /// Whether less than half of the disk's reserve is free. A deletion needs that half.

@@ -82,6 +82,7 @@ fn full_disk_counts_although_the_worker_has_lost_the_step_by_a_refusal() {
         progress.update_plan();
         progress.dispatcher.unassign_step(STEP, Some(0));
         progress.report_step(0, (STEP, Binding::default()), StepResult::DiskFull);
+        assert_eq!(progress.attempts.list_excluded_nodes(STEP), [0]);
     }
     assert!(progress.find_abort().is_some());
 }
