@@ -2,7 +2,7 @@
 
 ## Found by
 
-The independent check of [the fix for moved data directories](old-machine-displaces-moved-disk.md), which caused it.
+The independent check of [the fix for moved data directories](../bugs/old-machine-displaces-moved-disk.md), which caused it.
 
 ## Symptom
 
