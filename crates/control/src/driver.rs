@@ -8,7 +8,7 @@ use crate::consensus::{Consensus, ConsensusOptions, LogWrite, Packet, SavedState
 use crate::entry::Applicant;
 use crate::join::Joiner;
 use crate::log_file::{LogContents, LogFile};
-use crate::relocation::RelocationCheck;
+use crate::relocation::{RelocationCheck, list_stored_addresses};
 use crate::rollback::{Survey, report_lost_entries};
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
 use crate::snapshot::fetch_diverged_state;
@@ -212,19 +212,29 @@ impl Supervisor {
                     tracing::warn!("the control log is stale; joining with a new ID");
                     *shared.surveyed_membership.lock() = state.membership.clone();
                     shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    if create_relocation_check(state).has_member_moved(reporter).await {
-                        break;
-                    }
+                    let stored_addresses = list_stored_addresses(&driver.consensus, disk.0);
+                    let mut check = create_relocation_check(state);
+                    let admitting = async {
+                        if check.has_member_moved(reporter, &stored_addresses).await {
+                            return None;
+                        }
+                        Some(self.wait_for_admission(random.random(), random).await)
+                    };
                     let mut survey = Survey::new(shared, disk, reporter, seeds.clone());
                     let membership = tokio::select! {
                         biased;
-                        admission = self.wait_for_admission(random.random(), random) => {
+                        admission = admitting => {
+                            let Some(admission) = admission else { break };
                             driver.finish_work().await;
                             let saved = self.save_admission(admission, true).await;
                             return Some(LogContents::Intact(saved));
                         }
                         membership = survey.wait_for_rolled_back_majority() => membership,
                     };
+                    // The peers that know of a move may have been down or replaying until now.
+                    if check.has_successor(&membership, &stored_addresses) {
+                        break;
+                    }
                     tracing::error!(
                         "most voters were restored from old copies; continuing with the newest \
                          copy of the control log, without what was acknowledged after the copies"

@@ -17,6 +17,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+/// For how many rounds the survey waits for voters without a membership. One that replays its log
+/// may know of a move, but one with an empty disk never gets a membership.
+const MAX_REPLAY_ROUND_COUNT: u32 = 6;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +78,8 @@ pub struct Survey<'a> {
     seeds: Vec<NodeIndex>,
     /// The peers that no node knew to be rolled back, in the last complete round.
     current_nodes: BTreeSet<NodeIndex>,
+    /// The complete rounds in which a voter had no membership.
+    replay_round_count: u32,
 }
 
 impl<'a> Survey<'a> {
@@ -84,7 +89,8 @@ impl<'a> Survey<'a> {
         reporter: NodeIndex,
         seeds: Vec<NodeIndex>,
     ) -> Self {
-        Self { shared, disk, reporter: Some(reporter), seeds, current_nodes: BTreeSet::new() }
+        let (reporter, current_nodes) = (Some(reporter), BTreeSet::new());
+        Self { shared, disk, reporter, seeds, current_nodes, replay_round_count: 0 }
     }
 
     /// Returns the newest membership once two successive rounds have found a rolled-back majority in
@@ -112,7 +118,7 @@ impl<'a> Survey<'a> {
         let other_nodes = membership.members.keys().chain(&self.seeds);
         let nodes = Vec::from_iter(required_nodes.iter().chain(other_nodes).copied());
         let mut asked_nodes = BTreeSet::from([self.disk.0]);
-        let mut current_nodes = BTreeSet::new();
+        let (mut current_nodes, mut may_be_replaying) = (BTreeSet::new(), false);
         for node in nodes.into_iter().filter(|node| asked_nodes.insert(*node)) {
             let status = match fetch_rollback_status(self.shared, node, membership.version).await {
                 Ok(status) => status,
@@ -135,6 +141,11 @@ impl<'a> Survey<'a> {
                 return None;
             }
             current_nodes.extend((!status.is_rolled_back).then_some(node));
+            may_be_replaying |= !status.has_membership && required_nodes.contains(&node);
+        }
+        if may_be_replaying && self.replay_round_count < MAX_REPLAY_ROUND_COUNT {
+            self.replay_round_count += 1;
+            return Some(false);
         }
         self.current_nodes = current_nodes;
         let lacks_majority = |voters: &Vec<DiskId>| {

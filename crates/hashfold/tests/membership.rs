@@ -5,7 +5,9 @@ mod common;
 use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
 use hashfold_client::ClusterDirectory;
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 /// Within the workspace's ports, and beyond those of the cluster's own nodes.
@@ -15,22 +17,41 @@ const PORT_OFFSET: u16 = 64;
 struct OtherMachine {
     process: Child,
     api_port: u16,
+    log_path: PathBuf,
 }
 
 impl OtherMachine {
     fn start(cluster: &Cluster, index: u32) -> Self {
         let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
         let peer_port = directory.nodes[0].peer_port + PORT_OFFSET + 2 * index as u16;
-        let others = directory.nodes.iter().filter(|node| node.index != index);
-        let seeds = others.map(|node| (node.index, node.peer_port)).chain([(index, peer_port)]);
-        let seeds = Vec::from_iter(seeds.map(|(index, port)| format!("{index}=127.0.0.1:{port}")));
-        let (api_port, data_directory) = (peer_port + 1, format!("other-machine-{index}"));
+        Self::start_at(cluster, index, &format!("other-machine-{index}"), &[(index, peer_port)])
+    }
+
+    /// `peer_ports` replaces the seeds' ports, and must include `index`.
+    fn start_at(
+        cluster: &Cluster,
+        index: u32,
+        data_directory: &str,
+        peer_ports: &[(u32, u16)],
+    ) -> Self {
+        let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+        let seeds = directory.nodes.iter().map(|node| (node.index, node.peer_port));
+        let seeds = BTreeMap::from_iter(seeds.chain(peer_ports.iter().copied()));
+        let api_port = seeds[&index] + 1;
+        let seeds = seeds.iter().map(|(index, port)| format!("{index}=127.0.0.1:{port}"));
+        let seeds = Vec::from_iter(seeds).join(",");
         let mut command = cluster.workspace.create_command(&["node", "--slots", "1"]);
         command.args(["--index", &index.to_string(), "--api-port", &api_port.to_string()]);
-        command.args(["--seeds", &seeds.join(","), "--data-directory", &data_directory]);
+        command.args(["--seeds", &seeds, "--data-directory", data_directory]);
         command.arg("--credentials").arg(directory.get_credentials().0);
-        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        Self { process, api_port }
+        let log_path = cluster.workspace.get_path(format!("machine-{api_port}.log"));
+        let log_file = std::fs::File::create(&log_path).unwrap();
+        let process = command.stdout(Stdio::null()).stderr(log_file).spawn().unwrap();
+        Self { process, api_port, log_path }
+    }
+
+    fn has_logged(&self, text: &str) -> bool {
+        std::fs::read_to_string(&self.log_path).unwrap().contains(text)
     }
 
     fn get_endpoint(&self) -> String {
@@ -224,6 +245,109 @@ fn old_machines_do_not_displace_stopped_successors() {
     wait_until_ok_to_stop(&cluster);
     assert_readable(&cluster, 0, &hashes);
     cluster.expect_success(&["cluster", "down"]);
+}
+
+/// Peer ports for nodes 1 and 2 that differ from their first ones and from those of `move_node`.
+fn list_third_ports(cluster: &Cluster) -> [(u32, u16); 2] {
+    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    [1, 2].map(|index| (index, directory.nodes[index as usize].peer_port + PORT_OFFSET / 2))
+}
+
+fn assert_no_rollback(old_machines: &[OtherMachine]) {
+    let is_retired = |machine: &OtherMachine| machine.has_logged("continued at another address");
+    let is_restored = |machine: &OtherMachine| machine.has_logged("restored from old copies");
+    // A rollback needs an answer from every voter, so one retired disk prevents it.
+    wait_until("an old machine to retire its disk or to continue with it", || {
+        old_machines.iter().any(|machine| is_retired(machine) || is_restored(machine))
+    });
+    assert!(!old_machines.iter().any(is_restored));
+}
+
+#[test]
+fn old_machines_at_new_addresses_do_not_displace_stopped_successors() {
+    let cluster = Cluster::start(3);
+    let successors = [1, 2].map(|index| move_node(&cluster, index));
+    let hashes = put_blobs(&cluster, 0, 0..10);
+    wait_until_ok_to_stop(&cluster);
+    drop(successors);
+
+    let peer_ports = list_third_ports(&cluster);
+    assert_no_rollback(&[1, 2].map(|index| {
+        let data_directory = cluster.get_node(index as _).data_directory;
+        OtherMachine::start_at(&cluster, index, data_directory.to_str().unwrap(), &peer_ports)
+    }));
+
+    let successors = [1, 2].map(|index| OtherMachine::start(&cluster, index));
+    successors.iter().for_each(OtherMachine::wait_until_ready);
+    wait_until_ok_to_stop(&cluster);
+    assert_readable(&cluster, 0, &hashes);
+}
+
+#[test]
+fn an_old_machine_stays_out_if_only_a_later_peer_knows_of_its_move() {
+    let cluster = Cluster::start(5);
+    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    let start_node = |index: u32, data_directory: PathBuf| {
+        let peer_ports = [(index, directory.nodes[index as usize].peer_port)];
+        OtherMachine::start_at(&cluster, index, data_directory.to_str().unwrap(), &peer_ports)
+    };
+    // Like a peer that replays its log, node 3 knows that this copy is old, but not of the move.
+    cluster.kill_nodes(&[4]);
+    let old_copy = cluster.workspace.get_path("old-copy");
+    copy_directory(&directory.get_data_directory(4), &old_copy);
+    cluster.start_node(4, &[]);
+    cluster.create_token("first", "submitter");
+    wait_until_ok_to_stop(&cluster);
+    cluster.kill_nodes(&[3, 4]);
+    copy_directory(
+        &directory.get_data_directory(4),
+        &cluster.workspace.get_path("other-machine-4"),
+    );
+    let successor = OtherMachine::start(&cluster, 4);
+    wait_until("the new address", || {
+        find_member(&cluster, 4).unwrap()["endpoint"] == successor.get_endpoint()
+    });
+    cluster.kill_nodes(&[0, 1, 2]);
+    drop(successor);
+
+    let _reporter = start_node(3, directory.get_data_directory(3));
+    let old_machine = start_node(4, old_copy);
+    wait_until("the old machine to ask its peers", || old_machine.has_logged("does not answer"));
+    let _peers = [0, 1, 2].map(|index| start_node(index, directory.get_data_directory(index)));
+    wait_until("the old machine to retire its disk or to be admitted", || {
+        old_machine.has_logged("continued at another address")
+            || old_machine.has_logged("admitted to the cluster")
+    });
+    assert!(!old_machine.has_logged("admitted to the cluster"));
+    OtherMachine::start(&cluster, 4).wait_until_ready();
+}
+
+#[test]
+fn backups_of_moved_nodes_are_restored_at_new_addresses() {
+    let cluster = Cluster::start(3);
+    let hashes = put_blobs(&cluster, 0, 0..10);
+    let successors = [1, 2].map(|index| {
+        let successor = move_node(&cluster, index);
+        put_blobs(&cluster, 0, 10..20);
+        wait_until_ok_to_stop(&cluster);
+        drop(successor);
+        let [source, backup] = ["other-machine", "backup"]
+            .map(|prefix| cluster.workspace.get_path(format!("{prefix}-{index}")));
+        copy_directory(&source, &backup);
+        let successor = OtherMachine::start(&cluster, index);
+        successor.wait_until_ready();
+        successor
+    });
+    cluster.create_token("tenant", "submitter");
+    wait_until_ok_to_stop(&cluster);
+    drop(successors);
+
+    let peer_ports = list_third_ports(&cluster);
+    let restored_machines = [1, 2].map(|index| {
+        OtherMachine::start_at(&cluster, index, &format!("backup-{index}"), &peer_ports)
+    });
+    restored_machines.iter().for_each(OtherMachine::wait_until_ready);
+    assert_readable(&cluster, 0, &hashes);
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {

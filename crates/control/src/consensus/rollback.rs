@@ -32,6 +32,11 @@ impl Consensus {
         entries.take_while(|entry| entry.position.index <= self.raft.raft_log.committed)
     }
 
+    /// The entries after the state, committed or not. After a start, they include those to replay.
+    pub fn list_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.raft.store().list_entries_after(self.state.position.index)
+    }
+
     /// The update that follows `checkpoint` in a log that replaces this node's. Its term is new,
     /// because the leader may have counted acknowledgements of the discarded entries.
     pub fn create_replacement_update(&mut self, checkpoint: &State) -> LogUpdate {
