@@ -79,7 +79,10 @@ impl Progress {
             (&mut self.full_disks, self.dispatcher.now);
         let (first_time, nodes) = step_failures.entry(step).or_insert((now, Set::default()));
         let is_repeated = !nodes.insert(node);
-        let mut workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
+        let workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
+        // A step's executor never gets its check, but may compute its lost value again.
+        let mut workers =
+            workers.filter(|node| state.is_lost() || self.checks.allows_node(step, *node));
         let is_exhausted = nodes.len() >= MAX_FAILED_WORKER_COUNT
             || is_repeated && self.attempts.get(step).is_some_and(|a| a.exceeds_small_workers)
             || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));

@@ -1,7 +1,7 @@
 //! Steps that only one worker has the memory for.
 
 use super::*;
-use crate::Refusal;
+use crate::{CheckPurpose, Refusal};
 use std::time::Duration;
 
 const STEP: StepIndex = 0;
@@ -67,6 +67,19 @@ fn step_is_aborted_if_its_result_never_fits_on_the_larger_worker() {
         let is_large = progress.get_assignee(STEP) == larger_worker;
         let result = if is_large { StepResult::DiskFull } else { create_refusal(larger_worker) };
         report_and_replan(&mut progress, result).is_none()
+    });
+    assert!(is_aborted && progress.find_abort().is_some());
+}
+
+#[test]
+fn check_is_aborted_if_its_result_fits_only_on_the_executor() {
+    let mut progress = start_single_step();
+    progress.report_execution(progress.get_assignee(STEP), STEP);
+    assert!(progress.request_check(STEP, CheckPurpose::Requested, &[]));
+    progress.update_plan();
+    let is_aborted = (0..100).any(|_| {
+        progress.set_time(progress.dispatcher.now + Duration::from_secs(1));
+        report_and_replan(&mut progress, StepResult::DiskFull).is_none()
     });
     assert!(is_aborted && progress.find_abort().is_some());
 }
