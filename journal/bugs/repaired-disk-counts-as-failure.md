@@ -18,6 +18,7 @@ two independently, and a lost call delayed the confirmation by 15 s.
 
 If a disk is lost, the leader tries to confirm the placement before it updates the ledger. It still updates the ledger if that survey
 fails, because the ledger must record losses while no confirmation is possible. `ok-to-stop` requires both.
+[A later fix](disk-ledger-outruns-confirmation.md) repeats a failed survey.
 
 ## Test
 

@@ -58,6 +58,8 @@ struct State {
     processes: Map<NodeIndex, Process>,
     blocked_links: Set<(NodeIndex, NodeIndex)>,
     isolated_nodes: Set<NodeIndex>,
+    /// Each node with a method whose requests do not reach it.
+    blocked_methods: Set<(NodeIndex, u16)>,
     /// The links that their senders have found blocked.
     stalled_links: Set<(NodeIndex, NodeIndex)>,
     /// For each crashed node, the clients that its reset did not reach.
@@ -102,6 +104,7 @@ impl SimulatedNetwork {
             processes: Map::default(),
             blocked_links: Set::default(),
             isolated_nodes: Set::default(),
+            blocked_methods: Set::default(),
             stalled_links: Set::default(),
             uninformed_clients: Map::default(),
             next_process_id: 0,
@@ -145,6 +148,11 @@ impl SimulatedNetwork {
         self.state.lock().blocked_links.insert((from, to));
     }
 
+    /// Drops the direct requests with `method` to node `to`, until `heal`.
+    pub fn block_method(&self, to: NodeIndex, method: u16) {
+        self.state.lock().blocked_methods.insert((to, method));
+    }
+
     /// Blocks both directions between each node in `left` and each node in `right`.
     pub fn partition(&self, left: &[NodeIndex], right: &[NodeIndex]) {
         for &from in left {
@@ -169,6 +177,7 @@ impl SimulatedNetwork {
         let mut state = self.state.lock();
         state.blocked_links.clear();
         state.isolated_nodes.clear();
+        state.blocked_methods.clear();
         state.stalled_links.clear();
     }
 
@@ -200,6 +209,12 @@ impl State {
             || self.isolated_nodes.contains(&to)
     }
 
+    fn is_method_blocked(&self, to: NodeIndex, event: &Event) -> bool {
+        let Event::Packet(_, Packet { header, .. }) = event else { return false };
+        let Header::Direct(Message::Request { method, .. }) = header else { return false };
+        self.blocked_methods.contains(&(to, *method))
+    }
+
     fn is_stalled(&self, from: NodeIndex, to: NodeIndex) -> bool {
         self.stalled_links.contains(&(from, to)) && self.is_blocked(from, to)
     }
@@ -221,6 +236,7 @@ impl State {
     fn transmit(&mut self, from: Address, to: Address, event: Event) -> bool {
         let conditions = self.conditions;
         if self.is_blocked(from.node, to.node)
+            || self.is_method_blocked(to.node, &event)
             || self.random.random_bool(conditions.loss_probability)
         {
             self.notify_caller_of_loss(from, to, &event);

@@ -252,6 +252,10 @@ impl Maintenance {
         // The update reports the lost disks as repaired, so searches must stop counting them first.
         if losses.view.stability().iterate_lost_nodes().next().is_some() {
             self.confirm_placement().await?;
+            // Lost segments are recorded at once, since requests for their data wait for that.
+            if losses.new_lost_segments.is_empty() && self.should_await_confirmation().await {
+                return Ok(());
+            }
         }
         let lost_segments = losses.new_lost_segments.clone();
         if !lost_segments.is_empty() {

@@ -12,6 +12,7 @@ pub use health::{HealthReport, HealthSurvey};
 use crate::Services;
 use crate::component::{Component, deref_to_services};
 use losses::LossCache;
+use placement::ConfirmationDeadline;
 
 /// Follows the health of the nodes, and the loss of their disks.
 pub type Maintenance = Component<MaintenanceParts>;
@@ -19,6 +20,7 @@ pub type Maintenance = Component<MaintenanceParts>;
 pub struct MaintenanceParts {
     services: Services,
     losses: LossCache,
+    confirmation_deadline: ConfirmationDeadline,
 }
 
 deref_to_services!(MaintenanceParts);
@@ -28,6 +30,7 @@ impl Maintenance {
         let maintenance = Self::from(MaintenanceParts {
             services: services.clone(),
             losses: LossCache::default(),
+            confirmation_deadline: ConfirmationDeadline::default(),
         });
         services.tasks.spawn(maintenance.clone().announce_drains());
         services.tasks.spawn(maintenance.clone().mark_repaired_members());

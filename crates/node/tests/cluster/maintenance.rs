@@ -99,6 +99,35 @@ async fn replacing_every_disk_keeps_three_copies_and_the_packs_of_finished_jobs(
     gateway.storage.fetch_or_restore_objects(TENANT, &locations).await.unwrap();
 }
 
+/// Replaces the disk of node 4, while node 3 misses the placement's survey for `outage_duration`.
+/// Returns whether searches still count that disk as lost when no repair is pending.
+async fn is_disk_lost_after_repair(outage_duration: Duration) -> bool {
+    const GET_PLACEMENT_STATUS_METHOD: u16 = 237;
+    let mut cluster = Cluster::start(5).await;
+    upload_inputs(&mut cluster, 50).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    let network = cluster.network.clone();
+    network.block_method(3, GET_PLACEMENT_STATUS_METHOD);
+    tokio::spawn(async move {
+        sleep(outage_duration).await;
+        network.heal();
+    });
+    replace_disks(&mut cluster, &[4]).await;
+    wait_until_repaired(&cluster).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    view.stability().has_lost_disk(4)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_stays_pending_while_a_node_delays_the_confirmation_of_the_placement() {
+    assert!(!is_disk_lost_after_repair(Duration::from_secs(45)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_ends_although_a_node_never_confirms_the_placement() {
+    assert!(is_disk_lost_after_repair(2 * WAIT_TIMEOUT).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn silence_and_a_bare_majority_block_a_stop() {
     let mut cluster = Cluster::start(5).await;

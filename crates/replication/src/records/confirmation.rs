@@ -82,6 +82,12 @@ impl State {
 }
 
 impl Replication {
+    /// False if so many nodes are down that `survey_placement` fails without asking any.
+    pub async fn can_confirm_placement(&self) -> bool {
+        let view = self.state.get_view();
+        self.state.tasks.run_blocking(move || has_live_copies(&view, &Set::default())).await
+    }
+
     /// The version of the current view, if it has members that are not stable and every record is on
     /// its holders. It asks every live voter.
     pub async fn survey_placement(&self) -> Option<u64> {
