@@ -1,11 +1,12 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
+use crate::deletion::{create_directory, is_readable, put_objects};
 use crate::faulty_engine::{set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use hashfold_model::{Coverage, Hash, NodeIndex, Object};
 use hashfold_node::{AnswerStatus, DeletionStatus, JobOptions};
 use hashfold_replication::LocateError;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -373,6 +374,35 @@ async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost(
 #[tokio::test(start_paused = true)]
 async fn a_job_keeps_an_input_whose_lost_record_the_ledger_does_not_list_yet() {
     check_deletion_after_record_loss(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_the_entries_of_packed_directories_whose_records_were_lost() {
+    let mut cluster = Cluster::start(7).await;
+    let (mut inputs, mut file_hashes) = (Vec::new(), Vec::new());
+    for index in 0..200 {
+        let inner = create_directory(&[Object::from_blob(format!("{index:02000}"))]);
+        let objects = [&inner[..1], &create_directory(&inner[1..])].concat();
+        let hash = put_objects(cluster.get_gateway(), &objects).await;
+        inputs.push(json!({"name": format!("input-{index}"), "hash": hash}));
+        file_hashes.push(inner[0].handle().hash);
+    }
+    let names = Vec::from_iter(inputs.iter().map(|line| line["name"].as_str().unwrap()));
+    let step = create_step("a", "toolbox", "echo", &names);
+    inputs.extend([cluster.upload_module("toolbox").await, step]);
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&inputs), options).await;
+    cluster.wait_for_report(job).await;
+    wait_until_ok_to_stop(&cluster, None).await;
+    replace_disks(&mut cluster, &[4, 5, 6]).await;
+    wait_until_repaired(&cluster).await;
+
+    let node = cluster.get_gateway();
+    let deleting = node.retention.delete_uploads(TENANT, file_hashes, false, None);
+    for (hash, status) in deleting.await.unwrap() {
+        assert_ne!(status, DeletionStatus::Deleted);
+        assert!(is_readable(node, hash).await, "status = {status:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

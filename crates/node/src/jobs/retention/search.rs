@@ -12,7 +12,7 @@ use super::{DeletionStatus, create_unavailable_error};
 use crate::{JobError, Retention};
 use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Member, Set, TenantId};
-use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
+use hashfold_replication::{GrantState, GrantedObject, LocateError, UNKNOWN_PIN};
 use std::collections::BTreeMap;
 
 /// What a removal gives up.
@@ -46,6 +46,8 @@ pub(super) struct RootSearch<'a> {
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
+    /// The needed objects without a record that this search has tried to restore.
+    restoration_attempts: Set<Hash>,
     /// Each root that was read, whether it was an unfinished job then, and what went wrong.
     examined_roots: Map<(Root, bool), Option<JobError>>,
 }
@@ -63,6 +65,7 @@ impl<'a> RootSearch<'a> {
             lost_epochs,
             given_up_trees,
             needed,
+            restoration_attempts: Set::default(),
             examined_roots,
         }
     }
@@ -169,6 +172,7 @@ impl<'a> RootSearch<'a> {
                 return Err(error);
             }
         }
+        self.restore_needed_objects(&objects).await?;
 
         for object in &objects {
             if let Some(reason) = self.needed.reasons.get(&object.hash) {
@@ -209,6 +213,29 @@ impl<'a> RootSearch<'a> {
             if self.retention.control.read_tombstone(self.tenant, *hash)? == 0 {
                 return Err(create_unavailable_error(format!("a root needs absent object {hash}")));
             }
+        }
+        Ok(())
+    }
+
+    /// Restores the needed objects whose records were lost, until all `candidates` are needed.
+    /// Any of them may be a tree that a pack has, and whose entries must stay.
+    async fn restore_needed_objects(
+        &mut self,
+        candidates: &[GrantedObject],
+    ) -> Result<(), JobError> {
+        let storage = &self.retention.storage;
+        while candidates.iter().any(|object| !self.needed.reasons.contains_key(&object.hash)) {
+            let mut hashes = Vec::from_iter(self.needed.unread_hashes.iter().copied());
+            hashes.retain(|hash| {
+                storage.may_have_lost_record(hash) && self.restoration_attempts.insert(*hash)
+            });
+            if hashes.is_empty() {
+                break;
+            }
+            // Another request may have restored them, so they are read again whatever this returns.
+            storage.restore_from_recent_jobs(self.tenant, &hashes).await;
+            let objects = hashes.iter().map(|hash| (*hash, self.needed.reasons[hash])).collect();
+            self.needed.add_objects(self.retention, objects).await?;
         }
         Ok(())
     }
