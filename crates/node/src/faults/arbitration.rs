@@ -127,9 +127,17 @@ impl Coordinator {
         self.tasks.spawn(async move {
             let undecided_disputes = coordinator.arbitrate_disputes(&inputs, disputes).await;
             drop(sender);
-            coordinator.release_sample(job, registration).await;
+            // Without the record, the executor is not even doubted, so a restart must resume the wait.
+            let lacks_record = undecided_disputes.iter().any(|(_, nodes)| nodes.is_empty());
             let repeating = coordinator.repeat_arbitrations(&inputs, undecided_disputes);
-            timeout(ARBITRATION_TIMEOUT, repeating).await.ok();
+            let repeating = timeout(ARBITRATION_TIMEOUT, repeating);
+            if lacks_record {
+                repeating.await.ok();
+                coordinator.release_sample(job, registration).await;
+            } else {
+                coordinator.release_sample(job, registration).await;
+                repeating.await.ok();
+            }
         });
         // The job's note in the control log ends with the outermost arbitration.
         if is_arbitration {

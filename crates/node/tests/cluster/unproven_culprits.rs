@@ -406,6 +406,16 @@ async fn publisher_of_an_outcome_that_the_record_lacks_is_not_doubted() {
 
 #[tokio::test(start_paused = true)]
 async fn executor_whose_witness_was_unreachable_becomes_suspect_when_the_holders_return() {
+    check_arbitration_after_outage(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn arbitration_that_waits_for_a_record_survives_a_restart() {
+    check_arbitration_after_outage(&[0, 1, 2]).await;
+}
+
+/// Faults a step while its record's holders are down, and restarts `restarted_nodes` meanwhile.
+async fn check_arbitration_after_outage(restarted_nodes: &[NodeIndex]) {
     let (mut cluster, engines) = start_faulty_nodes(7, disable_checks).await;
     set_corruption(&engines[3..4], |_| true);
     let lines = create_leaves(&mut cluster, 0..1000).await;
@@ -420,6 +430,11 @@ async fn executor_whose_witness_was_unreachable_becomes_suspect_when_the_holders
     let key = keys[records.iter().position(Option::is_none).expect("a record is unreachable")];
     assert!(is_faulted(&node.jobs.verify_step(TENANT, key, false).await.unwrap()));
     sleep(Duration::from_secs(30)).await;
+    for node in restarted_nodes {
+        cluster.crash_node(*node);
+        cluster.start_node(*node).await;
+        sleep(Duration::from_secs(30)).await;
+    }
     for node in 4..7 {
         cluster.start_node(node).await;
     }
