@@ -47,6 +47,8 @@ struct Reservation {
     /// The view in which this node found room for it. `None` if a renewal created the reservation,
     /// which may have arrived after the end of its lease.
     admission_view_version: Option<u64>,
+    /// An admission or a measurement has added it to the bound.
+    is_counted: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -224,10 +226,20 @@ impl State {
 }
 
 impl Account {
-    /// The unhashed bytes and the distinct objects of the uploads in progress.
+    /// The distinct objects of the unexpired reservations that satisfy `is_selected`.
+    fn list_reserved_objects(&self, is_selected: impl Fn(&Reservation) -> bool) -> ObjectSet {
+        let reservations = self.reservations.lock();
+        let selected = (reservations.values()).filter(|entry| {
+            entry.renewed_at.elapsed() < RESERVATION_LIFETIME && is_selected(entry)
+        });
+        selected.flat_map(|entry| entry.contents.objects.iter().copied()).collect()
+    }
+
+    /// The unhashed bytes and the distinct objects of the uploads in progress, for a measurement.
     fn merge_reservations(&self) -> (u64, ObjectSet) {
         let mut reservations = self.reservations.lock();
         reservations.retain(|_, entry| entry.renewed_at.elapsed() < RESERVATION_LIFETIME);
+        reservations.values_mut().for_each(|entry| entry.is_counted = true);
         let uploads = reservations.values().map(|entry| &entry.contents);
         let unhashed_sizes = uploads.clone().map(|contents| contents.unhashed_bytes);
         let objects = uploads.flat_map(|contents| contents.objects.iter().copied());
@@ -268,7 +280,12 @@ async fn update_reservation(
                 return Some(Ok(()));
             }
             Entry::Vacant(entry) => {
-                entry.insert(Reservation { contents, renewed_at, admission_view_version: None });
+                entry.insert(Reservation {
+                    contents,
+                    renewed_at,
+                    admission_view_version: None,
+                    is_counted: false,
+                });
             }
         }
         *account.bound.lock().await = None;
@@ -299,22 +316,29 @@ async fn update_reservation(
         Some(bound) => bound,
         None => *last_bound.insert(state.measure_bound(tenant, &account).await?),
     };
+    let mut unadmitted_bytes = size_bytes;
     // The requests that share a measurement do not repeat it, so each must add only its new bytes.
     if bound.measured_at >= received_at {
-        let (_, reserved) = account.merge_reservations();
-        let objects = contents.objects.iter().filter(|object| !reserved.contains(*object));
+        let counted = account.list_reserved_objects(|entry| entry.is_counted);
+        // Other uploads may have taken the room of any other reservation.
+        let admitted = account
+            .list_reserved_objects(|entry| entry.admission_view_version == Some(view_version));
+        let objects = contents.objects.iter().filter(|object| !admitted.contains(*object));
         let objects: ObjectSet = objects.copied().collect();
         let stored = state.select_counted_objects(tenant, &objects).await;
-        size_bytes = sum_sizes(contents.unhashed_bytes, objects.difference(&stored));
+        unadmitted_bytes = sum_sizes(contents.unhashed_bytes, objects.difference(&stored));
+        let uncounted = objects.difference(&stored).filter(|object| !counted.contains(*object));
+        size_bytes = sum_sizes(contents.unhashed_bytes, uncounted);
     }
-    let adds_nothing = size_bytes == 0 && !contents.objects.is_empty();
+    let adds_nothing = unadmitted_bytes == 0 && !contents.objects.is_empty();
     if !has_room(&bound, size_bytes) && !adds_nothing {
         let stored_bytes = bound.size_bytes;
         return Some(Err(QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes }));
     }
     *last_bound = Some(Bound { size_bytes: bound.size_bytes + size_bytes, ..bound });
     let (renewed_at, admission_view_version) = (Instant::now(), Some(view_version));
-    let reservation = Reservation { contents, renewed_at, admission_view_version };
+    let reservation =
+        Reservation { contents, renewed_at, admission_view_version, is_counted: true };
     account.reservations.lock().insert(id, reservation);
     Some(Ok(()))
 }

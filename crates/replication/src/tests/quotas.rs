@@ -387,3 +387,25 @@ async fn an_admission_is_repeated_if_another_accountant_served_during_its_read_b
         tokio::join!(replication.run_within_quota(TENANT, 1000, 1000, async {}), partition);
     assert!(matches!(result, Err(QuotaError::Exceeded { .. })), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn paused_uploads_of_one_object_do_not_admit_each_other() {
+    for is_quota_used in [true, false] {
+        let cluster = TestCluster::start(5);
+        let accountant = select_accountant(&cluster);
+        let mut uploads = pin!(join_all([0, 1].map(|_| {
+            let contents = UploadContents::from_iter([(create_blob(9, 1000).handle().hash, 1000)]);
+            let body = sleep(Duration::from_secs(60));
+            cluster.get_replication(accountant).run_within_quota(TENANT, 1000, contents, body)
+        })));
+        timeout(Duration::from_millis(500), &mut uploads).await.unwrap_err();
+        if is_quota_used {
+            upload_through_successor(&cluster, accountant).await;
+        } else {
+            cluster.set_up((accountant + 1) % 5, false);
+            sleep(Duration::from_secs(6)).await;
+        }
+        let results = uploads.await;
+        assert!(results.iter().all(|result| result.is_err() == is_quota_used), "{results:?}");
+    }
+}
