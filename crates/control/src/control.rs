@@ -14,7 +14,7 @@ use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use crate::{
     Applied, Command, ControlError, ControlOptions, ControlStatus, Faults, JobEntry,
-    NodeDescriptor, Principal, Rejection, Tenant, Token, hash_token, snapshot,
+    NodeDescriptor, Principal, Rejection, Tenant, Token, discovery, hash_token, snapshot,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{ClusterView, DiskId, JobId, NodeIndex, TenantId, wire};
@@ -105,6 +105,13 @@ impl Control {
         });
         snapshot::register_handlers(&shared);
         crate::rollback::register_handlers(&shared);
+        discovery::register_handlers(&shared);
+        // The simulated network has no addresses.
+        if !tasks.is_simulated() {
+            let seeds = options.peers.iter().map(|(node, _)| *node).collect();
+            let address = options.descriptor.address.clone();
+            tasks.spawn(discovery::discover_addresses(shared.clone(), address, seeds));
+        }
 
         let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));

@@ -13,6 +13,7 @@ mod applier;
 mod command;
 mod consensus;
 mod control;
+mod discovery;
 mod driver;
 mod entry;
 mod error;

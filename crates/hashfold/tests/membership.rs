@@ -36,7 +36,17 @@ impl OtherMachine {
     ) -> Self {
         let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
         let seeds = directory.nodes.iter().map(|node| (node.index, node.peer_port));
-        let seeds = BTreeMap::from_iter(seeds.chain(peer_ports.iter().copied()));
+        let seeds = seeds.chain(peer_ports.iter().copied()).collect();
+        Self::start_with_seeds(cluster, index, data_directory, &seeds)
+    }
+
+    fn start_with_seeds(
+        cluster: &Cluster,
+        index: u32,
+        data_directory: &str,
+        seeds: &BTreeMap<u32, u16>,
+    ) -> Self {
+        let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
         let api_port = seeds[&index] + 1;
         let seeds = seeds.iter().map(|(index, port)| format!("{index}=127.0.0.1:{port}"));
         let seeds = Vec::from_iter(seeds).join(",");
@@ -348,6 +358,28 @@ fn backups_of_moved_nodes_are_restored_at_new_addresses() {
     });
     restored_machines.iter().for_each(OtherMachine::wait_until_ready);
     assert_readable(&cluster, 0, &hashes);
+}
+
+#[test]
+fn a_cluster_with_one_common_seed_is_restored_at_new_addresses() {
+    let cluster = Cluster::start(5);
+    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    let hashes = put_blobs(&cluster, 0, 0..10);
+    wait_until_ok_to_stop(&cluster);
+    let token = cluster.get_client_options().token;
+    cluster.kill_nodes(&[0, 1, 2, 3, 4]);
+
+    let machines = [0, 1, 2, 3, 4].map(|index| {
+        let seeds =
+            [0, index].map(|seed| (seed, directory.nodes[seed as usize].peer_port + PORT_OFFSET));
+        let path = directory.get_data_directory(index);
+        OtherMachine::start_with_seeds(&cluster, index, path.to_str().unwrap(), &seeds.into())
+    });
+    machines.iter().for_each(OtherMachine::wait_until_ready);
+    for hash in hashes {
+        let (endpoint, route) = (machines[4].get_endpoint(), format!("GET /v1/objects/{hash}"));
+        wait_until(&route, || send_request(&endpoint, Some(&token), &route, b"").status == 200);
+    }
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {

@@ -126,6 +126,9 @@ pub(crate) trait Network: Send + Sync {
         Box::pin(std::future::ready(false))
     }
     fn set_member(&self, _disk: DiskId, _address: String) {}
+    fn list_announced_addresses(&self) -> Vec<(NodeIndex, String)> {
+        Vec::new()
+    }
     fn set_address(&self, node: NodeIndex, address: String);
     /// Closes the connections to a silent peer, so that its recovery waits for no TCP backoff.
     fn close_channels(&self, node: NodeIndex);

@@ -228,6 +228,14 @@ impl Network for TlsNetwork {
         }
     }
 
+    fn list_announced_addresses(&self) -> Vec<(NodeIndex, String)> {
+        let peers = self.0.peers.read();
+        peers
+            .iter()
+            .filter_map(|(node, peer)| Some((*node, peer.addresses.find_announced()?)))
+            .collect()
+    }
+
     /// Open connections stay. If the peer has moved, they fail like any other.
     fn set_address(&self, node: NodeIndex, address: String) {
         self.0.peers.write().entry(node).or_default().addresses.set_announced(address);

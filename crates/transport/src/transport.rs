@@ -53,6 +53,11 @@ impl Transport {
         self.core.network.set_member(disk, address);
     }
 
+    /// The addresses from [`Self::set_addresses`], or those that the peers have named since.
+    pub fn list_announced_addresses(&self) -> Vec<(NodeIndex, String)> {
+        self.core.network.list_announced_addresses()
+    }
+
     /// Adds or replaces `host:port` addresses. Nodes that are not listed keep theirs.
     pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeIndex, String)>) {
         for (node, address) in addresses {

@@ -18,6 +18,10 @@ impl Addresses {
         if self.uses_stored { &self.stored } else { &self.announced }
     }
 
+    pub fn find_announced(&self) -> Option<String> {
+        (!self.announced.is_empty()).then(|| self.announced.clone())
+    }
+
     pub fn set_announced(&mut self, address: String) {
         (self.announced, self.uses_stored) = (address, false);
     }
