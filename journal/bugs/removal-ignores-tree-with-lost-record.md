@@ -1,28 +1,34 @@
-# A removal took the files of a retained directory whose record was lost
+# A release removed the entries of another job's lost directory
 
 ## Found by
 
-The independent check of [the fix for removals after a loss](removal-before-loss-is-recorded.md). Commit 437c4ec has the bug too.
+The independent test of the core.
 
 ## Symptom
 
-One job had 300 directories as inputs, and another named their files. Three of seven disks were replaced, and the second job was
-released. That removed 5 to 13 of the files, although the first job was retained and its packs had their directories.
+One job had 300 directories as inputs, and another named their files. Three of seven disks were replaced, and the second job was released.
+5 to 13 of the files were then not found, although the first job was retained and its packs had them.
 
 ## Cause
 
-A tree without a record reaches nothing, so nothing seemed to need its entries. Only the sweep refused to continue in that case.
+A tree without a record or a copy reached nothing, although a pack could restore it. The tombstones then kept that pack from restoring
+the entries. A root that was indexed while its tree had no copy also had no pin on the entries, so no later removal read it.
 
 ## Fix
 
-Before a removal takes an object, it restores from the packs whatever the examined roots name and may have lost its record, and reads
-that again. It repeats this for nested trees. Refusing instead would block a tenant's removals as long as one job names a lost object.
+`RootSearch` judges the candidates of every removal. While one is unneeded, it restores the lost objects of the roots that it has read,
+and reads them again. A restoration now reports its failure, which makes the removal `unavailable`. A root with an unread tree gets
+`PARTIAL_PIN`.
+
+Restoring in `ReachedObjects` would be shorter. But a release lists its own candidates with it, and would turn its lost inputs into uploads.
 
 ## Test
 
-`a_job_keeps_the_entries_of_packed_directories_whose_records_were_lost` in `crates/node/tests/cluster/maintenance.rs`.
+`a_job_keeps_the_entries_of_packed_directories_whose_records_were_lost` in `crates/node/tests/cluster/maintenance.rs`, and the tests in
+`crates/node/tests/cluster/maintenance/lost_roots.rs`.
 
 ## Cost
 
-After the loss of three disks, such a removal searches the tenant's packs, and what it restores counts as an upload. A tree that
-no pack can restore at that moment still keeps none of its entries.
+None without a loss. After one, a removal searches the tenant's unexpired packs, and waits for the restoration of those roots' lost objects,
+blobs included. If that fails, as with full disks, the removal is `unavailable`, at most until the packs expire. A release still releases
+its job. A tree whose record is restored counts as an upload, so it keeps its entries until it is deleted, even if its own job was released.

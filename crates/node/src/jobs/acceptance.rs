@@ -3,12 +3,13 @@
 use super::JobError;
 use super::Jobs;
 use super::Storage;
+use super::recovery::Restoration;
 use super::submission::list_stored_objects;
 use super::supervisor::LiveJob;
 use super::types::JobSettings;
 use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::{Attachment, Command, JobEntry, MembershipCommand};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Member, Set, TenantId};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Member, TenantId};
 use std::time::Duration;
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
@@ -149,19 +150,19 @@ impl Storage {
         hashes
     }
 
-    /// Returns those of `hashes` that were restored from the job's packs.
+    /// Restores those of `hashes` that are in the job's packs.
     pub(super) async fn restore_packed_objects(
         &self,
         entry: &JobEntry,
         hashes: &[Hash],
-    ) -> Set<Hash> {
+    ) -> Restoration {
         let is_description = |hash: &Hash| matches!(entry.spec.description, Attachment::Stored(d) if d.hash == *hash);
         let (descriptions, inputs): (Vec<Hash>, Vec<Hash>) =
             hashes.iter().copied().partition(is_description);
-        let mut restored_hashes = self.restore_with_grant(entry, &descriptions, true).await;
+        let mut restoration = self.restore_with_grant(entry, &descriptions, true).await;
         let inputs = self.omit_version_1_deletions(entry, inputs).await;
-        restored_hashes.extend(self.restore_with_grant(entry, &inputs, false).await);
-        restored_hashes
+        restoration.merge_from(self.restore_with_grant(entry, &inputs, false).await);
+        restoration
     }
 
     /// Restores `hashes` from the job's packs as descriptions or as inputs, without any check.
@@ -170,14 +171,11 @@ impl Storage {
         entry: &JobEntry,
         hashes: &[Hash],
         is_description: bool,
-    ) -> Set<Hash> {
-        let Some(coverage) = &entry.coverage else { return Set::default() };
+    ) -> Restoration {
+        let Some(coverage) = &entry.coverage else { return Restoration::default() };
         let grant = self.replication.create_restoration_grant(entry.spec.tenant, is_description);
         let restoring = self.archive.restore_covered_objects(coverage, grant, hashes);
-        restoring.await.unwrap_or_else(|error| {
-            tracing::debug!(job = %entry.id, %error, "cannot restore from packs");
-            Set::default()
-        })
+        Restoration::from_result(restoring.await)
     }
 
     /// Like [`Self::restore_job_objects`], but only if one of `hashes` is still lost, and then also

@@ -12,6 +12,7 @@ use super::submission::{list_outputs, list_stored_objects};
 use super::types::{JobSettings, StoredReport};
 use super::{AnswerStatus, JobError};
 use crate::logging::LogError;
+use hashfold_archive::ArchiveError;
 use hashfold_control::{EndState, JobEntry};
 use hashfold_model::{Coverage, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId};
 use hashfold_replication::LocateError;
@@ -23,6 +24,26 @@ const PAGE_JOB_COUNT: usize = 10_000;
 const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const LOST_CAUSE_MESSAGE: &str =
     "the step has no result, and the job's report is on nodes that are down; run the graph again";
+
+/// The outcome of an attempt to restore objects from packs.
+#[derive(Default)]
+pub(super) struct Restoration {
+    pub restored_hashes: Set<Hash>,
+    /// A read or a write failed, so a pack may still have the other objects.
+    pub has_failed: bool,
+}
+
+impl Restoration {
+    pub fn from_result(result: Result<Set<Hash>, ArchiveError>) -> Self {
+        let hashes = result.log_error("restore from packs");
+        Self { has_failed: hashes.is_none(), restored_hashes: hashes.unwrap_or_default() }
+    }
+
+    pub fn merge_from(&mut self, other: Self) {
+        self.restored_hashes.extend(other.restored_hashes);
+        self.has_failed |= other.has_failed;
+    }
+}
 
 /// The computation hash and the value's hash of each successful output.
 fn iterate_values(report: &StoredReport) -> impl Iterator<Item = (Hash, Hash)> + '_ {
@@ -220,16 +241,17 @@ impl Storage {
                     || self.was_record_lost(hash)
             });
         }
-        !hashes.is_empty() && self.restore_from_packs(tenant, hashes).await
+        !hashes.is_empty()
+            && !self.restore_from_packs(tenant, hashes).await.restored_hashes.is_empty()
     }
 
     pub(super) async fn restore_from_packs(
         &self,
         tenant: TenantId,
         mut lost_hashes: Vec<Hash>,
-    ) -> bool {
+    ) -> Restoration {
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &lost_hashes).await;
-        let lost_count = lost_hashes.len();
+        let mut restoration = Restoration::default();
         // A job or a protection that follows an object's last removal proves that it was uploaded again.
         let list_granted = |hashes: &[Hash], removal_epoch: u64| {
             let is_granted = |hash: &Hash| {
@@ -242,24 +264,24 @@ impl Storage {
         for entry in self.list_packed_jobs(tenant).await {
             let epoch = JobSettings::from_entry(&entry).options.removal_epoch;
             let hashes = list_granted(&lost_hashes, epoch);
-            let restored_hashes = self.restore_packed_objects(&entry, &hashes).await;
-            lost_hashes.retain(|hash| !restored_hashes.contains(hash));
+            restoration.merge_from(self.restore_packed_objects(&entry, &hashes).await);
+            lost_hashes.retain(|hash| !restoration.restored_hashes.contains(hash));
             if lost_hashes.is_empty() {
-                return lost_count > 0;
+                return restoration;
             }
         }
         let control = self.control.clone();
         let listing = self.tasks.run_blocking(move || control.list_protections(tenant)).await;
+        restoration.has_failed |= listing.is_err();
         for protection in listing.log_error("list the protections").unwrap_or_default() {
             let hashes = list_granted(&lost_hashes, protection.removal_epoch);
             let grant = self.replication.create_restoration_grant(tenant, false);
             let restoring =
                 self.archive.restore_covered_objects(&protection.coverage, grant, &hashes);
-            let restored_hashes =
-                restoring.await.log_error("restore from packs").unwrap_or_default();
-            lost_hashes.retain(|hash| !restored_hashes.contains(hash));
+            restoration.merge_from(Restoration::from_result(restoring.await));
+            lost_hashes.retain(|hash| !restoration.restored_hashes.contains(hash));
         }
-        lost_hashes.len() < lost_count
+        restoration
     }
 
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.

@@ -1,5 +1,7 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
+mod lost_roots;
+
 use crate::deletion::{create_directory, is_readable, put_objects};
 use crate::faulty_engine::{set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};

@@ -20,7 +20,7 @@ const TREES_PER_MIGRATED_ROOT: usize = 4096;
 /// The pin of every stored report. Its roots are the jobs that have one.
 pub(super) const REPORT_PIN: u64 = u64::MAX;
 /// No object has this pin, and every removal reads its roots. One of their objects had no record
-/// when they were indexed, and a record can return with a node that was down.
+/// or was a lost tree when they were indexed. It can return from a pack, or with a node that was down.
 pub(super) const PARTIAL_PIN: u64 = u64::MAX - 1;
 
 /// Keeps one node from indexing a root twice. Several nodes may, which only adds pins.
@@ -213,7 +213,8 @@ impl Retention {
         tracing::debug!(tenant = tenant.0, object_count, new_pin_count = objects.len(), "pinning");
         is_committed.retain(|_, is_committed| *is_committed);
         let mut pins: Vec<u64> = is_committed.into_keys().collect();
-        pins.extend((object_count < reached_count).then_some(PARTIAL_PIN));
+        let is_partial = object_count < reached_count || !reached.unread_hashes.is_empty();
+        pins.extend(is_partial.then_some(PARTIAL_PIN));
         if !objects.is_empty() {
             let pin = Kind::Blob.hash_bytes(&self.create_job_seed()).get_prefix().max(1);
             let grant = Grant::for_pin(tenant, pin);

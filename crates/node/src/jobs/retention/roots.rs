@@ -25,11 +25,19 @@ pub(super) struct ReachedObjects {
     pub reasons: Map<Hash, DeletionStatus>,
     /// They may be trees, and be stored by the time that another root names them.
     pub unread_hashes: Set<Hash>,
+    /// Those that were unread because their record or their copies may be lost.
+    pub lost_hashes: Vec<Hash>,
 }
 
 impl ReachedObjects {
     pub fn new(tenant: TenantId) -> Self {
-        Self { tenant, hashes: Vec::new(), reasons: Map::default(), unread_hashes: Set::default() }
+        Self {
+            tenant,
+            hashes: Vec::new(),
+            reasons: Map::default(),
+            unread_hashes: Set::default(),
+            lost_hashes: Vec::new(),
+        }
     }
 
     /// Returns whether the object remains to be read.
@@ -77,7 +85,12 @@ impl ReachedObjects {
                         granted_objects.push(object);
                     }
                     Err(LocateError::Unavailable) => unreadable_hashes.push(hash),
-                    Err(_) => _ = self.unread_hashes.insert(hash),
+                    Err(_) => {
+                        self.unread_hashes.insert(hash);
+                        if retention.storage.may_have_lost_record(&hash) {
+                            self.lost_hashes.push(hash);
+                        }
+                    }
                 }
             }
             if trees.is_empty() {
@@ -109,6 +122,7 @@ impl ReachedObjects {
             self.unread_hashes.extend(&unreadable_hashes);
             let lost_hashes = retention.storage.find_lost_objects(&unreadable_hashes).await;
             unreadable_hashes.retain(|hash| !lost_hashes.contains(hash));
+            self.lost_hashes.extend(lost_hashes);
         }
         match unreadable_hashes.first() {
             Some(hash) => Err(create_unavailable_error(format!("object {hash} is unreachable"))),
@@ -134,6 +148,13 @@ impl Retention {
         scope: InputScope,
     ) -> Result<Vec<NamedObject>, JobError> {
         let graph = match self.storage.load_any_job_graph(entry).await {
+            // Its packs have the description, so a later attempt may restore it.
+            Err(error)
+                if self.storage.has_live_packs(entry)
+                    && !self.control.is_job_released(entry.spec.tenant, entry.id)? =>
+            {
+                return Err(error);
+            }
             Err(_) if self.storage.is_attachment_lost(entry.id, &entry.spec.description).await => {
                 Arc::new(GraphBuilder::default().finish().0)
             }

@@ -12,7 +12,7 @@ use super::{DeletionStatus, create_unavailable_error};
 use crate::{JobError, Retention};
 use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Member, Set, TenantId};
-use hashfold_replication::{GrantState, GrantedObject, LocateError, UNKNOWN_PIN};
+use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
 use std::collections::BTreeMap;
 
 /// What a removal gives up.
@@ -46,8 +46,8 @@ pub(super) struct RootSearch<'a> {
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
-    /// The needed objects without a record that this search has tried to restore.
-    restoration_attempts: Set<Hash>,
+    /// The lost objects for which every pack was searched.
+    searched_hashes: Set<Hash>,
     /// Each root that was read, whether it was an unfinished job then, and what went wrong.
     examined_roots: Map<(Root, bool), Option<JobError>>,
 }
@@ -65,7 +65,7 @@ impl<'a> RootSearch<'a> {
             lost_epochs,
             given_up_trees,
             needed,
-            restoration_attempts: Set::default(),
+            searched_hashes: Set::default(),
             examined_roots,
         }
     }
@@ -160,10 +160,11 @@ impl<'a> RootSearch<'a> {
             };
             doubts.extend(self.examine_roots(&roots, hashes).await?);
         }
-        let hashes = objects.iter().map(|object| object.hash).collect();
+        let hashes = Vec::from_iter(objects.iter().map(|object| object.hash));
         let mut unpinned_roots = status.list_unindexed_roots();
         unpinned_roots.add_roots(&retention.control.read_pin_roots(tenant, PARTIAL_PIN)?);
-        doubts.extend(self.examine_roots(&unpinned_roots, hashes).await?);
+        doubts.extend(self.examine_roots(&unpinned_roots, hashes.clone()).await?);
+        self.restore_needed_objects(&hashes).await?;
         if let Purpose::Sweep { .. } = self.purpose {
             self.check_absent_objects()?;
         }
@@ -172,7 +173,6 @@ impl<'a> RootSearch<'a> {
                 return Err(error);
             }
         }
-        self.restore_needed_objects(&objects).await?;
 
         for object in &objects {
             if let Some(reason) = self.needed.reasons.get(&object.hash) {
@@ -206,6 +206,24 @@ impl<'a> RootSearch<'a> {
             && retention.maintenance.find_losses().is_some_and(|losses| !losses.was_lost(position))
     }
 
+    /// Restores and reads the roots' lost objects, until all `candidates` are needed. Any of them may
+    /// be a tree that a pack has, and a tombstone would keep that pack from restoring its entry.
+    async fn restore_needed_objects(&mut self, candidates: &[Hash]) -> Result<(), JobError> {
+        while candidates.iter().any(|hash| !self.needed.reasons.contains_key(hash)) {
+            let mut hashes = std::mem::take(&mut self.needed.lost_hashes);
+            hashes.retain(|hash| self.searched_hashes.insert(*hash));
+            let Some(hash) = hashes.first() else { break };
+            let restoring = self.retention.storage.restore_from_packs(self.tenant, hashes.clone());
+            if restoring.await.has_failed {
+                return Err(create_unavailable_error(format!(
+                    "lost objects such as {hash} may contain these objects, and cannot be restored yet"
+                )));
+            }
+            self.needed.add_hashes(self.retention, &hashes).await?;
+        }
+        Ok(())
+    }
+
     /// Fails if a root names an object that is absent but was never removed. It may be a tree whose
     /// record returns later, and nobody has asked to remove its entries.
     fn check_absent_objects(&self) -> Result<(), JobError> {
@@ -213,29 +231,6 @@ impl<'a> RootSearch<'a> {
             if self.retention.control.read_tombstone(self.tenant, *hash)? == 0 {
                 return Err(create_unavailable_error(format!("a root needs absent object {hash}")));
             }
-        }
-        Ok(())
-    }
-
-    /// Restores the needed objects whose records were lost, until all `candidates` are needed.
-    /// Any of them may be a tree that a pack has, and whose entries must stay.
-    async fn restore_needed_objects(
-        &mut self,
-        candidates: &[GrantedObject],
-    ) -> Result<(), JobError> {
-        let storage = &self.retention.storage;
-        while candidates.iter().any(|object| !self.needed.reasons.contains_key(&object.hash)) {
-            let mut hashes = Vec::from_iter(self.needed.unread_hashes.iter().copied());
-            hashes.retain(|hash| {
-                storage.may_have_lost_record(hash) && self.restoration_attempts.insert(*hash)
-            });
-            if hashes.is_empty() {
-                break;
-            }
-            // Another request may have restored them, so they are read again whatever this returns.
-            storage.restore_from_recent_jobs(self.tenant, &hashes).await;
-            let objects = hashes.iter().map(|hash| (*hash, self.needed.reasons[hash])).collect();
-            self.needed.add_objects(self.retention, objects).await?;
         }
         Ok(())
     }
