@@ -13,7 +13,7 @@ use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::{sync::oneshot, time::timeout};
 
-/// How long an undecided arbitration waits for nodes that are down.
+/// How long an undecided arbitration keeps its inputs while it waits for nodes that are down.
 const ARBITRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// One faulty node causes many faults, and each third execution would name the same node.
 const MAX_ARBITRATIONS_PER_RUN: usize = 4;
@@ -34,6 +34,14 @@ impl Dispute {
     fn has_thunks(&self) -> bool {
         self.evidence[0].outcome.get_value().is_some_and(|value| value.kind == Kind::Thunk)
     }
+}
+
+struct UndecidedDispute {
+    dispute: Dispute,
+    /// Silent nodes may have a witness, so the faulty node's results may not be doubted yet.
+    lacks_record: bool,
+    /// The doubted nodes that were down.
+    untested_nodes: Vec<NodeIndex>,
 }
 
 /// Evidence that no execution's record supplied names a run's coordinator, so this replaces its node
@@ -125,19 +133,16 @@ impl Coordinator {
         let registration = self.samples.register_job(job);
         let (sender, receiver) = oneshot::channel::<()>();
         self.tasks.spawn(async move {
-            let undecided_disputes = coordinator.arbitrate_disputes(&inputs, disputes).await;
+            let mut undecided_disputes = coordinator.arbitrate_disputes(&inputs, disputes).await;
             drop(sender);
-            // Without the record, the executor is not even doubted, so a restart must resume the wait.
-            let lacks_record = undecided_disputes.iter().any(|(_, nodes)| nodes.is_empty());
-            let repeating = coordinator.repeat_arbitrations(&inputs, undecided_disputes);
-            let repeating = timeout(ARBITRATION_TIMEOUT, repeating);
-            if lacks_record {
-                repeating.await.ok();
-                coordinator.release_sample(job, registration).await;
-            } else {
-                coordinator.release_sample(job, registration).await;
-                repeating.await.ok();
+            let waiting = coordinator.arbitrate_with_records(&inputs, &mut undecided_disputes);
+            // The job's note remains, so the arbitration is resumed as after a restart.
+            if timeout(ARBITRATION_TIMEOUT, waiting).await.is_err() {
+                return;
             }
+            coordinator.release_sample(job, registration).await;
+            let repeating = coordinator.repeat_arbitrations(&inputs, undecided_disputes);
+            timeout(ARBITRATION_TIMEOUT, repeating).await.ok();
         });
         // The job's note in the control log ends with the outermost arbitration.
         if is_arbitration {
@@ -148,12 +153,12 @@ impl Coordinator {
     }
 
     /// Only a step's record tells who executed and compiled it, and only a running node can repeat
-    /// its error. Returns the disputes that lacked either, each with the nodes to wait for.
+    /// its error. Returns the disputes that lacked either.
     async fn arbitrate_disputes(
         &self,
         inputs: &Progress,
         disputes: Vec<Dispute>,
-    ) -> Vec<(Dispute, Vec<NodeIndex>)> {
+    ) -> Vec<UndecidedDispute> {
         let mut undecided_disputes = Vec::new();
         for dispute in disputes {
             // The run that awaited a thunk arbitrates its fault. Only the outermost run repeats that,
@@ -169,23 +174,29 @@ impl Coordinator {
             let may_miss_witness = conclusion.is_err()
                 && (record.as_ref())
                     .is_none_or(|record| !dispute.evidence.iter().all(|e| has_witness(record, e)));
-            match self.arbitrate_dispute(inputs, &dispute, record).await {
-                None if conclusion.is_err() => undecided_disputes.push((dispute, Vec::new())),
-                Some(nodes) if !nodes.is_empty() || may_miss_witness => {
-                    undecided_disputes.push((dispute, nodes))
-                }
-                _ => {}
+            let result = self.arbitrate_dispute(inputs, &dispute, record).await;
+            let lacks_record = may_miss_witness || result.is_none() && conclusion.is_err();
+            let untested_nodes = result.unwrap_or_default();
+            if lacks_record || !untested_nodes.is_empty() {
+                undecided_disputes.push(UndecidedDispute { dispute, lacks_record, untested_nodes });
             }
         }
         undecided_disputes
     }
 
-    async fn repeat_arbitrations(
-        &self,
-        inputs: &Progress,
-        disputes: Vec<(Dispute, Vec<NodeIndex>)>,
-    ) {
-        for (dispute, untested_nodes) in disputes {
+    /// Repeats each arbitration that lacked its record, once the holders answer.
+    async fn arbitrate_with_records(&self, inputs: &Progress, disputes: &mut [UndecidedDispute]) {
+        for undecided in disputes.iter_mut().filter(|undecided| undecided.lacks_record) {
+            let record = self.wait_for_disputed_record(&undecided.dispute).await;
+            let nodes = self.arbitrate_dispute(inputs, &undecided.dispute, record).await;
+            undecided.untested_nodes.extend(nodes.unwrap_or_default());
+        }
+    }
+
+    /// Tests the doubted nodes once they return.
+    async fn repeat_arbitrations(&self, inputs: &Progress, mut disputes: Vec<UndecidedDispute>) {
+        disputes.retain(|undecided| !undecided.untested_nodes.is_empty());
+        for UndecidedDispute { dispute, untested_nodes, .. } in disputes {
             while untested_nodes.iter().any(|node| self.is_member_down(*node)) {
                 tokio::time::sleep(COMPLETION_INTERVAL).await;
             }

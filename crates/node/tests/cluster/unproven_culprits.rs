@@ -406,16 +406,21 @@ async fn publisher_of_an_outcome_that_the_record_lacks_is_not_doubted() {
 
 #[tokio::test(start_paused = true)]
 async fn executor_whose_witness_was_unreachable_becomes_suspect_when_the_holders_return() {
-    check_arbitration_after_outage(&[]).await;
+    check_arbitration_after_outage(30, &[]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn arbitration_that_waits_for_a_record_survives_a_restart() {
-    check_arbitration_after_outage(&[0, 1, 2]).await;
+    check_arbitration_after_outage(30, &[0, 1, 2]).await;
 }
 
-/// Faults a step while its record's holders are down, and restarts `restarted_nodes` meanwhile.
-async fn check_arbitration_after_outage(restarted_nodes: &[NodeIndex]) {
+#[tokio::test(start_paused = true)]
+async fn arbitration_waits_for_a_record_for_over_an_hour() {
+    check_arbitration_after_outage(3700, &[]).await;
+}
+
+/// Faults a step while its record's holders are down, and restarts `restarted_nodes` after `delay_s`.
+async fn check_arbitration_after_outage(delay_s: u64, restarted_nodes: &[NodeIndex]) {
     let (mut cluster, engines) = start_faulty_nodes(7, disable_checks).await;
     set_corruption(&engines[3..4], |_| true);
     let lines = create_leaves(&mut cluster, 0..1000).await;
@@ -429,7 +434,7 @@ async fn check_arbitration_after_outage(restarted_nodes: &[NodeIndex]) {
     let records = node.replication().read_step_records(&keys, Effort::Thorough).await;
     let key = keys[records.iter().position(Option::is_none).expect("a record is unreachable")];
     assert!(is_faulted(&node.jobs.verify_step(TENANT, key, false).await.unwrap()));
-    sleep(Duration::from_secs(30)).await;
+    sleep(Duration::from_secs(delay_s)).await;
     for node in restarted_nodes {
         cluster.crash_node(*node);
         cluster.start_node(*node).await;
@@ -439,4 +444,5 @@ async fn check_arbitration_after_outage(restarted_nodes: &[NodeIndex]) {
         cluster.start_node(node).await;
     }
     wait_until(|| list_suspect_members(&cluster) == [3]).await;
+    wait_until(|| cluster.get_gateway().control().list_sampled_jobs().is_empty()).await;
 }
