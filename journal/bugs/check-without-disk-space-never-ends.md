@@ -1,4 +1,4 @@
-# A check never ended if its result fitted only on the executor's disk
+# A job never ended if a check had no disk space
 
 ## Found by
 
@@ -6,20 +6,25 @@ The independent check of the fixes for full disks.
 
 ## Symptom
 
-One of five nodes had space for a step's result of 300 MB. With `execute_twice`, the job was still running after 150 s.
+Two jobs with `execute_twice` were still `running` after 150 s on five nodes. One had a result of 300 MB that fitted only on its
+executor's disk. The other had 2 GB of live intermediates on disks of 256 MiB, and kept them all full.
 
 ## Cause
 
-With up to eight workers, a step failed for disk space only after every worker had failed or refused. The executor never gets the check.
+A step is aborted once every worker has reported a full disk or refuses steps. A step's executor never gets its check, so it did neither.
+And if a full worker's refusal took a check from it before its report arrived, the report was ignored, because the step had settled.
 
 ## Fix
 
-Only the workers that may execute the step count.
+Only the workers that may execute the check count, and a late report counts for a pending check. A check starts without the failures of
+the step's first execution, so that it has its own 15 s.
 
 ## Test
 
-`check_is_aborted_if_its_result_fits_only_on_the_executor` in `crates/scheduler/src/progress/tests/larger_workers.rs`.
+`check_fails_only_if_its_result_fits_on_no_second_disk` in `crates/node/tests/cluster/limits/memory.rs`, and
+the two tests of checks in `crates/scheduler/src/progress/tests/larger_workers.rs`.
 
 ## Cost
 
-Such a check fails after 15 s, like any other step, instead of waiting for space.
+A check that fits on no other worker now ends instead of waiting for space: the job or `verify` fails with the message about disk space,
+and a sampled check is omitted. A refusal still counts as a lost worker, whose delay can postpone the failure well beyond 15 s.

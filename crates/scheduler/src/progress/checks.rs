@@ -107,6 +107,7 @@ impl Progress {
         let nodes = forbidden_nodes.iter().copied().chain(state.executor).chain(compiler);
         self.attempts.open_attempt(step).excluded_nodes = nodes.collect();
         self.checks.pending.insert(step, PendingCheck { purpose, forbidden_nodes });
+        self.full_disks.clear_failures(step);
         self.dispatcher.unassign_step(step, None);
         self.needs_replanning = true;
         true

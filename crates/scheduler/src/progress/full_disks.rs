@@ -29,6 +29,11 @@ impl FullDisks {
     pub fn is_filled_by_other_data(&self, node: NodeIndex) -> bool {
         self.refusals.get(&node) == Some(&false)
     }
+
+    /// Gives the next execution of `step` the whole `FULL_DISK_TIMEOUT`, on every worker.
+    pub fn clear_failures(&mut self, step: StepIndex) {
+        self.step_failures.remove(&step);
+    }
 }
 
 impl Progress {
@@ -72,7 +77,8 @@ impl Progress {
     /// A full worker refuses calls, which can take the step from it before its report arrives.
     pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex, is_assignee: bool) {
         let state = &self.steps[step];
-        if !is_assignee && (state.cause.is_some() || state.is_settled() && !state.is_lost()) {
+        let must_run = !state.is_settled() || state.is_lost() || self.checks.is_pending(step);
+        if !is_assignee && (state.cause.is_some() || !must_run) {
             return;
         }
         let (FullDisks { refusals, step_failures, .. }, now) =
@@ -80,9 +86,7 @@ impl Progress {
         let (first_time, nodes) = step_failures.entry(step).or_insert((now, Set::default()));
         let is_repeated = !nodes.insert(node);
         let workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
-        // A step's executor never gets its check, but may compute its lost value again.
-        let mut workers =
-            workers.filter(|node| state.is_lost() || self.checks.allows_node(step, *node));
+        let mut workers = workers.filter(|node| self.checks.allows_node(step, *node));
         let is_exhausted = nodes.len() >= MAX_FAILED_WORKER_COUNT
             || is_repeated && self.attempts.get(step).is_some_and(|a| a.exceeds_small_workers)
             || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));

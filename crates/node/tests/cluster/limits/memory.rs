@@ -217,3 +217,20 @@ async fn job_waits_while_the_live_values_of_another_job_fill_the_disk() {
     set_refusal(&engines, |_| false);
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn check_fails_only_if_its_result_fits_on_no_second_disk() {
+    for (large_disk_count, should_fail) in [(1, true), (2, false)] {
+        let mut cluster = Cluster::start_with_options(5, limit_memory).await;
+        let lines = create_fan_in(&mut cluster, 1, 20 << 20).await;
+        (large_disk_count..5).for_each(|node| cluster.get_disk(node).set_capacity(Some(16 << 20)));
+        let options = JobOptions { execute_twice: true, ..JobOptions::default() };
+        let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+        let report = cluster.wait_for_report(job).await;
+        if should_fail {
+            assert!(get_error(&report, 0).contains("disk space"), "{report:?}");
+        } else {
+            cluster.assert_answers(&lines, &report);
+        }
+    }
+}

@@ -108,3 +108,21 @@ fn step_waits_for_a_larger_worker_whose_disk_other_data_has_filled() {
         assert_eq!(refuse_until_aborted(&mut progress), is_caused_by_job);
     }
 }
+
+#[test]
+fn full_disk_counts_although_the_worker_has_lost_the_check_by_a_refusal() {
+    let mut progress = start_single_step();
+    // This failure of the first execution must not shorten the check's timeout.
+    report_and_replan(&mut progress, StepResult::DiskFull);
+    progress.report_execution(progress.get_assignee(STEP), STEP);
+    assert!(progress.request_check(STEP, CheckPurpose::Requested, &[]));
+    for elapsed_s in [20, 21, 40] {
+        assert!(progress.find_abort().is_none());
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.update_plan();
+        let node = progress.get_assignee(STEP);
+        progress.dispatcher.unassign_step(STEP, Some(node));
+        progress.report_step(node, (STEP, Binding::default()), StepResult::DiskFull);
+    }
+    assert!(progress.find_abort().is_some());
+}
