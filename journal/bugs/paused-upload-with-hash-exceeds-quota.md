@@ -20,7 +20,8 @@ already includes them.
 
 ## Test
 
-`paused_uploads_of_one_object_do_not_admit_each_other` in `crates/replication/src/tests/quotas.rs`.
+`paused_uploads_of_one_object_do_not_admit_each_other` and `a_renewal_during_a_measurement_does_not_admit_its_hash` in
+`crates/replication/src/tests/quotas.rs`.
 
 ## Cost
 

@@ -111,18 +111,21 @@ impl State {
             let request = ReserveStorage { tenant, id, limit_bytes, contents: contents.clone() };
             self.call(accountant, request, size_bytes).await
         };
+        // Returns the end of the lease, which counts from the request: the reply may be read late.
         let request_admission = async || {
             let deadline = Instant::now() + ADMISSION_TIMEOUT;
             while Instant::now() < deadline {
+                let expires_at = Instant::now() + LEASE_DURATION;
                 match reserve_storage(Some(limit_bytes)).await {
-                    Some(result) => return result,
+                    Some(Ok(())) if Instant::now() >= expires_at => {}
+                    Some(result) => return result.map(|()| expires_at),
                     None => sleep(ADMISSION_RETRY_INTERVAL).await,
                 }
             }
             Err(QuotaError::Unavailable)
         };
-        let renew_until_expired = async || {
-            let (mut views, mut expires_at) = (self.view.clone(), Instant::now() + LEASE_DURATION);
+        let renew_until_expired = async |mut expires_at: Instant| {
+            let mut views = self.view.clone();
             drop(views.borrow_and_update());
             while Instant::now() < expires_at {
                 let renewal = async {
@@ -141,16 +144,16 @@ impl State {
                 }
             }
         };
-        request_admission().await?;
+        let mut expires_at = request_admission().await?;
         let mut upload = pin!(upload);
         let output = loop {
             tokio::select! {
                 biased;
-                () = renew_until_expired() => {}
+                () = renew_until_expired(expires_at) => {}
                 output = &mut upload => break output,
             }
             // `Exceeded` would tell the caller that the upload's body is unread.
-            request_admission().await.map_err(|_| QuotaError::Unavailable)?;
+            expires_at = request_admission().await.map_err(|_| QuotaError::Unavailable)?;
         };
         // Awaited, so that the client's next upload is not counted against this one twice.
         if let Some(request) = guard.request.take() {
@@ -226,6 +229,18 @@ impl State {
 }
 
 impl Account {
+    /// Returns whether upload `id` was admitted in `view_version`. Every admission since its own has
+    /// then counted it, since that view has no other accountant.
+    fn renew_admission(&self, id: UploadId, view_version: u64) -> bool {
+        match self.reservations.lock().get_mut(&id) {
+            Some(entry) if entry.admission_view_version == Some(view_version) => {
+                entry.renewed_at = Instant::now();
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// The distinct objects of the unexpired reservations that satisfy `is_selected`.
     fn list_reserved_objects(&self, is_selected: impl Fn(&Reservation) -> bool) -> ObjectSet {
         let reservations = self.reservations.lock();
@@ -292,15 +307,16 @@ async fn update_reservation(
         return Some(Ok(()));
     };
     let received_at = Instant::now();
+    // A repetition that waited for other uploads' measurements could outlast its lease again.
+    if account.renew_admission(id, view_version) {
+        return Some(Ok(()));
+    }
     let mut last_bound = account.bound.lock().await;
-    if let Entry::Occupied(mut entry) = account.reservations.lock().entry(id) {
-        // Every admission since its own has counted it, since this view has no other accountant.
-        if entry.get().admission_view_version == Some(view_version) {
-            entry.get_mut().renewed_at = Instant::now();
-            return Some(Ok(()));
-        }
-        // Other uploads may have taken its room. The new measurement must not count it twice.
-        entry.remove();
+    if account.renew_admission(id, view_version) {
+        return Some(Ok(()));
+    }
+    // Other uploads may have taken its room. The new measurement must not count it twice.
+    if account.reservations.lock().remove(&id).is_some() {
         *last_bound = None;
     }
     let mut size_bytes = sum_sizes(contents.unhashed_bytes, &contents.objects);

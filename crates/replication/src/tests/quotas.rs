@@ -1,7 +1,8 @@
 use super::cluster::*;
 use super::collection::TombstoneLog;
+use crate::messages::ReserveStorage;
 use crate::{Grant, QuotaError, ReadBarrier, UploadContents};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use hashfold_model::ClusterView;
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -407,5 +408,40 @@ async fn paused_uploads_of_one_object_do_not_admit_each_other() {
         }
         let results = uploads.await;
         assert!(results.iter().all(|result| result.is_err() == is_quota_used), "{results:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_during_a_measurement_does_not_admit_its_hash() {
+    for is_same_upload in [true, false] {
+        let cluster = TestCluster::start(5);
+        upload_blob(&cluster, 0, 0).await.unwrap();
+        let state = &cluster.get_replication(select_accountant(&cluster)).state;
+        let reserve_storage = |id, limit_bytes| {
+            let contents = UploadContents::from_iter([(create_blob(1, 1000).handle().hash, 1000)]);
+            let request = ReserveStorage { tenant: TENANT, id, limit_bytes, contents };
+            state.call(state.local_index, request, 0)
+        };
+        let id = state.create_upload_id();
+        let renewed_id = if is_same_upload { id } else { state.create_upload_id() };
+        let (admission, renewal) =
+            (reserve_storage(id, Some(1000)), reserve_storage(renewed_id, None));
+        let (result, _) = tokio::join!(biased; admission, renewal);
+        assert!(matches!(result, Some(Err(QuotaError::Exceeded { .. }))), "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_admission_that_is_read_after_its_lease_is_repeated() {
+    for (size_bytes, should_fit) in [(900, true), (901, false)] {
+        let cluster = TestCluster::start(5);
+        let replication = cluster.get_replication((select_accountant(&cluster) + 1) % 5);
+        // Opens the connection, so that the first poll sends the admission.
+        replication.run_within_quota(TENANT, 1000, 0, async {}).await.unwrap();
+        let mut upload = pin!(replication.run_within_quota(TENANT, 1000, size_bytes, async {}));
+        assert!(upload.as_mut().now_or_never().is_none());
+        sleep(Duration::from_secs(11)).await;
+        upload_blob(&cluster, 0, 0).await.unwrap();
+        assert_eq!(upload.await.is_ok(), should_fit);
     }
 }
