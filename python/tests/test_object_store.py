@@ -1,5 +1,6 @@
 """Opens datasets on a real S3 server on loopback: `rclone serve s3`, from rclone 1.65 or later."""
 
+import os
 import shutil
 import socket
 import subprocess
@@ -13,6 +14,7 @@ import hashfold
 import pytest
 import s3fs
 import xarray as xr
+from hashfold import _native
 from hashfold.arrays import remote, zarr_output, zarr_staging
 from support import create_dataset
 
@@ -318,3 +320,70 @@ def test_reader_of_a_replaced_store_gets_an_error(
             reader.tas.load()
         reopened = hashfold.open_dataset(url, storage_options=storage_options)
         xr.testing.assert_equal(reopened.compute(), eager.isel(selection, drop=True) + 1)
+
+
+def create_write_marker(endpoint: str) -> Path:
+    """The marker of an interrupted write to `s3://bucket`. A wait for its leases removes it."""
+    name = _native.hash_blob(f"{endpoint} bucket".encode())
+    marker = Path(os.environ["XDG_CACHE_HOME"], "hashfold/buckets/writes", name, "marker")
+    marker.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    marker.touch()
+    os.utime(marker, (time.time() - 17,) * 2)
+    return marker
+
+
+@pytest.mark.parametrize("interruption", ["earlier process", "lock holder", "own write"])
+def test_client_changes_no_object_before_abandoned_leases_expire(
+    bucket: Path,
+    storage_options: dict[str, Any],
+    monkeypatch: pytest.MonkeyPatch,
+    interruption: str,
+) -> None:
+    eager = write_netcdf_files(bucket, 9)
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"store": "s3://bucket/out", "storage_options": storage_options}
+    lazy.to_zarr(**common)
+    markers: list[Path] = []
+    early_keys: list[str] = []
+    store_type = zarr_staging.StagedObjectStore
+    copy_key, lock_target = store_type._copy_key, store_type.lock_target
+    connect_bucket = zarr_output.ZarrWriter._connect_bucket
+
+    def record_early_key(store: Any, source: Any, key: str) -> None:
+        early_keys.extend(key for marker in markers if marker.exists())
+        copy_key(store, source, key)
+
+    def lock_after_killed_holder(store: Any) -> None:
+        if not markers:
+            markers.append(create_write_marker(storage_options["endpoint_url"]))
+        lock_target(store)
+
+    def connect_interrupted_bucket(writer: zarr_output.ZarrWriter) -> Any:
+        connection = connect_bucket(writer)
+
+        def write_objects(objects: list[Any]) -> None:
+            connection.write_objects(objects)
+            if objects:
+                markers.append(create_write_marker(storage_options["endpoint_url"]))
+                raise KeyboardInterrupt
+
+        return SimpleNamespace(
+            describe_object=connection.describe_object, write_objects=write_objects
+        )
+
+    monkeypatch.setattr(store_type, "_copy_key", record_early_key)
+    if interruption == "earlier process":
+        computed = (lazy + 1).compute()
+        markers.append(create_write_marker(storage_options["endpoint_url"]))
+        computed.to_zarr(**common, mode="r+")
+    elif interruption == "lock holder":
+        monkeypatch.setattr(store_type, "lock_target", lock_after_killed_holder)
+        (lazy + 1).compute().to_zarr(**common, mode="w")
+    else:
+        monkeypatch.setattr(zarr_output.ZarrWriter, "_connect_bucket", connect_interrupted_bucket)
+        with pytest.raises(KeyboardInterrupt):
+            (lazy + 1).to_zarr(**common, mode="r+")
+    assert markers
+    assert not early_keys
+    expected = eager if interruption == "own write" else eager + 1
+    xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)

@@ -199,6 +199,16 @@ def create_bucket_file_system(storage_options: Mapping[str, Any]) -> BucketFileS
     return BucketFileSystem(**options) if is_supported else None
 
 
+def wait_for_interrupted_writes(file_system: AbstractFileSystem, path: str) -> None:
+    """If `path` is in a bucket, returns once no node continues an interrupted write to that."""
+    if isinstance(file_system.protocol, tuple) and "s3" in file_system.protocol:
+        options = file_system.storage_options
+        options = {name: options[name] for name in options.keys() & BUCKET_OPTIONS}
+        bucket_name = BucketFileSystem._strip_protocol(path).lstrip("/").partition("/")[0]
+        bucket = {"name": bucket_name, "credentials": None, **BucketFileSystem(**options).address}
+        _native.BucketConnection.wait_for_interrupted_writes(json.dumps(bucket))
+
+
 class TreeFileSystem(NodeFileSystem):
     """A path is the hash of a stored object, then names. A file's version is its hash."""
 

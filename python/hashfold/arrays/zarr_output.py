@@ -33,6 +33,7 @@ from hashfold.arrays.file_systems import create_bucket_file_system
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
+from hashfold.arrays.staging import defer_termination
 from hashfold.arrays.zarr_staging import (
     StagedDirectory,
     StagedObjectStore,
@@ -311,7 +312,14 @@ class ZarrWriter:
             prefix = f"{self._prefix.strip('/')}/".lstrip("/")
             if keys:
                 objects = [(prefix + key, *chunk_writes[key]) for key in sorted(keys)]
-                self._connect_bucket().write_objects(objects)
+                connection = self._connect_bucket()
+                try:
+                    connection.write_objects(objects)
+                except BaseException:
+                    # An empty write waits for the abandoned leases, which must end before the undo.
+                    with defer_termination():
+                        connection.write_objects([])
+                    raise
 
         if isinstance(self.store, StagedDirectory) or self.store.has_shared_changes():
             self.store.lock_target()

@@ -26,6 +26,7 @@ from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, MemoryStore
 
+from hashfold.arrays.file_systems import wait_for_interrupted_writes
 from hashfold.arrays.staging import (
     Mover,
     copy_permissions,
@@ -545,6 +546,8 @@ class StagedObjectStore(StagedStore):
     """
 
     def __init__(self, target: Store) -> None:
+        if isinstance(target, FsspecStore):
+            wait_for_interrupted_writes(target.fs, target.path)
         super().__init__(target, Path(tempfile.mkdtemp(prefix="hashfold-")))
         self.writes_chunks_early = isinstance(target, FsspecStore)
         self._backups = sync(LocalStore.open(self._directory / "earlier"))
@@ -573,6 +576,9 @@ class StagedObjectStore(StagedStore):
         """It excludes only the writers on this machine."""
         name = hashlib.sha256(str(getattr(self.target, "path", "")).encode()).hexdigest()
         with lock_output(Path(tempfile.gettempdir(), name)):
+            # The previous holder may have been killed.
+            if isinstance(self.target, FsspecStore):
+                wait_for_interrupted_writes(self.target.fs, self.target.path)
             self._invalidate_listings()
             yield
 

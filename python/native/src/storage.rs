@@ -18,6 +18,12 @@ fn decode_object((key, size, version): ObjectTuple) -> BucketObject {
     BucketObject { key, size, version }
 }
 
+fn parse_bucket(bucket_json: &str) -> PyResult<Bucket> {
+    // The parser's message could repeat a secret.
+    serde_json::from_str(bucket_json)
+        .map_err(|_| InvalidInputError::new_err("storage_options has a value of a wrong type"))
+}
+
 /// One bucket, as the nodes reach it.
 #[pyclass(frozen)]
 pub struct BucketConnection {
@@ -29,11 +35,17 @@ pub struct BucketConnection {
 impl BucketConnection {
     #[new]
     fn new(connection: Py<Connection>, bucket_json: &str) -> PyResult<Self> {
-        // The parser's message could repeat a secret.
-        let bucket = serde_json::from_str(bucket_json).map_err(|_| {
-            InvalidInputError::new_err("storage_options has a value of a wrong type")
-        })?;
-        Ok(Self { connection, bucket })
+        Ok(Self { connection, bucket: parse_bucket(bucket_json)? })
+    }
+
+    /// Needs no connection, since a computed result can be written after its client has closed.
+    #[staticmethod]
+    fn wait_for_interrupted_writes(python: Python<'_>, bucket_json: &str) -> PyResult<()> {
+        let bucket = parse_bucket(bucket_json)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let waiting = hashfold_client::Client::wait_for_interrupted_writes(&bucket);
+        python.detach(|| runtime.block_on(waiting));
+        Ok(())
     }
 
     fn list_objects(

@@ -50,6 +50,14 @@ impl Drop for PendingAttempt<'_> {
 }
 
 impl Client {
+    /// Returns once no node continues a write to `bucket` that was interrupted on this machine.
+    pub async fn wait_for_interrupted_writes(bucket: &Bucket) {
+        if let Some(directory) = find_marker_directory(bucket) {
+            wait_for_interrupted_writes(&directory, compute_fence_duration() + UPDATE_INTERVAL)
+                .await;
+        }
+    }
+
     /// Each of `writes` has a `length`. No node continues them after the call has returned.
     pub async fn write_bucket_objects(
         &self,
@@ -72,11 +80,8 @@ impl Client {
         };
         // An earlier call may have been cancelled.
         self.write_fence.wait_for_abandoned_attempts().await;
+        Self::wait_for_interrupted_writes(bucket).await;
         let directory = find_marker_directory(bucket);
-        if let Some(directory) = &directory {
-            wait_for_interrupted_writes(directory, compute_fence_duration() + UPDATE_INTERVAL)
-                .await;
-        }
         let writing = async {
             let result = self.spread_batches(sizes, send_batch).await;
             self.write_fence.wait_for_abandoned_attempts().await;
