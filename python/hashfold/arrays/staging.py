@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import gc
 import hashlib
 import os
 import shutil
@@ -170,12 +171,11 @@ def read_file_identity(path: Path) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def is_open_empty_file(path: Path) -> bool:
-    """Whether `path` is empty, has one link, and is open for writing here, but not by HDF5."""
+def has_writable_descriptor(path: Path) -> bool:
+    """Whether `path` has one link, and is open for writing here, but not by HDF5."""
     with contextlib.suppress(OSError), path.open("rb") as stream:
         status = os.fstat(stream.fileno())
-        # A reader or a writer of earlier contents need not hold a lock.
-        if status.st_size > 0 or status.st_nlink > 1:
+        if status.st_nlink > 1:
             return False
         for descriptor in map(int, os.listdir("/dev/fd")):
             with contextlib.suppress(OSError):
@@ -186,18 +186,38 @@ def is_open_empty_file(path: Path) -> bool:
     return False
 
 
+def is_unshared_temporary_file(path: Path) -> bool:
+    """Whether a `NamedTemporaryFile` here is all that has `path` open or mapped, in any process."""
+    wrapper_type = tempfile._TemporaryFileWrapper
+    for item in gc.get_referrers(wrapper_type):
+        # A closed file raises `ValueError`, and only Linux has leases.
+        with contextlib.suppress(AttributeError, OSError, ValueError):
+            if type(item) is wrapper_type:
+                descriptor = item.file.fileno()
+                if os.path.samestat(os.fstat(descriptor), path.stat()):
+                    # An `open` during the lease would send `SIGIO`, which terminates a process.
+                    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+                    # A write lease is refused if the file has another open file description.
+                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+                    return True
+    return False
+
+
 @contextlib.contextmanager
 def keep_inode(path: Path) -> Iterator[None]:
     """After the block has replaced `path`, its earlier inode gets the new contents and the name.
 
     So an open `NamedTemporaryFile` has the output, and `path` never names a partial file.
     """
+    is_empty = path.stat().st_size == 0
     link = create_staging_directory(path) / path.name
     try:
         with contextlib.suppress(OSError):
             os.link(path, link)
         yield
-        if link.exists():
+        # A reader or a writer of earlier contents need not hold a lock.
+        if link.exists() and (is_empty or is_unshared_temporary_file(link)):
             with defer_termination():
                 shutil.copyfile(path, link)
                 sync_file(link)
@@ -210,7 +230,7 @@ def keep_inode(path: Path) -> Iterator[None]:
 def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
     """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
     with lock_output(path), contextlib.ExitStack() as stack:
-        if is_open_empty_file(path):
+        if has_writable_descriptor(path):
             stack.enter_context(keep_inode(path))
         if keeps_contents and path.exists():
             try:
