@@ -769,3 +769,27 @@ def test_result_is_written_to_a_zip_store(lazy: xr.Dataset, tmp_path: Path) -> N
         (lazy + 1).to_zarr(target)
     with ZipStore(tmp_path / "output.zip", mode="r") as target:
         xr.testing.assert_equal(xr.load_dataset(target, engine="zarr"), SERIES + 1)
+
+
+@pytest.mark.parametrize("store", ["object store"], indirect=True)
+def test_termination_before_the_commit_leaves_no_chunks(
+    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    lazy[["tas"]].to_zarr(store)
+    expected, files_at_termination = read_files(store), []
+
+    def simulate_signal(number: int) -> None:
+        if callable(handler := signal.getsignal(number)):
+            handler(number, None)
+        else:
+            files_at_termination.append(read_files(store))
+            raise SystemExit
+
+    monkeypatch.setattr(signal, "raise_signal", simulate_signal)
+    monkeypatch.setattr(
+        zarr_staging.StagedObjectStore, "commit_changes", lambda *_: simulate_signal(signal.SIGTERM)
+    )
+    with pytest.raises(SystemExit):
+        lazy.to_zarr(store, mode="w")
+    assert files_at_termination == [expected]
+    assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL

@@ -32,7 +32,7 @@ from hashfold.arrays.results import (
     find_computation,
     find_variable_computation,
 )
-from hashfold.arrays.staging import stage_files
+from hashfold.arrays.staging import stage_files, unwind_before_termination
 from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy, list_variables
 from hashfold.arrays.zarr_merging import ConcurrentWriteError
@@ -461,8 +461,11 @@ def write_staged_store(
 ) -> Any:
     """Without `holds_lock`, other writers may be excluded only from the commit."""
     store, path = zarr_output.stage_store(target, storage_options)
-    writer = None
+    writer, signal_handlers = None, contextlib.ExitStack()
     try:
+        if store.writes_chunks_early:
+            # A later array of the same name would adopt the chunks that a signal left.
+            signal_handlers.enter_context(unwind_before_termination())
         # Two writers that create one group in a bucket would write and delete the same keys.
         if holds_lock or (creates_group and store.writes_chunks_early):
             store.lock_target()
@@ -481,7 +484,8 @@ def write_staged_store(
                 writer.restore_attributes()
         raise
     finally:
-        store.unlock_target()
+        with signal_handlers:
+            store.unlock_target()
     store.remove_directory()
     group = result.zarr_group
     result.zarr_group = zarr.Group(

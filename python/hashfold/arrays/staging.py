@@ -113,6 +113,29 @@ def defer_termination() -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def unwind_before_termination() -> Iterator[None]:
+    """A termination signal without a handler raises `SystemExit`, and is delivered after the block.
+
+    A second signal of the same number has its default action.
+    """
+    received_signals: list[int] = []
+
+    def raise_system_exit(number: int, _: object) -> None:
+        signal.signal(number, signal.SIG_DFL)
+        received_signals.append(number)
+        raise SystemExit(128 + number)
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(lambda: [*map(signal.raise_signal, received_signals)])
+        if threading.current_thread() is threading.main_thread():
+            for number in TERMINATION_SIGNALS:
+                if signal.getsignal(number) == signal.SIG_DFL:
+                    stack.callback(signal.signal, number, signal.SIG_DFL)
+                    signal.signal(number, raise_system_exit)
+        yield
+
+
 class Mover:
     """Replaces files and directories by renaming, and can undo that."""
 
