@@ -1,5 +1,6 @@
 """Opens datasets on a real S3 server on loopback: `rclone serve s3`, from rclone 1.65 or later."""
 
+import contextlib
 import os
 import shutil
 import socket
@@ -44,10 +45,9 @@ def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
     pytest.fail(f"rclone does not listen on port {port}; its exit status is {server.poll()}")
 
 
-@pytest.fixture(scope="module")
-def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, Path]]:
-    """The endpoint, and the directory of `s3://bucket`."""
-    root = tmp_path_factory.mktemp("server")
+@contextlib.contextmanager
+def serve_bucket(root: Path) -> Iterator[tuple[str, Path]]:
+    """Yields the endpoint, and the directory of `s3://bucket`."""
     (root / "bucket").mkdir()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
@@ -63,6 +63,12 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, Path
             yield f"http://127.0.0.1:{port}", root / "bucket"
         finally:
             process.kill()
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, Path]]:
+    with serve_bucket(tmp_path_factory.mktemp("server")) as server:
+        yield server
 
 
 @pytest.fixture(scope="module")
@@ -387,3 +393,24 @@ def test_client_changes_no_object_before_abandoned_leases_expire(
     assert not early_keys
     expected = eager if interruption == "own write" else eager + 1
     xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)
+
+
+@pytest.mark.usefixtures("storage_options")
+@pytest.mark.parametrize("options", [None, {"key": "test", "secret": "test"}])
+def test_write_follows_a_changed_endpoint_variable(
+    server: tuple[str, Path],
+    bucket: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    options: Any,
+) -> None:
+    eager, lazy = write_netcdf_files(bucket, 10), hashfold.open_dataset(bucket / "*.nc")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
+    with serve_bucket(tmp_path) as (first_endpoint, first_bucket):
+        monkeypatch.setenv("AWS_ENDPOINT_URL", first_endpoint)
+        eager.to_zarr("s3://bucket/out", mode="w", storage_options=options)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server[0])
+        (lazy + 1).to_zarr("s3://bucket/out", mode="w", storage_options=options)
+    xr.testing.assert_equal(xr.load_dataset(first_bucket / "out", engine="zarr"), eager)
+    xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), eager + 1)

@@ -199,13 +199,26 @@ def create_bucket_file_system(storage_options: Mapping[str, Any]) -> BucketFileS
     return BucketFileSystem(**options) if is_supported else None
 
 
+def resolve_address(file_system: AbstractFileSystem) -> dict[str, Any]:
+    """The endpoint and the region that the options of an s3fs instance now stand for."""
+    options = file_system.storage_options
+    options = {name: options[name] for name in options.keys() & BUCKET_OPTIONS}
+    return BucketFileSystem(**options).address
+
+
+def has_outdated_endpoint(file_system: AbstractFileSystem) -> bool:
+    """Whether an s3fs instance connected before the environment named another endpoint."""
+    if (client := getattr(file_system, "_s3", None)) is None:
+        return False
+    actual, expected = str(client.meta.endpoint_url), resolve_address(file_system)["endpoint"]
+    return actual != expected if expected else ".amazonaws.com" not in actual
+
+
 def wait_for_interrupted_writes(file_system: AbstractFileSystem, path: str) -> None:
     """If `path` is in a bucket, returns once no node continues an interrupted write to that."""
     if isinstance(file_system.protocol, tuple) and "s3" in file_system.protocol:
-        options = file_system.storage_options
-        options = {name: options[name] for name in options.keys() & BUCKET_OPTIONS}
         bucket_name = BucketFileSystem._strip_protocol(path).lstrip("/").partition("/")[0]
-        bucket = {"name": bucket_name, "credentials": None, **BucketFileSystem(**options).address}
+        bucket = {"name": bucket_name, "credentials": None, **resolve_address(file_system)}
         _native.BucketConnection.wait_for_interrupted_writes(json.dumps(bucket))
 
 

@@ -29,7 +29,7 @@ from hashfold import _native
 from hashfold.arrays import blocks, views
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
-from hashfold.arrays.file_systems import create_bucket_file_system
+from hashfold.arrays.file_systems import create_bucket_file_system, has_outdated_endpoint
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
@@ -222,6 +222,15 @@ def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[
         return StagedDirectory(Path(store)), ""
     options = None if storage_options is None else dict(storage_options)
     location = sync(make_store_path(store, storage_options=options))
+    is_bucket_url = isinstance(store, str) and store.startswith("s3://")
+    if (
+        is_bucket_url
+        and isinstance(location.store, FsspecStore)
+        and has_outdated_endpoint(location.store.fs)
+    ):
+        # The nodes would write the chunks to one server, and s3fs the metadata to another.
+        location.store.fs.clear_instance_cache()
+        location = sync(make_store_path(store, storage_options=options))
     location.store._check_writable()
     if type(location.store) is LocalStore:
         return StagedDirectory(location.store.root), location.path
