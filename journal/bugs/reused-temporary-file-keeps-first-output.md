@@ -20,6 +20,9 @@ process has another open file description or a mapping of one. That is tested af
 inode, and a failed write never gets that far. A bare descriptor does not qualify, since it may be that of a NetCDF writer, which would
 revert the output when it closes.
 
+A first version linked the inode before the write. That changed its `st_ctime`, so a dataset that was opened from the file counted as
+changed after a failed write. The link is now made just before the rename.
+
 ## Test
 
 `test_temporary_file_has_each_netcdf_output` and `test_second_descriptor_of_a_temporary_file_keeps_its_contents` in

@@ -209,8 +209,10 @@ def test_temporary_file_has_each_netcdf_output(lazy: xr.Dataset, tmp_path: Path)
         writes: Any = [("tas", "w", ["tas"]), ("pr", "a", ["tas", "pr"]), ("pr", "w", ["pr"])]
         for name, mode, names in writes:
             lazy[[name]].to_netcdf(file.name, mode=mode)
+            expected_ctime = os.fstat(file.fileno()).st_ctime_ns
             with pytest.raises(ValueError, match="unexpected encoding"):
                 lazy.to_netcdf(file.name, encoding={"tas": {"unknown": 1}})
+            assert os.fstat(file.fileno()).st_ctime_ns == expected_ctime
             file.seek(0)
             assert file.read() == Path(file.name).read_bytes()
             xr.testing.assert_equal(xr.load_dataset(file.name), SERIES[names])

@@ -228,17 +228,16 @@ def is_unshared_temporary_file(path: Path) -> bool:
 
 
 @contextlib.contextmanager
-def keep_inode(path: Path) -> Iterator[None]:
+def keep_inode(path: Path) -> Iterator[Path]:
     """After the block has replaced `path`, its earlier inode gets the new contents and the name.
 
-    So an open `NamedTemporaryFile` has the output, and `path` never names a partial file.
+    So an open `NamedTemporaryFile` has the output, and `path` never names a partial file. The
+    block must first make the yielded path a hard link of `path`.
     """
     is_empty = path.stat().st_size == 0
     link = create_staging_directory(path) / path.name
     try:
-        with contextlib.suppress(OSError):
-            os.link(path, link)
-        yield
+        yield link
         # A reader or a writer of earlier contents need not hold a lock.
         if link.exists() and (is_empty or is_unshared_temporary_file(link)):
             with defer_termination():
@@ -250,11 +249,13 @@ def keep_inode(path: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
-    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
+def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[Path | None]:
+    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock.
+
+    Yields the link path of `keep_inode` if this process has `path` open for writing.
+    """
     with lock_output(path), contextlib.ExitStack() as stack:
-        if has_writable_descriptor(path):
-            stack.enter_context(keep_inode(path))
+        link = stack.enter_context(keep_inode(path)) if has_writable_descriptor(path) else None
         if keeps_contents and path.exists():
             try:
                 fcntl.flock(stack.enter_context(path.open("rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -263,7 +264,7 @@ def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
             except OSError:
                 # The file system has no locks.
                 pass
-        yield
+        yield link
 
 
 @contextlib.contextmanager
@@ -273,9 +274,15 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
         finish_abandoned_transactions(paths[0].parent, paths)
     paths = [path.resolve() for path in paths]
     with contextlib.ExitStack() as stack:
+        links = {}
         for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
-            stack.enter_context(exclude_writers(path, keeps_contents))
+            if link := stack.enter_context(exclude_writers(path, keeps_contents)):
+                links[path] = link
         yield stack.enter_context(stage_locked_files(paths, keeps_contents))
+        # A link changes the `st_ctime` of a file that a failed write must leave valid as an input.
+        for path, link in links.items():
+            with contextlib.suppress(OSError):
+                os.link(path, link)
 
 
 @contextlib.contextmanager
