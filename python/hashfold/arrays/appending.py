@@ -221,6 +221,20 @@ def prepare_append(
             check_auxiliary_coordinate(name, stored, new)
 
 
+def omit_ignored_variables(
+    store: Any, variables: Mapping[Hashable, xr.Variable]
+) -> dict[Hashable, xr.Variable]:
+    """xarray encodes even the variables that `mode="a-"` does not write, which could fail."""
+    names = store.array_keys() if store._mode == "a-" else ()
+    return {
+        name: item
+        for name, item in variables.items()
+        if name not in names
+        or store._append_dim in item.dims
+        or item.sizes != store.open_store_variable(name).sizes
+    }
+
+
 def get_time_unit(units: Any) -> str:
     return str(units).split()[0].lower().removesuffix("s")
 

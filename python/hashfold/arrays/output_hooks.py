@@ -20,10 +20,11 @@ import xarray as xr
 import zarr
 from xarray.backends import writers
 from xarray.backends.common import ArrayWriter, _normalize_path
+from xarray.coding.variables import NonStringCoder
 from xarray.core.utils import is_remote_uri
 from zarr.storage import StorePath
 
-from hashfold.arrays import appending, zarr_output
+from hashfold.arrays import appending, encodings, zarr_output
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.manager import describe_object
 from hashfold.arrays.planner import Plan
@@ -192,7 +193,8 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
     computed = compute_object(item, compute_into_memory)
     key = "filepath" if isinstance(item, xr.DataTree) else "path"
     if options.get(key) is None or is_deferred(computed, options):
-        return original(computed, **options)
+        with set_variable(_is_staged, True):
+            return original(computed, **options)
     with (
         stage_netcdf_files([options[key]], options.get("mode", "w")) as [target],
         set_variable(_is_staged, True),
@@ -248,6 +250,26 @@ def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[An
     return variables
 
 
+@install_hook("encode", NonStringCoder)
+def cast_variable(original: Original, coder: Any, variable: xr.Variable, name: Any = None) -> Any:
+    """xarray encodes all variables of a group before it writes any."""
+    cast = original(coder, variable, name)
+    if (
+        (_is_staged.get() or zarr_output.current_writer.get() is not None)
+        and variable.size > 0
+        and variable.dtype.kind in "iuf"
+        and cast.dtype.kind in "biu"
+        and not np.can_cast(variable.dtype, cast.dtype)
+    ):
+        if is_lazy(variable):
+            # A step fails on a missing value, but wraps one that is out of range.
+            extremes = encodings.compute_extremes(variable)
+            encodings.check_integer_cast(extremes, original(coder, extremes, name))
+        elif variable.chunks is None:
+            encodings.check_integer_cast(variable, cast)
+    return cast
+
+
 @install_hook("store", xr.backends.common.AbstractWritableDataStore)
 def store_netcdf_variables(
     original: Original, store: Any, variables: Any, *args: Any, **options: Any
@@ -256,15 +278,16 @@ def store_netcdf_variables(
     variables = remove_inexact_computations(variables)
     existing = getattr(getattr(store, "ds", None), "variables", {})
     for name, variable in variables.items():
-        if (
-            name in existing
-            and COMPUTATION_ATTRIBUTE
-            in (stored := store.open_store_variable(name, existing[name])).attrs | variable.attrs
-        ):
+        if name not in existing:
+            continue
+        stored = store.open_store_variable(name, existing[name])
+        if COMPUTATION_ATTRIBUTE in stored.attrs | variable.attrs:
             variables[name] = variable.copy(deep=False)
             if not is_encoding_exact(variable, stored.attrs | {"dtype": stored.dtype}):
                 variables[name].attrs.pop(COMPUTATION_ATTRIBUTE, None)
             variables[name].attrs.setdefault(COMPUTATION_ATTRIBUTE, "")
+        if _is_staged.get():
+            variables[name] = encodings.adopt_stored_encoding(variables[name], stored)
     original(store, variables, *args, **options)
 
 
@@ -281,6 +304,7 @@ def store_zarr_variables(
                 if store._write_region is None:
                     writer.store.whole_static_paths.add(path)
             appending.prepare_append(store, variables, attributes)
+            variables = appending.omit_ignored_variables(store, variables)
     variables = remove_inexact_computations(variables)
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
@@ -425,7 +449,8 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     store_options = options.get("chunkmanager_store_kwargs") or {}
     scheduler = get_dask_scheduler(computed, store_options)
     if not is_streamed and (is_deferred(computed, options) or is_distributed(scheduler)):
-        return original(computed, **options)
+        with set_variable(_is_staged, True):
+            return original(computed, **options)
 
     store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
     overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}

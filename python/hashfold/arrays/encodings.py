@@ -1,0 +1,62 @@
+"""Keeps xarray from writing values in an encoding that cannot represent them."""
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES, find_value_dtype
+from hashfold.errors import InvalidInputError
+
+PACKING_KEYS = (*PACKING_ATTRIBUTES, "_Unsigned")
+
+
+def compute_extremes(variable: xr.Variable) -> xr.Variable:
+    """The minimum and the maximum, unless all values are missing."""
+    values = xr.Dataset({"min": variable.min(), "max": variable.max()}).compute().to_array().values
+    return xr.Variable("extreme", values[~np.isnan(values)], variable.attrs, variable.encoding)
+
+
+def check_integer_cast(source: xr.Variable, cast: xr.Variable) -> None:
+    """`source` is masked and packed. NumPy casts NaN, or a value out of range, to any integer."""
+    values, integers = source.values, cast.values
+    if cast.dtype.kind == "b":
+        is_wrong = np.isnan(values)
+    else:
+        dtype = find_value_dtype(cast.dtype, source.encoding | source.attrs)
+        rounded = np.round(values)
+        is_wrong = (integers != rounded) & (integers.astype(dtype, copy=False) != rounded)
+    if not is_wrong.any():
+        return
+    markers = [item for key in MARKER_ATTRIBUTES for item in np.ravel(source.attrs.get(key, []))]
+    # xarray decodes this integer as NaT.
+    if " since " in str(source.attrs.get("units")) or "timedelta" in str(source.attrs.get("dtype")):
+        markers.append(np.iinfo(np.int64).min)
+    is_wrong &= ~np.isin(np.where(np.isfinite(values), values, integers), markers)
+    if is_wrong.any():
+        # xarray adds the variable's name.
+        raise InvalidInputError(
+            f"a variable is stored as {cast.dtype}, which cannot represent its encoded "
+            f"value {values[is_wrong][0]}; create the output with a wider dtype, or with a "
+            "_FillValue for missing values, in the variable's encoding"
+        )
+
+
+def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
+    """xarray ignores the dtype, fill value and packing that an existing NetCDF variable keeps."""
+    if stored.dtype.kind not in "iuf" or new.dtype.kind == "b":
+        return new
+    new = new.copy(deep=False)
+    kept = {key: value for key, value in stored.attrs.items() if key not in new.attrs}
+    packing = {key: kept[key] for key in PACKING_KEYS if key in kept}
+    if packing and new.dtype.kind in "iu":
+        new = new.to_base_variable().copy(data=new.data.astype(np.float64))
+    new.encoding = packing | new.encoding | {"dtype": stored.dtype.newbyteorder("=")}
+    markers = [kept[key] for key in MARKER_ATTRIBUTES if key in kept]
+    # A new `missing_value` replaces the stored one, but a new `_FillValue` does not.
+    if "_FillValue" in new.attrs or "missing_value" in new.attrs | new.encoding:
+        return new
+    if markers and not isinstance(markers[-1], str):
+        new.encoding["_FillValue"] = np.ravel(markers[-1])[0]
+    elif pd.notnull(new.encoding.get("_FillValue")):
+        new.encoding["missing_value"] = new.encoding["_FillValue"]
+    return new

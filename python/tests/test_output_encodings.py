@@ -1,0 +1,104 @@
+"""A write stores the right values and labels, or fails before it changes the output."""
+
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import numpy as np
+import pytest
+import xarray as xr
+from hashfold.arrays import zarr_output
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+ENGINES = ["zarr", "netcdf4", "h5netcdf", "scipy"]
+PACKING = {"dtype": "int16", "scale_factor": 0.5, "_FillValue": -9}
+
+
+def open_values(directory: Path, values: Any, name: str = "tas") -> xr.Dataset:
+    path = directory / f"input{len(list(directory.iterdir()))}.nc"
+    xr.Dataset({name: ("x", values)}).to_netcdf(path)
+    return hashfold.open_dataset(path)
+
+
+def write_output(data: xr.Dataset, directory: Path, engine: Any, **options: Any) -> None:
+    if engine == "zarr":
+        data.to_zarr(directory / "output", **options)
+    else:
+        data.to_netcdf(directory / "output", engine=engine, **options)
+
+
+def load_output(directory: Path, engine: str, **options: Any) -> xr.Dataset:
+    return xr.load_dataset(directory / "output", engine=engine, **options)
+
+
+@pytest.mark.parametrize(
+    ("engine", "options"),
+    [
+        *((engine, {"mode": "a"}) for engine in ENGINES),
+        ("zarr", {"append_dim": "x"}),
+        ("zarr", {"region": {"x": slice(0, 2)}}),
+    ],
+)
+@pytest.mark.parametrize(("encoding", "value"), [({}, np.nan), ({}, 40000), (PACKING, 20000.0)])
+def test_value_that_the_stored_dtype_cannot_represent_is_refused(
+    tmp_path: Path, engine: str, options: Any, encoding: Any, value: float
+) -> None:
+    first = open_values(tmp_path, np.array([1, 2], "f4" if encoding else "i2"))
+    write_output(first, tmp_path, engine, encoding={"tas": encoding})
+    with pytest.raises(hashfold.InvalidInputError, match=r"(?s)stored as int16.*'tas'"):
+        write_output(open_values(tmp_path, [3, value]), tmp_path, engine, **options)
+    assert load_output(tmp_path, engine).tas.values.tolist() == [1, 2]
+    write_output(open_values(tmp_path, [3.0, 4.0]), tmp_path, engine, **options)
+    assert load_output(tmp_path, engine).tas.values[-2:].tolist() == [3, 4]
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_missing_value_needs_a_fill_value_in_a_new_output(tmp_path: Path, engine: str) -> None:
+    data = open_values(tmp_path, [1, np.nan])
+    with pytest.raises(hashfold.InvalidInputError, match="encoded value nan"):
+        write_output(data, tmp_path, engine, encoding={"tas": {"dtype": "int16"}})
+    assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize(
+    "encoding",
+    [
+        PACKING,
+        {"dtype": "int16", "missing_value": -9},
+        {"dtype": "int8", "_Unsigned": "true", "_FillValue": -1},
+    ],
+)
+def test_replaced_variable_uses_the_stored_encoding(
+    tmp_path: Path, engine: str, encoding: Any
+) -> None:
+    write_output(open_values(tmp_path, [1.0, 2.0]), tmp_path, engine, encoding={"tas": encoding})
+    write_output(open_values(tmp_path, [200, np.nan]), tmp_path, engine, mode="a")
+    np.testing.assert_array_equal(load_output(tmp_path, engine).tas, [200, np.nan])
+
+
+def test_streamed_append_wraps_no_value(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    write_output(open_values(tmp_path, [np.nan]), tmp_path, "zarr", encoding={"tas": PACKING})
+    with pytest.raises(hashfold.InvalidInputError, match="encoded value -40000"):
+        write_output(open_values(tmp_path, [1, -20000.0]), tmp_path, "zarr", append_dim="x")
+    write_output(open_values(tmp_path, [16383.5, -16384]), tmp_path, "zarr", append_dim="x")
+    np.testing.assert_array_equal(load_output(tmp_path, "zarr").tas, [np.nan, 16383.5, -16384])
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+@pytest.mark.parametrize("dtype", ["M8[s]", "m8[s]"])
+@pytest.mark.parametrize("encoding", [{}, {"dtype": "int64"}, {"dtype": "int32", "_FillValue": -9}])
+def test_missing_times_are_written(tmp_path: Path, engine: str, dtype: str, encoding: Any) -> None:
+    data = open_values(tmp_path, [1, 2]).assign(onset=("x", np.array([5, "NaT"], dtype)))
+    write_output(data, tmp_path, engine, encoding={"onset": encoding})
+    write_output(data, tmp_path, engine, mode="a")
+    np.testing.assert_array_equal(load_output(tmp_path, engine).onset, data.onset)
+
+
+def test_variable_that_an_append_ignores_may_have_missing_values(tmp_path: Path) -> None:
+    data = open_values(tmp_path, [1, 2])
+    write_output(data.assign(flag=1), tmp_path, "zarr")
+    write_output(data.assign(flag=np.nan), tmp_path, "zarr", mode="a-", append_dim="x")
+    assert load_output(tmp_path, "zarr").flag == 1
