@@ -102,3 +102,49 @@ def test_variable_that_an_append_ignores_may_have_missing_values(tmp_path: Path)
     write_output(data.assign(flag=1), tmp_path, "zarr")
     write_output(data.assign(flag=np.nan), tmp_path, "zarr", mode="a-", append_dim="x")
     assert load_output(tmp_path, "zarr").flag == 1
+
+
+def create_label(value: Any, **encoding: Any) -> xr.Variable:
+    return xr.Variable("x", np.array([value]), encoding=encoding)
+
+
+def create_time(date: str, unit: str, dtype: str, calendar: str = "standard") -> xr.Variable:
+    [time] = xr.date_range(date, periods=1, calendar=calendar).values
+    return create_label(time, units=f"{unit} since {date[:10]}", dtype=dtype)
+
+
+def combine_labels(directory: Path, labels: list[xr.Variable], **options: Any) -> xr.Dataset:
+    for index, label in enumerate(labels):
+        part = xr.Dataset({"tas": ("x", [1.0])}, {"x": [index], "label": label})
+        part.to_netcdf(directory / f"{index}.nc")
+    return hashfold.open_dataset(directory / "*.nc", **options)
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+@pytest.mark.parametrize("is_index", [False, True])
+@pytest.mark.parametrize(
+    "labels",
+    [
+        *(
+            [create_time(date, *encoding) for date in ("1950-01-01", "2025-01-01 00:01")]
+            for encoding in [("seconds", "i4"), ("minutes", "f4"), ("seconds", "i4", "noleap")]
+        ),
+        [create_label(value, **PACKING, add_offset=value) for value in (1.0, 50000.0)],
+        [create_label(np.float32(0.5)), create_label(0.7)],
+        [create_label(np.int8(1)), create_label(1000)],
+        [create_label(1.0, _FillValue=2.0), create_label(2.0)],
+        [create_label("Oslo"), create_label("Stockholm")],
+    ],
+)
+def test_combined_coordinate_keeps_the_values_of_every_file(
+    tmp_path: Path, engine: str, is_index: bool, labels: list[xr.Variable]
+) -> None:
+    preprocess = (lambda part: part.swap_dims(x="label")) if is_index else None
+    write_output(combine_labels(tmp_path, labels, preprocess=preprocess), tmp_path, engine)
+    np.testing.assert_array_equal(load_output(tmp_path, engine).label, np.concatenate(labels))
+
+
+def test_combined_coordinate_keeps_an_encoding_that_fits(tmp_path: Path) -> None:
+    labels = [create_time(date, "days", "i4") for date in ("1950-01-01", "2025-01-01")]
+    encoding = combine_labels(tmp_path, labels).label.encoding
+    assert (encoding["dtype"], encoding["units"]) == (np.int32, "days since 1950-01-01")

@@ -22,6 +22,7 @@ from hashfold.arrays.cache import FileCache, describe_libraries, open_cache
 from hashfold.arrays.combining import Combiner, Part
 from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.decoding import decode_dataset
+from hashfold.arrays.encodings import widen_encodings
 from hashfold.arrays.file_systems import NodeFileSystem
 from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
 from hashfold.arrays.listing import Match, convert_read_errors, expand_paths
@@ -221,11 +222,13 @@ def open_dataset(
         combiner = Combiner(Comparer(chunk_cache), **combining_options)
 
         def combine_parts(parts: list[Part]) -> xr.Dataset:
-            return combiner.combine_parts(parts, concat_dim, is_nested)
+            combined = combiner.combine_parts(parts, concat_dim, is_nested)
+            return widen_encodings(combined, [part.dataset for part in parts])
 
         if kernels.is_first_revision() and not (combining_options or is_nested):
             datasets = [part.dataset for part in opener.open_parts(matches)]
-            return cast(xr.Dataset, earlier_combining.combine_unchecked(datasets, concat_dim))
+            unchecked = earlier_combining.combine_unchecked(datasets, concat_dim)
+            return widen_encodings(unchecked, datasets)
         files = [match.file for match in matches if match.file]
         # Other arguments have no description that a cache could compare, or depend on all files.
         is_cacheable = (

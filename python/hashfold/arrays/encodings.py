@@ -1,5 +1,9 @@
 """Keeps xarray from writing values in an encoding that cannot represent them."""
 
+import warnings
+from collections.abc import Mapping, Sequence
+from typing import Any
+
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -8,6 +12,8 @@ from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES, f
 from hashfold.errors import InvalidInputError
 
 PACKING_KEYS = (*PACKING_ATTRIBUTES, "_Unsigned")
+# With `units` and `calendar`, these determine which values an encoding can represent.
+VALUE_KEYS = ("dtype", *PACKING_KEYS, *MARKER_ATTRIBUTES)
 
 
 def compute_extremes(variable: xr.Variable) -> xr.Variable:
@@ -60,3 +66,50 @@ def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
     elif pd.notnull(new.encoding.get("_FillValue")):
         new.encoding["missing_value"] = new.encoding["_FillValue"]
     return new
+
+
+def apply_encoding(variable: xr.Variable, encoding: Mapping[Any, Any]) -> xr.Variable:
+    """The values that a reader gets if `variable` is written in `encoding`."""
+    plain = xr.Variable(variable.dims, variable.values, encoding=dict(encoding))
+    time_coder = xr.coders.CFDatetimeCoder(use_cftime=variable.dtype.kind == "O" or None)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        return xr.conventions.decode_cf_variable(
+            None,
+            xr.conventions.encode_cf_variable(plain),
+            concat_characters=False,
+            decode_times=variable.dtype.kind in "MO" and time_coder,
+            decode_timedelta=variable.dtype.kind == "m",
+        ).load()
+
+
+def loses_values(variable: xr.Variable) -> bool:
+    try:
+        return not apply_encoding(variable, variable.encoding).equals(variable.to_base_variable())
+    except Exception:
+        # A write reports this, and a dataset that is only read needs no encoding.
+        return False
+
+
+def widen_encodings(combined: xr.Dataset, datasets: Sequence[xr.Dataset]) -> xr.Dataset:
+    """xarray gives a combined variable the encoding of its first part, which may fit no other."""
+    combined = combined.copy(deep=False)
+    for name, variable in combined.variables.items():
+        encoding = variable.encoding
+        if variable.chunks is not None or not encoding.keys() & VALUE_KEYS:
+            continue
+        is_unpacked_time = "units" in encoding and not encoding.keys() & PACKING_KEYS
+        dtype = np.dtype(encoding.get("dtype")) if is_unpacked_time else np.dtype(np.float64)
+        if is_unpacked_time and dtype.itemsize == 8:
+            continue
+        descriptions = {
+            str([item.variables[name].encoding.get(key) for key in (*VALUE_KEYS, "units")])
+            for item in datasets
+            if name in item.variables
+        }
+        # Alignment adds missing values even to parts with equal encodings.
+        if (len(descriptions) > 1 or variable.isnull().any()) and loses_values(variable):
+            variable.encoding = {key: encoding[key] for key in encoding if key not in VALUE_KEYS}
+            if "units" in encoding:
+                variable.encoding["dtype"] = np.dtype("f8" if dtype.kind == "f" else "i8")
+    return combined
