@@ -17,8 +17,12 @@ import numpy as np
 # Of `tp_flags` in the runtime's `PyTypeObject`, in 32-bit words.
 TYPE_FLAGS_INDEX = 21
 IMMUTABLE_TYPE_FLAG = 1 << 8
-UFUNC_NAMES = "add subtract multiply square power left_shift lcm matmul vecdot matvec vecmat"
-OPERATOR_NAMES = "add radd sub rsub mul rmul pow rpow lshift rlshift"
+UFUNC_NAMES = (
+    "add subtract multiply square power left_shift lcm matmul vecdot matvec vecmat "
+    "negative absolute floor_divide"
+)
+UFUNCS = {getattr(np, name) for name in UFUNC_NAMES.split()}
+OPERATOR_NAMES = "add radd sub rsub mul rmul pow rpow lshift rlshift neg abs floordiv rfloordiv"
 REMEDY = "the runtime's default integer has 32 bits, so convert with astype('int64') first"
 
 # `is_wrapping` is set for the second run of `run_function`.
@@ -137,8 +141,19 @@ def is_wide(value: Any) -> bool:
     return is_array and not np.can_cast(np.asarray(value).dtype, np.int32)
 
 
+def is_narrow_dtype(dtype: Any) -> bool:
+    return dtype is not None and np.dtype(dtype).char in "il"
+
+
+def check_signature(ufunc: Any, operands: Sequence[Any], signature: Any) -> None:
+    """An operand whose type in `signature` is `None` gets that of the output."""
+    if isinstance(signature, (str, tuple)):
+        for operand, dtype in zip(operands, signature, strict=False):
+            if is_truncated(operand) and is_narrow_dtype(dtype or signature[ufunc.nin]):
+                raise_overflow(f"{ufunc.__name__} with `signature`")
+
+
 def wrap_call(original: Any) -> Any:
-    ufuncs = {getattr(np, name) for name in UFUNC_NAMES.split()}
 
     def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
         if len(arguments) == ufunc.nin + 1 and ufunc.nout == 1:
@@ -146,12 +161,14 @@ def wrap_call(original: Any) -> Any:
         elif ufunc.nin < len(arguments) <= ufunc.nargs:
             outputs = arguments[ufunc.nin :] + (None,) * (ufunc.nargs - len(arguments))
             arguments, options = arguments[: ufunc.nin], options | {"out": outputs}
-        is_narrowing = "dtype" in options and np.dtype(options["dtype"]).char in "il"
+        if "signature" in options:
+            check_signature(ufunc, arguments, options["signature"])
+        is_narrowing = "dtype" in options and is_narrow_dtype(options["dtype"])
         if is_narrowing and ufunc.nout > 1:
             if any(map(is_truncated, arguments)):
                 raise_overflow(f"{ufunc.__name__} with `dtype`")
             is_narrowing = False
-        if not is_narrowing and (ufunc not in ufuncs or (arguments and is_float(arguments[0]))):
+        if not is_narrowing and (ufunc not in UFUNCS or (arguments and is_float(arguments[0]))):
             if "out" in options:
                 return call_with_output(functools.partial(original, ufunc), arguments, options)
             return original(ufunc, *arguments, **options)
@@ -168,14 +185,17 @@ def wrap_reduction(names: Sequence[str], original: Any) -> Any:
     """`names` are those of the parameters after the array."""
 
     def reduce_array(ufunc: Any, /, array: Any, *arguments: Any, **options: Any) -> Any:
-        if not isinstance(array, (np.ndarray, list, tuple)):
+        if not isinstance(array, (np.ndarray, list, tuple, range)):
             return original(ufunc, array, *arguments, **options)
         options.update(zip(names, arguments, strict=False))
         function = functools.partial(original, ufunc)
-        if ufunc not in (np.add, np.multiply):
+        dtype, output = options.get("dtype"), options.get("out")
+        # Without `dtype`, the type of `out` is that of the intermediate results.
+        may_overflow = ufunc in UFUNCS and (output is None or not is_wide(output))
+        if not (may_overflow or is_narrow_dtype(dtype)):
             return call_with_output(function, [array], options)
-        kind, dtype = np.asarray(array).dtype.kind, options.get("dtype")
-        if dtype is None and kind == "u" and options.get("out") is None:
+        kind = np.asarray(array).dtype.kind
+        if dtype is None and kind == "u" and output is None and ufunc in (np.add, np.multiply):
             options["dtype"] = np.uint64
         if kind == "b" or (dtype is None and kind != "i"):
             return call_with_output(function, [array], options)
@@ -225,13 +245,13 @@ def wrap_operator(name: str, original: Any) -> Any:
     wide_operator = getattr(np.int64, name)
     narrow_types = (bool, int, np.int8, np.uint8, np.int16, np.uint16, np.intc, np.int32)
 
-    def apply_operator(scalar: Any, other: Any, /, *modulus: Any) -> Any:
-        if type(other) in narrow_types and not state.is_wrapping:
-            wide = wide_operator(np.int64(scalar), other, *modulus)
+    def apply_operator(scalar: Any, /, *operands: Any) -> Any:
+        if (not operands or type(operands[0]) in narrow_types) and not state.is_wrapping:
+            wide = wide_operator(np.int64(scalar), *operands)
             if wide is not NotImplemented and not -(2**31) <= wide < 2**31:
                 state.has_ambiguous_overflow = True
                 return wide
-        return original(scalar, other, *modulus)
+        return original(scalar, *operands)
 
     return apply_operator
 
@@ -247,13 +267,27 @@ def is_truncated(value: Any) -> bool:
         return bool(np.any(is_outside & (np.abs(numbers.astype(float)) <= 2.0**63)))
 
 
+def check_fields(result: Any, source: Any) -> None:
+    """A cast copies a structured `source` by field index, and any other array to every field."""
+    if isinstance(source, np.ndarray) and source.dtype != result.dtype:
+        result, source, names = np.asarray(result), np.asarray(source), source.dtype.names
+        for index, name in enumerate(result.dtype.names):
+            check_assignment(result[name], source[names[index]] if names else source)
+
+
 def wrap_conversion(original: Any) -> Any:
     def convert_array(*arguments: Any, **options: Any) -> Any:
         for name in () if arguments else options.keys() & {"a", "object"}:
             arguments = (options.pop(name),)
         result = original(*arguments, **options)
         dtype = arguments[1] if len(arguments) > 1 else options.get("dtype")
-        if dtype is None or not (arguments and is_int32(result) and is_truncated(arguments[0])):
+        if dtype is None or not arguments:
+            return result
+        if not is_int32(result):
+            if isinstance(result, np.ndarray) and result.dtype.names:
+                check_fields(result, arguments[0])
+            return result
+        if not (isinstance(arguments[0], (str, bytes)) or is_truncated(arguments[0])):
             return result
         if len(arguments) > 1:
             wide = original(arguments[0], np.int64, *arguments[2:], **options)
@@ -319,6 +353,20 @@ def wrap_selection(output_index: int, original: Any) -> Any:
         return original(*arguments, **options)
 
     return select_elements
+
+
+def wrap_take(original: Any) -> Any:
+    """The original truncates `indices` before it applies `mode`."""
+
+    def take_elements(
+        array: Any, /, indices: Any, axis: Any = None, out: Any = None, mode: Any = "raise"
+    ) -> Any:
+        if mode in ("wrap", "clip") and is_truncated(indices):
+            length = np.size(array, axis)
+            indices = np.mod(indices, length) if mode == "wrap" else np.clip(indices, 0, length)
+        return original(array, indices, axis, out, mode)
+
+    return take_elements
 
 
 def check_assignment(array: Any, value: Any, count: int | None = None) -> None:
@@ -398,7 +446,7 @@ def install_checks() -> None:
     rebind_reductions()
     for name in (f"__{item}__" for item in OPERATOR_NAMES.split()):
         wrap_attribute(np.int32, name, functools.partial(wrap_operator, name))
-    for name in ("dot", "vdot", "inner", "tensordot", "convolve", "correlate"):
+    for name in ("dot", "vdot", "inner", "convolve", "correlate"):
         wrap_attribute(np, name, functools.partial(wrap_product, 2))
     wrap_attribute(np, "einsum", functools.partial(wrap_product, None))
     wrap_attribute(np.ndarray, "dot", functools.partial(wrap_product, 2))
@@ -419,22 +467,27 @@ def install_checks() -> None:
         wrap_attribute(module, "copyto", wrap_copy)
     for owner in (np.ndarray, np.generic):
         wrap_attribute(owner, "astype", wrap_conversion)
-    for name in ("array", "asarray", "asanyarray", "ascontiguousarray"):
+    for name in ("array", "asarray", "asanyarray", "ascontiguousarray", "asfortranarray"):
         wrap_attribute(np, name, wrap_conversion)
-    # `numpy.insert` converts its values by this.
-    wrap_attribute(sys.modules["numpy.lib._function_base_impl"], "array", wrap_conversion)
+    wrap_attribute(np, "fromstring", wrap_conversion)
     wrap_attribute(np, "arange", wrap_range)
     wrap_attribute(np, "concatenate", wrap_concatenation)
     wrap_attribute(np, "concatenate", functools.partial(wrap_selection, 2))
     wrap_attribute(np.ndarray, "choose", wrap_choice)
+    wrap_attribute(np.ndarray, "take", wrap_take)
     # `choose` takes `out` only by keyword.
     for name, output_index in (("take", 3), ("compress", 3), ("choose", sys.maxsize)):
         wrap_attribute(np.ndarray, name, functools.partial(wrap_selection, output_index))
-    # `numpy.require`, `numpy.stack` and `numpy.linalg.multi_dot` call these.
+    # NumPy's modules bound the originals at their import. These multiply or convert users' values.
     vars(sys.modules["numpy._core._asarray"]).update(array=np.array, asanyarray=np.asanyarray)
-    vars(sys.modules["numpy._core.numeric"]).update(concatenate=np.concatenate)
+    vars(sys.modules["numpy._core.numeric"]).update(
+        array=np.array, concatenate=np.concatenate, convolve=np.convolve, dot=np.dot
+    )
+    vars(sys.modules["numpy.lib._function_base_impl"]).update(array=np.array, asarray=np.asarray)
     vars(sys.modules["numpy.linalg._linalg"]).update(dot=np.dot)
     vars(np).update(concat=np.concatenate)
+    # For the types in this set, pandas subtracts in compiled code instead of with NumPy.
+    sys.modules["pandas.core.algorithms"]._diff_special.discard("int32")
 
 
 def run_function(function: Callable[[], None], names_int32: bool) -> None:
