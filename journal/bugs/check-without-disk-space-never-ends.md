@@ -27,4 +27,5 @@ the two tests of checks in `crates/scheduler/src/progress/tests/larger_workers.r
 ## Cost
 
 A check that fits on no other worker now ends instead of waiting for space: the job or `verify` fails with the message about disk space,
-and a sampled check is omitted. A refusal still counts as a lost worker, whose delay can postpone the failure well beyond 15 s.
+and a sampled check is omitted. A refusal still counts as a lost worker, whose delay postpones the failure: the second job failed
+after 39 to 106 s in five runs of a debug build. On 437c4ec, the first job succeeded.
