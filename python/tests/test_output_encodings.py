@@ -7,6 +7,7 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from hashfold.arrays import zarr_output
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -148,3 +149,99 @@ def test_combined_coordinate_keeps_an_encoding_that_fits(tmp_path: Path) -> None
     labels = [create_time(date, "days", "i4") for date in ("1950-01-01", "2025-01-01")]
     encoding = combine_labels(tmp_path, labels).label.encoding
     assert (encoding["dtype"], encoding["units"]) == (np.int32, "days since 1950-01-01")
+
+
+TIMES = np.array(["2000-01-01T01:00:07", "2000-01-02T05:00:11"], "M8[ns]")
+MODEL_TIMES = xr.date_range("2000-01-01", periods=2, calendar="noleap").values
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize(
+    ("name", "labels", "other_labels"),
+    [
+        ("x", [-60.0, 60.0], [60.0, -60.0]),
+        ("x", ("x", [0.1, 0.2], {}, {"dtype": "f4"}), [0.2, 0.3]),
+        ("x", ["Oslo", "Rome"], ["Rome", "Oslo"]),
+        ("x", TIMES, TIMES + np.timedelta64(1, "D")),
+        ("x", ("x", TIMES, {}, {"dtype": "f4", "units": "days since 1950-01-01"}), MODEL_TIMES),
+        ("x", ("x", TIMES, {}, {"dtype": "f8", "units": "days since 1850-01-01"}), TIMES[::-1]),
+        ("x", TIMES.astype("M8[s]") + np.timedelta64(120000, "D"), TIMES),
+        ("x", MODEL_TIMES, MODEL_TIMES[::-1]),
+        ("x", TIMES - TIMES[0], TIMES - TIMES[1]),
+        ("x", *(("x", [0, 1], {"units": f"months since {year}-01-01"}) for year in (1990, 1991))),
+        ("height", 2.0, 10.0),
+        ("site", "Oslo", "Rome"),
+        ("altitude", ("x", [1.1, np.nan], {}, PACKING), ("x", [3.0, np.nan])),
+    ],
+)
+def test_added_variable_relabels_no_stored_variable(
+    tmp_path: Path, engine: str, name: str, labels: Any, other_labels: Any
+) -> None:
+    first = open_values(tmp_path, [1.0, 2.0]).assign_coords({name: labels})
+    write_output(first, tmp_path, engine)
+    expected = load_output(tmp_path, engine, decode_times=False)
+    second = first.rename(tas="pr")
+    with pytest.raises(hashfold.InvalidInputError, match=f"'{name}' (differs|counts)"):
+        write_output(second.assign_coords({name: other_labels}), tmp_path, engine, mode="a")
+    xr.testing.assert_identical(load_output(tmp_path, engine, decode_times=False), expected)
+    # xarray adds nothing to a Zarr store whose times it cannot decode.
+    if engine != "zarr" or "units" not in first[name].attrs:
+        write_output(second, tmp_path, engine, mode="a")
+        xr.testing.assert_equal(load_output(tmp_path, engine, decode_times=False).pr, expected.tas)
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_write_of_all_variables_may_change_their_labels(tmp_path: Path, engine: str) -> None:
+    data = open_values(tmp_path, [1.0, 2.0])
+    for labels in ([0, 1], [2, 3]):
+        write_output(data.assign_coords(x=labels), tmp_path, engine, mode="a" if labels[0] else "w")
+    assert load_output(tmp_path, engine).x.values.tolist() == [2, 3]
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+@pytest.mark.parametrize(
+    ("labels", "other_labels"),
+    [
+        (TIMES + np.array([0, 200], "m8[ns]"), TIMES),
+        ([0.1, 0.2], np.array([0.1, 0.2], "f4")),
+        ([1, 2], [1.0, 2.0]),
+        ([b"a", b"bc"], [b"a", b"bc"]),
+        ([False, True], [False, True]),
+        (np.array(["a", "bc"], object), np.array(["a", "bc"], object)),
+        [xr.date_range("2000", periods=2, use_cftime=item) for item in (False, True)],
+        [xr.date_range("2000", periods=2, use_cftime=item) for item in (True, False)],
+    ],
+)
+def test_added_variable_may_have_equivalent_labels(
+    tmp_path: Path, engine: str, labels: Any, other_labels: Any
+) -> None:
+    data = open_values(tmp_path, [1.0, 2.0])
+    write_output(data.assign_coords(x=labels), tmp_path, engine)
+    write_output(data.rename(tas="pr").assign_coords(x=other_labels), tmp_path, engine, mode="a")
+    assert set(load_output(tmp_path, engine)) == {"tas", "pr"}
+
+
+def test_coordinate_of_a_template_is_filled(tmp_path: Path) -> None:
+    data = open_values(tmp_path, [1.0, 2.0]).assign_coords(altitude=("x", [5.0, 6.0]))
+    data = data.assign(pr=data.tas)
+    for store in (tmp_path / "output", f"memory://{tmp_path}/output"):
+        data.compute().chunk().to_zarr(store, compute=False)
+        for name in data:
+            data[[name]].to_zarr(store, mode="r+")
+        with pytest.raises(hashfold.InvalidInputError, match="'altitude' differs"):
+            data[["pr"]].isel(x=[1, 0]).to_zarr(store, mode="r+")
+        xr.testing.assert_equal(xr.load_dataset(store, engine="zarr"), data.compute())
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_added_variable_keeps_the_stored_time_bounds(tmp_path: Path, engine: str) -> None:
+    data = open_values(tmp_path, [1.0, 2.0]).assign_coords(x=("x", TIMES, {"bounds": "bounds"}))
+    first = data.assign(bounds=(("x", "side"), np.stack([TIMES, TIMES], axis=1)))
+    write_output(first, tmp_path, engine, encoding={"x": {"units": "seconds since 1990-01-01"}})
+    write_output(data.rename(tas="pr"), tmp_path, engine, mode="a")
+    xr.testing.assert_equal(load_output(tmp_path, engine).bounds, first.bounds)
+
+
+def test_variable_is_added_beside_an_array_without_dimension_names(tmp_path: Path) -> None:
+    zarr.open_group(tmp_path / "output").create_array("other", shape=(3,), dtype="f8")
+    write_output(open_values(tmp_path, [1.0, 2.0]), tmp_path, "zarr", mode="a")

@@ -114,6 +114,23 @@ def get_calendar(variable: xr.Variable) -> str | None:
     return "standard" if calendar == "proleptic_gregorian" else calendar
 
 
+def are_indexes_close(stored: xr.Variable, new: xr.Variable) -> bool:
+    labels, new_labels = stored.to_index(), new.to_index()
+    if labels.equals(new_labels):
+        return True
+    is_float = stored.dtype.kind == new.dtype.kind == "f"
+    steps = np.abs(np.diff(stored.values)) if is_float and stored.size > 1 else np.zeros(1)
+    return is_float and np.allclose(labels, new_labels, rtol=1e-6, atol=steps.min() / 100)
+
+
+def are_coordinates_close(stored: xr.Variable, new: xr.Variable) -> bool:
+    is_equal = bool(stored.equals(new))
+    if not is_equal and stored.dtype.kind == new.dtype.kind == "f":
+        tolerance = 1e-6 * np.abs(stored.values).max(where=np.isfinite(stored.values), initial=0)
+        is_equal = np.allclose(stored, new, rtol=0, atol=tolerance, equal_nan=True)
+    return is_equal
+
+
 def check_appended_variable(
     name: Hashable, stored: xr.Variable, new: xr.Variable, dim: Hashable
 ) -> None:
@@ -147,13 +164,10 @@ def check_appended_variable(
                 f"the store already has {dim!r} from {repeated[0]} to {repeated[-1]}, so this "
                 "would append them twice; pass region='auto' instead of append_dim to replace them"
             )
-    elif len(labels) == len(new_labels) and not labels.equals(new_labels):
-        is_float = stored.dtype.kind == new.dtype.kind == "f"
-        steps = np.abs(np.diff(stored.values)) if is_float and stored.size > 1 else np.zeros(1)
-        if not (is_float and np.allclose(labels, new_labels, rtol=1e-6, atol=steps.min() / 100)):
-            raise InvalidInputError(
-                f"coordinate {name!r} differs between the store and the appended data"
-            )
+    elif len(labels) == len(new_labels) and not are_indexes_close(stored, new):
+        raise InvalidInputError(
+            f"coordinate {name!r} differs between the store and the appended data"
+        )
 
 
 def check_auxiliary_coordinate(name: Hashable, stored: xr.Variable, new: xr.Variable) -> None:
@@ -162,11 +176,7 @@ def check_auxiliary_coordinate(name: Hashable, stored: xr.Variable, new: xr.Vari
     if dict(stored.sizes) != dict(new.sizes):
         return
     stored, new = stored.compute(), round_to_encoding(new.transpose(*stored.dims), stored)
-    is_equal = stored.equals(new)
-    if not is_equal and stored.dtype.kind == new.dtype.kind == "f":
-        tolerance = 1e-6 * np.abs(stored.values).max(where=np.isfinite(stored.values), initial=0)
-        is_equal = np.allclose(stored, new, rtol=0, atol=tolerance, equal_nan=True)
-    if not is_equal:
+    if not are_coordinates_close(stored, new):
         raise InvalidInputError(
             f"coordinate {name!r} differs between the store and the appended data; give it the "
             "appended dimension, or pass mode='a-' to keep the store's"

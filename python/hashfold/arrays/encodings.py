@@ -68,17 +68,21 @@ def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
     return new
 
 
+def create_time_coder(variable: xr.Variable) -> xr.coders.CFDatetimeCoder:
+    """It decodes times to objects if `variable` has objects."""
+    return xr.coders.CFDatetimeCoder(use_cftime=variable.dtype.kind == "O" or None)
+
+
 def apply_encoding(variable: xr.Variable, encoding: Mapping[Any, Any]) -> xr.Variable:
     """The values that a reader gets if `variable` is written in `encoding`."""
     plain = xr.Variable(variable.dims, variable.values, encoding=dict(encoding))
-    time_coder = xr.coders.CFDatetimeCoder(use_cftime=variable.dtype.kind == "O" or None)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         return xr.conventions.decode_cf_variable(
             None,
             xr.conventions.encode_cf_variable(plain),
             concat_characters=False,
-            decode_times=variable.dtype.kind in "MO" and time_coder,
+            decode_times=variable.dtype.kind in "MO" and create_time_coder(variable),
             decode_timedelta=variable.dtype.kind == "m",
         ).load()
 

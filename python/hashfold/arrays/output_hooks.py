@@ -24,7 +24,7 @@ from xarray.coding.variables import NonStringCoder
 from xarray.core.utils import is_remote_uri
 from zarr.storage import StorePath
 
-from hashfold.arrays import appending, encodings, zarr_output
+from hashfold.arrays import appending, encodings, relabeling, zarr_output
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.manager import describe_object
 from hashfold.arrays.planner import Plan
@@ -277,6 +277,12 @@ def store_netcdf_variables(
     """xarray keeps the attributes of an existing variable, whose computation this outdates."""
     variables = remove_inexact_computations(variables)
     existing = getattr(getattr(store, "ds", None), "variables", {})
+    if existing and _is_staged.get():
+        stored_variables = relabeling.open_variables(
+            existing, lambda name: store.open_store_variable(name, existing[name])
+        )
+        relabeling.check_shared_coordinates(stored_variables, variables)
+        variables |= relabeling.select_unchanged_times(stored_variables, variables)
     for name, variable in variables.items():
         if name not in existing:
             continue
@@ -305,6 +311,12 @@ def store_zarr_variables(
                     writer.store.whole_static_paths.add(path)
             appending.prepare_append(store, variables, attributes)
             variables = appending.omit_ignored_variables(store, variables)
+        elif store._write_region is None:
+            relabeling.check_shared_coordinates(
+                relabeling.open_variables(store.array_keys(), store.open_store_variable),
+                variables,
+                lambda name: store.members[name].nchunks_initialized > 0,
+            )
     variables = remove_inexact_computations(variables)
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
