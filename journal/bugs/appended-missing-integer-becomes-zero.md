@@ -19,6 +19,9 @@ xarray casts values to the stored dtype without a check. For NetCDF, it encodes 
 Each narrowing cast to an integer in a write is checked (`cast_variable`), and a value that it would change is an error. A replaced
 NetCDF variable is encoded as its readers will decode it (`adopt_stored_encoding`).
 
+A first version downloaded the extremes of each streamed variable, although a write to a bucket must download no result
+(`test_nodes_write_zarr_chunks`). The nodes now compare them, and the client reads them only if they are out of range.
+
 Three cases are not checked: Dask variables, the range of `_Unsigned` values with a fill value, which xarray casts earlier, and
 a streamed NaN that becomes a boolean.
 

@@ -38,6 +38,7 @@ from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy, list_variables
 from hashfold.arrays.zarr_merging import ConcurrentWriteError
 from hashfold.client import get_default_client
+from hashfold.errors import StepFailedError
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 # The keys of an encoding that round values.
@@ -250,6 +251,18 @@ def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[An
     return variables
 
 
+def is_within_range(variable: xr.Variable, dtype: np.dtype[Any]) -> bool:
+    """Downloads no result: a step fails if it converts a missing value to an integer."""
+    limits = np.iinfo(dtype)
+    low, high = (item.astype(np.float64).round() for item in (variable.min(), variable.max()))
+    checked = low.where((low >= float(limits.min)) & (high <= float(limits.max))).astype(dtype)
+    try:
+        compute_on_cluster(xr.Dataset({"range_check": checked}))
+    except StepFailedError:
+        return False
+    return True
+
+
 @install_hook("encode", NonStringCoder)
 def cast_variable(original: Original, coder: Any, variable: xr.Variable, name: Any = None) -> Any:
     """xarray encodes all variables of a group before it writes any."""
@@ -261,7 +274,11 @@ def cast_variable(original: Original, coder: Any, variable: xr.Variable, name: A
         and cast.dtype.kind in "biu"
         and not np.can_cast(variable.dtype, cast.dtype)
     ):
-        if is_lazy(variable):
+        if (
+            is_lazy(variable)
+            and cast.dtype.kind != "b"
+            and not is_within_range(variable, cast.dtype)
+        ):
             # A step fails on a missing value, but wraps one that is out of range.
             extremes = encodings.compute_extremes(variable)
             encodings.check_integer_cast(extremes, original(coder, extremes, name))
