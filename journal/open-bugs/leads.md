@@ -14,23 +14,32 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
   and its group named by different URLs, or a new variable with `mode="a"`.
 - `SIGKILL` after a rewrite's commit can leave a removed variable's chunks in a bucket, which a later template of that name adopts.
-- In a user's function, `np.divmod(-2**31, -1, dtype=int)` wraps.
+- In a user's function, these are unchecked at 32 bits: NumPy functions that SciPy's modules imported by name, `divmod(-2**31, -1)`,
+  nested structured fields, and an index beyond 32 bits in `take` without `mode`.
+- A write does not check the casts of Dask variables, or of `_Unsigned` values with a fill value. Nor does it check whether a `region`
+  or a parent group relabels stored variables. A user's own `xarray.concat` may round coordinates.
+- `SIGKILL`, or a request that is in flight during an undo, can leave a rewrite's uncommitted chunks in a bucket.
+- `get -o s3://…` over an earlier Zarr store keeps the keys that the new store omits, so a chunk of fill values reads as the earlier one.
+- `decode_coords="all"` loses `grid_mapping` on output. `-o s3a://…` and `run -o -` create local directories.
+- xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
+  expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced.
+- A download is not synced before its rename.
+- Deleting an object whose record was lost answers `not_found` without a tombstone, so a pack can restore it later.
+- A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
 - A killed append can leave a wholly new static variable beside the earlier length.
 - A download replaces a file that has the ACL `group::---, mask::rw-` with one of mode 0660 and no ACL, so its group may write.
-- If a process changes `AWS_ENDPOINT_URL` between writes, s3fs's cached instance and the nodes may write to different servers.
-- `mask_and_scale=False` skips the refusal of a partly written NetCDF variable without a fill value.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 - In one of five load runs with cut links, the request for a job's report answered "was released or has expired", and the checker
   objected. Its history was not kept, and two repetitions passed. It may have raced with a release.
-- An old machine of a moved data directory that returns at a third address counts as a restored backup (`has_member_moved`). If a
-  majority does so while the successors are down, it rolls the cluster back. A test whose ports were taken showed that once.
 
 ## Hangs, refusals and costs
 
-- A Dask task that writes another group of a bucket's store from its own thread waits for ever for the lock of the enclosing write. That
-  lock's name ignores the endpoint, so a stuck write also blocks one to the same path on another server.
+- The name of a bucket store's lock ignores the endpoint, since two spellings of one server must exclude each other. So a stuck write
+  also blocks one to the same path on another server.
+- With `execute_twice`, a job took 39 to 106 s to fail on full disks, because a refusal counts as a lost worker.
+  `is_waiting_for_disk_space` counts a check's executor.
 - `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A resumed job can wait for graph memory on one node while others have room.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
